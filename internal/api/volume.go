@@ -1,0 +1,39 @@
+// Package api holds what the HTTP front ends in its subdirectories share.
+package api
+
+import (
+	"context"
+	"io"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// Volume is the part of *volume.Volume that front ends use. Every operation on one path is
+// linearizable, and a successful save is durable on two hosts. Errors have the classes of package
+// core. An operation that makes no progress fails by itself within 15 s. Callers authorize.
+type Volume interface {
+	// Put saves a body.
+	Put(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error)
+	// Link saves stored content by hash. A miss is core.ErrContentMissing.
+	Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error)
+	// RenewClaim reports that claimant has received byteCount bytes in all. A claim that is not
+	// renewed with progress for about two seconds passes to a waiter. Put renews its own claim.
+	RenewClaim(ctx context.Context, fingerprint core.Fingerprint, claimant string, byteCount int64)
+	// Copy links the content of source at the target that chooseTarget returns, and moves no
+	// bytes. chooseTarget runs again if source changes meanwhile; its error ends the copy.
+	Copy(ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error)) (volume.SaveResult, error)
+	// Concatenate saves the bytes of parts, in order, as one file. If the same part contents were
+	// concatenated before, or are being concatenated, it links the result and reads nothing.
+	Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error)
+	// Stat returns the file at path, or core.ErrNotFound.
+	Stat(ctx context.Context, path core.Path) (core.File, error)
+	// Get opens the bytes of path that selectRange chooses, or all for nil. selectRange runs again
+	// if path changes meanwhile. The reader yields only verified bytes and implements io.WriterTo.
+	// If it fails after the response headers were sent, the caller must abort the connection.
+	Get(ctx context.Context, path core.Path, selectRange volume.RangeSelector) (core.File, io.ReadCloser, error)
+	// Delete removes a path, or returns core.ErrNotFound.
+	Delete(ctx context.Context, request volume.DeleteRequest) error
+	// List returns one page, which is full unless it is the last.
+	List(ctx context.Context, request core.ListRequest) (core.Listing, error)
+}

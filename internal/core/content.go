@@ -1,0 +1,51 @@
+package core
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+//msgp:vartuple Location Content
+
+// MaxFileSize is the size limit of one file, in bytes.
+const MaxFileSize int64 = 1 << 40
+
+// UnknownSize stands for the size of a body whose length was not declared.
+const UnknownSize int64 = -1
+
+// Fingerprint is the SHA-256 of a file's bytes. The zero value means "not declared".
+type Fingerprint [32]byte
+
+// EmptyFingerprint is the fingerprint of zero bytes. An empty file has no entry, ref or blob.
+var EmptyFingerprint = Fingerprint(sha256.Sum256(nil))
+
+// ParseFingerprint decodes 64 hexadecimal digits of either letter case.
+func ParseFingerprint(text string) (Fingerprint, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != sha256.Size {
+		return Fingerprint{}, fmt.Errorf("%w: SHA-256 %.80q is not 64 hexadecimal digits", ErrInvalid, text)
+	}
+	if Fingerprint(decoded).IsZero() {
+		return Fingerprint{}, fmt.Errorf("%w: no content has the SHA-256 %s", ErrHashMismatch, text)
+	}
+	return Fingerprint(decoded), nil
+}
+
+func (f Fingerprint) String() string { return hex.EncodeToString(f[:]) }
+
+// IsZero reports whether f is the zero value.
+func (f Fingerprint) IsZero() bool { return f == Fingerprint{} }
+
+// Location names one replica: a blob on a node.
+type Location struct {
+	Node NodeID
+	Blob BlobID
+}
+
+// Content describes a distinct byte sequence and its replicas, the canonical copy first.
+type Content struct {
+	Fingerprint Fingerprint
+	Size        int64
+	Replicas    []Location
+}

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+//msgp:vartuple File Attributes Precondition
+
+// MaxAttributesSize limits a file's content type plus its metadata keys and values, in bytes.
+const MaxAttributesSize = 8192
+
+// Timestamp is a wall-clock time in milliseconds since 1970. Zero means "none".
+type Timestamp int64
+
+// NewTimestamp truncates t to a Timestamp.
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) }
+
+// Time returns t in UTC.
+func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
+
+// Attributes are the properties of a file that its writer chooses.
+type Attributes struct {
+	ContentType string
+	// Metadata maps lower-case header names, such as "x-amz-meta-commit", to values.
+	Metadata map[string]string
+	// Expires, if nonzero, is the time after which the namespace deletes the file.
+	Expires Timestamp
+}
+
+// File describes the content that a path names.
+type File struct {
+	Path        Path
+	Fingerprint Fingerprint
+	Size        int64
+	// Ref is unique to the write that created this file, so it also serves as its version.
+	Ref        RefID
+	Modified   Timestamp
+	Attributes Attributes
+}
+
+// Precondition restricts an operation to some states of its path. The zero value always holds.
+type Precondition struct {
+	// MustExist is "If-Match: *".
+	MustExist bool
+	// MustNotExist is "If-None-Match: *".
+	MustNotExist bool
+	// Match, if not empty, requires a file with one of these fingerprints.
+	Match []Fingerprint
+	// NoneMatch rejects a file with one of these fingerprints.
+	NoneMatch []Fingerprint
+	// Ref, if nonzero, requires the file with this File.Ref.
+	Ref RefID
+}
+
+// Check returns ErrPrecondition unless p holds for current, which is nil for an absent path.
+func (p *Precondition) Check(current *File) error {
+	hasRef := p.Ref != RefID{}
+	switch {
+	case current == nil:
+		if p.MustExist || len(p.Match) > 0 || hasRef {
+			return fmt.Errorf("%w: path does not exist", ErrPrecondition)
+		}
+	case hasRef && p.Ref != current.Ref:
+		return fmt.Errorf("%w: path was overwritten", ErrPrecondition)
+	case p.MustNotExist, slices.Contains(p.NoneMatch, current.Fingerprint),
+		len(p.Match) > 0 && !slices.Contains(p.Match, current.Fingerprint):
+		return fmt.Errorf("%w: path exists with SHA-256 %s", ErrPrecondition, current.Fingerprint)
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package core
+
+//msgp:vartuple Member
+
+// Liveness is the control shard's view of whether a node runs. It never affects safety.
+type Liveness uint8
+
+// The values of Liveness.
+const (
+	Alive   Liveness = iota
+	Suspect          // missed several heartbeats: avoid it, but replace nothing
+	Dead             // silent for the dead timeout: replace its replicas
+)
+
+// Role is what the operator intends for a node.
+type Role uint8
+
+// The values of Role.
+const (
+	Active   Role = iota
+	Draining      // serves its replicas while they move away, and takes no new ones
+	Removed       // gone for good: removed by the operator, or succeeded by an empty disk
+)
+
+// Member is the control shard's record of one node.
+type Member struct {
+	ID NodeID
+	// Address is the advertised host and port of the peer listener.
+	Address string
+	// Endpoint is the URL of the client listener.
+	Endpoint string
+	// Host is the failure domain: two replicas never share one.
+	Host     string
+	Zone     string
+	Liveness Liveness
+	Role     Role
+	// CapacityBytes and FreeBytes are coarse, so that the record seldom changes.
+	CapacityBytes int64
+	FreeBytes     int64
+}
+
+// AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.
+func (m *Member) AcceptsReplicas() bool { return m.Role == Active && m.Liveness == Alive }
+
+// NeedsReplacement reports whether the replicas on m must be recreated elsewhere.
+func (m *Member) NeedsReplacement() bool { return m.Role != Active || m.Liveness == Dead }
+
+// Membership is a node's cached, possibly stale view of the cluster. No method blocks.
+type Membership interface {
+	// GetMember returns the record of a node, which may be a removed one.
+	GetMember(id NodeID) (Member, bool)
+	// ListMembers returns all records in ID order, and a channel that is closed when they change.
+	// The caller must not modify the slice.
+	ListMembers() ([]Member, <-chan struct{})
+}

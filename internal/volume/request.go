@@ -1,0 +1,77 @@
+package volume
+
+import (
+	"io"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// MaxKeyLifetime limits how far in the future an idempotency key may expire.
+const MaxKeyLifetime = 7 * 24 * time.Hour
+
+// Idempotency makes all attempts of a write one operation (safety rule 11). The zero value opts out.
+type Idempotency struct {
+	Key string
+	// Expires must be the same in every attempt.
+	Expires core.Timestamp
+}
+
+// Target describes the link that a save creates.
+type Target struct {
+	Path         core.Path
+	Attributes   core.Attributes
+	Precondition core.Precondition
+	Idempotency  Idempotency
+}
+
+// PutRequest saves a body.
+type PutRequest struct {
+	Target
+	// Body is read up to io.EOF before anything is committed, so a reader that verifies a
+	// checksum vetoes the save by returning an error instead. Put wraps that error.
+	Body io.Reader
+	// Size is the declared length of Body, or core.UnknownSize.
+	Size int64
+	// Fingerprint, if nonzero, is the declared hash. Other bytes fail with core.ErrHashMismatch.
+	Fingerprint core.Fingerprint
+	// MaySkipBody lets Put link stored content by Fingerprint, or wait for another upload of it,
+	// without a single read of Body. It requires the link grant.
+	MaySkipBody bool
+	// AmendAttributes, if not nil, runs after Body was read, to add values from trailers.
+	AmendAttributes func(*core.Attributes)
+}
+
+// LinkRequest saves stored content by its hash.
+type LinkRequest struct {
+	Target
+	Fingerprint core.Fingerprint
+	// Size is the declared size of the content, or core.UnknownSize.
+	Size int64
+	// Claimant, if not empty, makes a miss wait for a progressing upload of the content, or else
+	// take the claim under this name. A Put takes over the claim whose claimant is its path.
+	Claimant string
+	// MaxWait, if nonzero, bounds the wait for another upload. The result is then a miss.
+	MaxWait time.Duration
+}
+
+// SaveResult describes an acknowledged save.
+type SaveResult struct {
+	File core.File
+	// Deduplicated reports that the content was already stored. Front ends reveal it only to
+	// tokens with the link grant.
+	Deduplicated bool
+}
+
+// DeleteRequest removes a path.
+type DeleteRequest struct {
+	Path         core.Path
+	Precondition core.Precondition
+	Idempotency  Idempotency
+}
+
+// Range selects Length bytes of a file, starting at Offset.
+type Range struct{ Offset, Length int64 }
+
+// RangeSelector chooses the bytes to read once the file is known. An error ends the read.
+type RangeSelector func(core.File) (Range, error)
