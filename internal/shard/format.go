@@ -1,0 +1,231 @@
+package shard
+
+import "github.com/wutong-build/dedupvol/internal/core"
+
+// This file declares everything that the package stores or sends.
+
+//msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
+//msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch
+//msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
+
+// Kind names a key space and the state machine that runs on it.
+type Kind uint8
+
+// The kinds of shard.
+const (
+	Control Kind = iota + 1
+	Namespace
+	Index
+
+	kindCount = 4
+)
+
+type (
+	// ID identifies a shard. A split keeps it for the left half.
+	ID uint64
+	// ReplicaID is a replica's Raft ID. It is never reused within a shard.
+	ReplicaID uint64
+	// Key routes an operation. All keys of a kind have one length, or else contain no NUL byte.
+	Key string
+)
+
+// Replica is one member of a shard's Raft group.
+type Replica struct {
+	ID        ReplicaID
+	Node      core.NodeID
+	IsLearner bool
+}
+
+// Descriptor is a committed version of a shard's range and members. It is immutable.
+type Descriptor struct {
+	ID   ID
+	Kind Kind
+	// Start is inclusive and never changes. End is exclusive, or empty for no bound.
+	Start      Key
+	End        Key
+	Generation uint64
+	Replicas   []Replica
+}
+
+// Counters summarize a shard's contents. Their sum over all shards of a kind is exact; a split
+// under load divides them approximately.
+type Counters struct {
+	// Rows measures the shard's size, for splits and merges.
+	Rows int64
+	// Items and Bytes are defined by the state machine.
+	Items int64
+	Bytes int64
+}
+
+// Position identifies a log entry.
+type Position struct {
+	Term  uint64
+	Index uint64
+}
+
+// state is written in the same batch as the rows that it describes.
+type state struct {
+	Descriptor Descriptor
+	// Next is the shard that starts at Descriptor.End.
+	Next    ID
+	Applied Position
+	// Floor is the lowest epoch that a command may carry.
+	Floor core.Epoch
+	// ResultFloor and ExpiryFloor are the lowest unpruned partitions of the two result tables.
+	ResultFloor uint64
+	ExpiryFloor uint64
+	// IsFrozen is set for good once the shard waits to be merged into its left neighbor.
+	IsFrozen bool
+	Counters Counters
+
+	// The remaining fields differ between replicas.
+	Self      ReplicaID
+	Truncated Position
+}
+
+type hardState struct {
+	Term   uint64
+	Vote   uint64
+	Commit uint64
+}
+
+type entry struct {
+	Term  uint64
+	Index uint64
+	Type  int32
+	Data  []byte
+}
+
+// proposal is the data of a normal entry: all the commands that were queued together.
+type proposal struct {
+	Time       core.Timestamp
+	Operations []operation
+}
+
+type operation struct {
+	Code    uint8
+	Key     Key
+	Payload []byte
+	Epoch   core.Epoch
+	ID      core.CommandID
+	Expires core.Timestamp
+}
+
+type result struct {
+	Payload []byte
+	Failure core.Failure
+	// IsMisrouted means that the shard does not serve the key, and did nothing.
+	IsMisrouted bool
+}
+
+// signal marks a message that is not for Raft.
+type signal uint8
+
+const (
+	signalWake         signal = iota + 1 // resume ticking at the normal rate
+	signalNeedSnapshot                   // the recipient's log cannot bring the sender up to date
+)
+
+// message is a Raft message or a signal, with what the sender knows of the shard.
+type message struct {
+	Shard      ID
+	From       ReplicaID
+	To         ReplicaID
+	Signal     signal
+	Generation uint64
+	Time       core.Timestamp
+	IsIdle     bool
+	// Replicated is the highest index that the leader knows to be on every replica.
+	Replicated uint64
+
+	Type       int32
+	Term       uint64
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []entry
+}
+
+// request carries operations with one code to a shard's leader. With none, it asks who leads.
+type request struct {
+	Kind       Kind
+	Shard      ID
+	Operations []operation
+}
+
+type response struct {
+	// Results is empty if the node does not lead the shard or lost its leadership meanwhile.
+	Results []result
+	Leader  core.NodeID
+	// Descriptors cover the keys that were not served.
+	Descriptors []Descriptor
+}
+
+type reportRequest struct {
+	Shard ID
+}
+
+// report is a node's answer in the recovery handshake.
+type report struct {
+	// Replica is zero if the node has no replica. Descriptor is then zero or comes from a tombstone.
+	Replica    ReplicaID
+	Descriptor Descriptor
+	Term       uint64
+	Last       Position
+	// IsSettledLeader means that the sender leads and has no unapplied membership change.
+	IsSettledLeader bool
+}
+
+type snapshotHeader struct {
+	State state
+}
+
+type rawRow struct {
+	Key   []byte
+	Value []byte
+}
+
+// rowBatch is part of a snapshot. An empty one ends it.
+type rowBatch struct {
+	Rows []rawRow
+}
+
+// replicaChange is the context of a Raft configuration change.
+type replicaChange struct {
+	Generation uint64
+	Replica    Replica
+	IsRemoval  bool
+}
+
+type splitRequest struct {
+	Generation    uint64
+	Right         ID
+	RightCounters Counters
+}
+
+type freezeRequest struct {
+	Shard ID
+	// MaxIndex bounds the entries between the measurement of the shard's size and the freeze.
+	MaxIndex uint64
+}
+
+type absorbRequest struct {
+	Right state
+	Rows  []rawRow
+}
+
+type pruneRequest struct {
+	ResultFloor uint64
+	ExpiryFloor uint64
+}
+
+type forceRequest struct {
+	Survivors []Replica
+}
+
+type outboxAcknowledgement struct {
+	ID [16]byte
+}

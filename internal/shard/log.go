@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// entryOverheadBytes approximates the memory of an entry apart from its data.
+	entryOverheadBytes = 200
+	// truncationDivisor sets when entries that every replica has are removed: once the log
+	// reaches this fraction of Config.MaxLogBytes.
+	truncationDivisor = 128
+)
+
+// logWrite is one replica's change to its log, and the messages that must wait until it is durable.
+type logWrite struct {
+	replica *replica
+	// mustSync is false for a write that only keeps its messages in order with earlier ones.
+	mustSync  bool
+	hardState hardState
+	entries   []*raftpb.Entry
+	// previousLastIndex is the end of the log before this write, which may shorten it.
+	previousLastIndex uint64
+	local             []*raftpb.Message
+	remote            []outboundMessage
+	// flushed, if not nil, marks a barrier that has no replica.
+	flushed chan struct{}
+}
+
+// logWriter appends the logs of all the node's replicas, with one fsync for all that is queued.
+type logWriter struct {
+	store *Store
+	wake  chan struct{}
+
+	mu        sync.Mutex
+	queue     []*logWrite
+	busySince time.Time // zero while idle
+}
+
+// appendToLog completes write from a MsgStorageAppend and queues it.
+func (r *replica) appendToLog(write *logWrite, request *raftpb.Message) {
+	write.entries, write.previousLastIndex = request.GetEntries(), r.last.Index
+	if request.GetTerm() != 0 {
+		write.mustSync = request.GetTerm() != r.hardState.Term || request.GetVote() != r.hardState.Vote
+		r.hardState = hardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
+	}
+	if count := len(write.entries); count > 0 {
+		write.mustSync = true
+		r.last = Position{Term: write.entries[count-1].GetTerm(), Index: write.entries[count-1].GetIndex()}
+	}
+	write.hardState = r.hardState
+	for _, reply := range request.GetResponses() {
+		if ReplicaID(reply.GetTo()) == r.state.Self {
+			write.local = append(write.local, reply)
+			continue
+		}
+		position := Position{Term: reply.GetTerm(), Index: reply.GetIndex()}
+		if reply.GetType() == raftpb.MsgAppResp && !reply.GetReject() && position.compare(r.acknowledged) > 0 {
+			r.acknowledged = position
+		}
+		write.remote = append(write.remote, r.encodeMessage(reply))
+	}
+	if !write.mustSync && r.pendingWriteCount == 0 {
+		r.store.send(write.remote...)
+		r.stepAll(write.local)
+		return
+	}
+	r.pendingWriteCount++
+	r.store.writer.enqueue(write)
+}
+
+func (w *logWriter) enqueue(write *logWrite) {
+	w.mu.Lock()
+	w.queue = append(w.queue, write)
+	w.mu.Unlock()
+	notify(w.wake)
+}
+
+// flush returns when all earlier writes to the Pebble store are durable, or the Store has stopped.
+func (w *logWriter) flush() {
+	barrier := &logWrite{flushed: make(chan struct{})}
+	w.enqueue(barrier)
+	select {
+	case <-barrier.flushed:
+	case <-w.store.ctx.Done():
+	}
+}
+
+// isStalled reports whether the current batch has taken longer than timeout.
+func (w *logWriter) isStalled(timeout time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.busySince.IsZero() && time.Since(w.busySince) > timeout
+}
+
+func (w *logWriter) run() {
+	var writes []*logWrite
+	for {
+		clear(writes)
+		w.mu.Lock()
+		writes, w.queue = w.queue, writes[:0]
+		w.busySince = time.Time{}
+		if len(writes) > 0 {
+			w.busySince = time.Now()
+		}
+		w.mu.Unlock()
+		if len(writes) == 0 {
+			select {
+			case <-w.wake:
+				continue
+			case <-w.store.ctx.Done():
+				return
+			}
+		}
+		if err := w.persist(writes); err != nil {
+			w.store.fail(fmt.Errorf("write Raft log: %w", err))
+			return
+		}
+	}
+}
+
+// persist makes writes durable, and only then releases the votes and acknowledgements in them.
+func (w *logWriter) persist(writes []*logWrite) error {
+	tx := &Transaction{batch: w.store.config.DB.NewBatch()}
+	for _, write := range writes {
+		if write.flushed != nil {
+			tx.recordError(tx.batch.LogData(nil, nil)) // Pebble does not sync an empty batch
+		} else if write.mustSync {
+			write.encode(tx)
+		}
+	}
+	if err := tx.commit(pebble.Sync); err != nil {
+		return err
+	}
+	for _, write := range writes {
+		if write.flushed != nil {
+			close(write.flushed)
+			continue
+		}
+		if err := write.replica.storage.Append(write.entries); err != nil {
+			return err
+		}
+		w.store.send(write.remote...)
+		write.replica.enqueue(func(queued *inbox) { queued.writes = append(queued.writes, write) })
+	}
+	return nil
+}
+
+func (w *logWrite) encode(tx *Transaction) {
+	id := w.replica.id
+	tx.setRaw(makeReplicaKey(hardStatePrefix, id), &w.hardState)
+	lastIndex := w.previousLastIndex
+	for _, raftEntry := range w.entries {
+		lastIndex = raftEntry.GetIndex()
+		tx.setRaw(makeLogKey(id, lastIndex), new(newEntry(raftEntry)))
+	}
+	tx.deleteLogEntries(id, lastIndex+1, w.previousLastIndex)
+}
+
+// deleteLogEntries uses point deletions, because range deletions slow every read of a memtable.
+func (t *Transaction) deleteLogEntries(id ID, firstIndex, lastIndex uint64) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		t.recordError(t.batch.Delete(makeLogKey(id, index), nil))
+	}
+}
+
+// truncateLog removes the applied entries that every replica has, and further ones while the log
+// exceeds Config.MaxLogBytes. A replica that needs those gets a snapshot.
+func (r *replica) truncateLog(tx *Transaction) {
+	limit, firstIndex := r.store.config.MaxLogBytes, r.state.Truncated.Index+1
+	lastIndex := min(r.replicatedIndex, r.state.Applied.Index)
+	if r.appliedLogBytes > limit {
+		lastIndex = max(lastIndex, (firstIndex+r.state.Applied.Index)/2)
+	}
+	if r.appliedLogBytes < limit/truncationDivisor || lastIndex < firstIndex {
+		return
+	}
+	removed, err := r.storage.Entries(firstIndex, lastIndex+1, math.MaxUint64)
+	tx.recordError(err)
+	for _, raftEntry := range removed {
+		r.appliedLogBytes -= entryOverheadBytes + len(raftEntry.GetData())
+		r.state.Truncated = Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
+	}
+	tx.deleteLogEntries(r.id, firstIndex, lastIndex)
+	tx.recordError(r.storage.Compact(lastIndex))
+}

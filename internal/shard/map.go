@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Map is a node's cache of the newest known descriptor for every key. It learns from local
+// replicas, redirects and the control shard's directory. The zero value is an empty map, and it is
+// safe for concurrent use.
+type Map struct {
+	mu sync.RWMutex
+	// segments partition the key space of each kind, in order. After a split that is only half
+	// known, the rest of the old range still leads to the old replicas, which can redirect.
+	segments [kindCount][]segment
+}
+
+// segment extends from start to the start of the next one. Its route is nil if no shard is known.
+type segment struct {
+	start Key
+	route *route
+}
+
+// route is a descriptor and the presumed leader of its shard.
+type route struct {
+	descriptor Descriptor
+	leader     atomic.Uint64
+	// isProbing admits one leader probe at a time.
+	isProbing atomic.Bool
+}
+
+func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }
+
+// rotateLeader presumes that the replica after failed leads, unless the presumption has changed.
+func (r *route) rotateLeader(failed core.NodeID) {
+	replicas := r.descriptor.Replicas
+	index := slices.IndexFunc(replicas, func(replica Replica) bool { return replica.Node == failed })
+	r.leader.CompareAndSwap(uint64(failed), uint64(replicas[(index+1)%len(replicas)].Node))
+}
+
+// Update records descriptor for the keys in its range for which no newer one is known.
+func (m *Map) Update(descriptor Descriptor) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	segments, first := splitSegments(m.segments[descriptor.Kind], descriptor.Start)
+	end := len(segments)
+	if descriptor.End != "" {
+		segments, end = splitSegments(segments, descriptor.End)
+	}
+	added := &route{descriptor: descriptor}
+	added.leader.Store(uint64(descriptor.Replicas[0].Node))
+	if previous := segments[first].route; previous != nil {
+		if _, isMember := descriptor.FindReplica(previous.getLeader()); isMember {
+			added.leader.Store(previous.leader.Load())
+		}
+	}
+	for index := first; index < end; index++ {
+		if known := segments[index].route; known == nil || known.descriptor.Generation < descriptor.Generation {
+			segments[index].route = added
+		}
+	}
+	m.segments[descriptor.Kind] = slices.CompactFunc(segments, func(a, b segment) bool { return a.route == b.route })
+}
+
+// Lookup returns the newest known descriptor that covers key.
+func (m *Map) Lookup(kind Kind, key Key) (Descriptor, bool) {
+	if found := m.findRoute(kind, key); found != nil {
+		return found.descriptor, true
+	}
+	return Descriptor{}, false
+}
+
+// List returns the descriptors of kind that are the newest for their first key, in key order.
+func (m *Map) List(kind Kind) []Descriptor {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	var descriptors []Descriptor
+	for _, segment := range m.segments[kind] {
+		if segment.route != nil && segment.route.descriptor.Start == segment.start {
+			descriptors = append(descriptors, segment.route.descriptor)
+		}
+	}
+	return descriptors
+}
+
+func (m *Map) findRoute(kind Kind, key Key) *route {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if index := findSegment(m.segments[kind], key); index >= 0 {
+		return m.segments[kind][index].route
+	}
+	return nil
+}
+
+// findSegment returns the index of the last segment that starts at or before key, or -1.
+func findSegment(segments []segment, key Key) int {
+	index, isExact := slices.BinarySearchFunc(segments, key, func(s segment, key Key) int { return cmp.Compare(s.start, key) })
+	if isExact {
+		return index
+	}
+	return index - 1
+}
+
+// splitSegments makes a segment start at key and returns its index.
+func splitSegments(segments []segment, key Key) ([]segment, int) {
+	index := findSegment(segments, key)
+	added := segment{start: key}
+	if index >= 0 {
+		if segments[index].start == key {
+			return segments, index
+		}
+		added.route = segments[index].route
+	}
+	return slices.Insert(segments, index+1, added), index + 1
+}

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// queueBatchSize keeps an entry of background commands short enough not to delay a save.
+	queueBatchSize   = 256
+	maxQueueInterval = time.Second
+)
+
+// Queue describes a table whose rows are work for the shard's leader. The work's own commands
+// remove the rows, so its cost follows the changes to the shard and not its size.
+type Queue[Item any] struct {
+	Table Table
+	// GetDueBound, if not nil, returns the lowest partition whose rows are not yet due.
+	GetDueBound func(ctx context.Context) uint64
+	Decode      func(reader *Reader, row Row, value []byte) Item
+	// Process handles a batch. Rows that it leaves in the table come up again in the next pass.
+	Process func(ctx context.Context, items []Item)
+}
+
+// Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
+func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
+	interval := min(leader.replica.store.endpoint.Epochs().Interval(), maxQueueInterval)
+	for core.Sleep(ctx, interval) {
+		changed := leader.Changed()
+		if isEmpty := q.runPass(ctx, leader); isEmpty {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (q Queue[Item]) runPass(ctx context.Context, leader *Leader) (isEmpty bool) {
+	dueBound := uint64(math.MaxUint64)
+	if q.GetDueBound != nil {
+		dueBound = q.GetDueBound(ctx)
+	}
+	isEmpty = true
+	for next, hasNext := (Row{Table: q.Table}), true; hasNext && ctx.Err() == nil; {
+		var items []Item
+		hasNext = false
+		err := leader.Read(func(reader *Reader) {
+			for row, value := range reader.Scan(next) {
+				isEmpty = false
+				if row.Partition >= dueBound {
+					return
+				}
+				if len(items) == queueBatchSize {
+					next, hasNext = row, true
+					return
+				}
+				items = append(items, q.Decode(reader, row, value))
+			}
+		})
+		if err != nil {
+			leader.LogFailure(ctx, "read queue", err)
+			return false
+		}
+		if len(items) > 0 {
+			q.Process(ctx, items)
+		}
+	}
+	return isEmpty
+}

@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Status describes one local replica.
+type Status struct {
+	Descriptor Descriptor
+	Counters   Counters
+	Applied    Position
+	Term       uint64
+	// Leader is zero if the replica knows of none.
+	Leader   core.NodeID
+	IsLeader bool
+	// IsFrozen means that the shard is being merged into its left neighbor.
+	IsFrozen     bool
+	IsRecovering bool
+	// AwaitedNodes lists the silent voters that hold up the recovery handshake.
+	AwaitedNodes []core.NodeID
+}
+
+// ListStatuses describes all local replicas, ordered by kind and first key. It does not block.
+func (s *Store) ListStatuses() []Status {
+	var statuses []Status
+	for _, r := range s.listReplicas() {
+		statuses = append(statuses, r.view.Load().toStatus())
+	}
+	slices.SortFunc(statuses, func(a, b Status) int {
+		return cmp.Or(cmp.Compare(a.Descriptor.Kind, b.Descriptor.Kind), cmp.Compare(a.Descriptor.Start, b.Descriptor.Start))
+	})
+	return statuses
+}
+
+func (v *view) toStatus() Status {
+	return Status{
+		Descriptor: v.state.Descriptor, Counters: v.state.Counters, Applied: v.state.Applied, Term: v.term,
+		Leader: v.leader, IsLeader: v.isLeader, IsFrozen: v.state.IsFrozen,
+		IsRecovering: v.isRecovering, AwaitedNodes: v.awaited,
+	}
+}

@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// A shard without requests becomes idle: its replicas receive only every idleTickDivisor-th tick,
+// so heartbeats and election timeouts slow down together. Any request restores the normal rate.
+const (
+	idleTickDivisor  = 30
+	quietTicksToIdle = 20
+	// stalledDiskTicks is how long a log write may take before a leader hands over.
+	stalledDiskTicks = 10
+)
+
+// runTicker ticks all replicas at once, so that their heartbeats share writes to the network.
+func (s *Store) runTicker() {
+	ticker := time.NewTicker(s.config.TickInterval)
+	defer ticker.Stop()
+	for tickCount := 0; ; tickCount++ {
+		select {
+		case <-ticker.C:
+		case <-s.ctx.Done():
+			return
+		}
+		for _, r := range s.listReplicas() {
+			if !r.isIdle.Load() || tickCount%idleTickDivisor == 0 {
+				r.enqueue(func(queued *inbox) { queued.hasTick = true })
+			}
+		}
+	}
+}
+
+func (r *replica) tick() {
+	descriptor := &r.state.Descriptor
+	if owner, _ := r.store.shards.Lookup(descriptor.Kind, descriptor.Start); r.state.isSupersededBy(&owner) {
+		r.cancel()
+		r.store.startGoroutine(func() { r.store.removeSuperseded(r, owner) })
+		return
+	}
+	r.tickCount++
+	r.startHandshake()
+	if r.recovery.phase == awaitingReports {
+		return
+	}
+	if r.leadership != nil {
+		r.inspectFollowers()
+	}
+	r.raft.Tick()
+	if r.tickCount <= r.eagerUntilTick && r.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		_ = r.raft.Campaign()
+	}
+}
+
+// campaignEagerly elects the first leader of a new shard, whose other replicas may not exist yet.
+func (r *replica) campaignEagerly() {
+	r.eagerUntilTick = r.tickCount + electionTicks
+	if r.canLead() {
+		_ = r.raft.Campaign()
+	}
+}
+
+func (r *replica) isResponsive(id ReplicaID) bool {
+	return r.tickCount < r.getPeer(id).responsiveUntilTick
+}
+
+// inspectFollowers updates what the leader derives from its followers' progress.
+func (r *replica) inspectFollowers() {
+	isSettled := r.state.Applied == r.last
+	r.replicatedIndex = r.last.Index
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
+		if progress.Match < r.last.Index {
+			member, _ := r.store.config.Members.GetMember(r.findNode(ReplicaID(id)))
+			isSettled = isSettled && member.Liveness != core.Alive
+		}
+	})
+	if !isSettled {
+		r.markActive()
+	} else if r.quietTickCount++; r.quietTickCount > quietTicksToIdle {
+		r.isIdle.Store(true)
+	}
+	if r.store.isDraining.Load() {
+		r.transferLeadership(0)
+	} else if r.store.writer.isStalled(stalledDiskTicks * r.store.config.TickInterval) {
+		durableIndex, _ := r.storage.LastIndex()
+		r.transferLeadership(durableIndex + 1)
+	}
+}
+
+// transferLeadership hands over to the responsive voter with the longest log, if that reaches minIndex.
+func (r *replica) transferLeadership(minIndex uint64) {
+	var successor uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if ReplicaID(id) != r.state.Self && !progress.IsLearner && r.isResponsive(ReplicaID(id)) && progress.Match >= minIndex {
+			successor, minIndex = id, progress.Match+1
+		}
+	})
+	r.markActive()
+	if successor != 0 {
+		r.raft.TransferLeader(successor)
+	}
+}
+
+func (r *replica) markActive() {
+	r.quietTickCount = 0
+	r.isIdle.Store(false)
+}
+
+// trackActivity makes a follower idle when its leader is, and wakes any replica on other traffic.
+func (r *replica) trackActivity(received *message) {
+	switch {
+	case received.getType() == raftpb.MsgHeartbeatResp:
+	case received.getType() == raftpb.MsgHeartbeat && received.IsIdle && received.From == r.leaderID:
+		r.isIdle.Store(true)
+	default:
+		r.markActive()
+	}
+}
+
+// enqueueWake is called when a router looks for the leader here, which suggests that it failed.
+func (r *replica) enqueueWake() {
+	if r.isIdle.Load() {
+		r.enqueue(func(queued *inbox) { queued.hasWake = true })
+	}
+}
+
+func (r *replica) wakeGroup() {
+	r.markActive()
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.ID != r.state.Self {
+			outbound := r.newMessage(member.ID)
+			outbound.message.Signal = signalWake
+			r.store.send(outbound)
+		}
+	}
+}
