@@ -1,0 +1,117 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"hash/crc32"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// entrySize is the size of a checkpoint with its checksum.
+	entrySize = sha256.Size + crc32.Size
+	// MaxProofSize bounds the checkpoint entries that follow the data in an encoded block.
+	MaxProofSize = 2 * entrySize
+
+	// crypto/sha256 marshals its state as this magic, the eight words, one input block and the
+	// input length. Package hash promises that later versions accept it.
+	stateMagic = "sha\x03"
+	stateSize  = len(stateMagic) + sha256.Size + sha256.BlockSize + 8
+)
+
+// Checkpoint is the internal state of SHA-256 at the end of a block.
+type Checkpoint = [sha256.Size]byte
+
+// GetCheckpoint returns the state of digest, which must come from sha256.New.
+func GetCheckpoint(digest hash.Hash) Checkpoint {
+	state, err := digest.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil {
+		panic(fmt.Sprintf("marshal SHA-256 state: %v", err))
+	}
+	return Checkpoint(state[len(stateMagic):])
+}
+
+// restoreCheckpoint sets digest to the state that it had after offset bytes.
+func restoreCheckpoint(digest hash.Hash, checkpoint Checkpoint, offset int64) {
+	state := make([]byte, stateSize)
+	copy(state[copy(state, stateMagic):], checkpoint[:])
+	binary.BigEndian.PutUint64(state[stateSize-8:], uint64(offset))
+	if err := digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(state); err != nil {
+		panic(fmt.Sprintf("unmarshal SHA-256 state: %v", err))
+	}
+}
+
+// Layout is the division of some content into blocks.
+//
+// An encoded block is the block's data followed by its proof: the checkpoint entry of its start,
+// unless it is the first block, and that of its end, unless it is the last.
+type Layout struct {
+	Fingerprint core.Fingerprint
+	Size        int64
+	BlockSize   int64
+}
+
+// GetLayout returns the layout of content in this store.
+func (s *Store) GetLayout(fingerprint core.Fingerprint, size int64) Layout {
+	return Layout{Fingerprint: fingerprint, Size: size, BlockSize: int64(s.config.BlockSize)}
+}
+
+// CountBlocks returns the number of blocks.
+func (l Layout) CountBlocks() int64 { return (l.Size + l.BlockSize - 1) / l.BlockSize }
+
+// GetDataSize returns the number of content bytes in block index.
+func (l Layout) GetDataSize(index int64) int { return int(min(l.BlockSize, l.Size-index*l.BlockSize)) }
+
+// getProofRange returns the part of the checkpoint table that is the proof of block index.
+func (l Layout) getProofRange(index int64) (offset int64, size int) {
+	first, end := max(index-1, 0), min(index+1, l.CountBlocks()-1)
+	return first * entrySize, int(end-first) * entrySize
+}
+
+// encodeEntry binds the checkpoint at the end of block index to its content and position, so that a
+// block from another file or offset cannot pass verification with its own checkpoints.
+func (l Layout) encodeEntry(index int64, checkpoint Checkpoint) (entry [entrySize]byte) {
+	input := binary.BigEndian.AppendUint64(append(l.Fingerprint[:], checkpoint[:]...), uint64((index+1)*l.BlockSize))
+	binary.BigEndian.PutUint32(entry[copy(entry[:], checkpoint[:]):], crc32.Checksum(input, castagnoli))
+	return entry
+}
+
+// SplitBlock returns the data of an encoded block and its end checkpoint, which is zero for the last.
+func (l Layout) SplitBlock(index int64, encoded []byte) (data []byte, end Checkpoint) {
+	if index < l.CountBlocks()-1 {
+		end = Checkpoint(encoded[len(encoded)-entrySize:])
+	}
+	return encoded[:l.GetDataSize(index)], end
+}
+
+// VerifyBlock returns core.ErrCorrupt unless encoded is block index of the content.
+func (l Layout) VerifyBlock(index int64, encoded []byte) error {
+	if !l.isValidBlock(index, encoded) {
+		return fmt.Errorf("%w: block %d of content %s does not match its hash", core.ErrCorrupt, index, l.Fingerprint)
+	}
+	return nil
+}
+
+func (l Layout) isValidBlock(index int64, encoded []byte) bool {
+	dataSize := l.GetDataSize(index)
+	if _, proofSize := l.getProofRange(index); len(encoded) != dataSize+proofSize {
+		return false
+	}
+	digest, proof := sha256.New(), encoded[dataSize:]
+	if index > 0 {
+		if l.encodeEntry(index-1, Checkpoint(proof)) != [entrySize]byte(proof) {
+			return false
+		}
+		restoreCheckpoint(digest, Checkpoint(proof), index*l.BlockSize)
+		proof = proof[entrySize:]
+	}
+	digest.Write(encoded[:dataSize])
+	if len(proof) == 0 {
+		return core.Fingerprint(digest.Sum(nil)) == l.Fingerprint
+	}
+	return l.encodeEntry(index, GetCheckpoint(digest)) == [entrySize]byte(proof)
+}

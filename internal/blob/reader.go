@@ -1,0 +1,163 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Reader reads the blocks of one blob. Its open file pins the bytes against deletion and
+// compaction. It is safe for concurrent use.
+type Reader struct {
+	store          *Store
+	key            Key
+	layout         Layout
+	file           vfs.File
+	offset         int64
+	referenceCount int // guarded by store.mu
+}
+
+// OpenReader returns a Reader, which the caller must close once, or core.ErrContentMissing. It
+// succeeds for a corrupt blob, whose other blocks may be intact, and for a deleted blob that
+// another Reader still pins.
+func (s *Store) OpenReader(key Key) (*Reader, error) {
+	if shared := s.shareReader(key, nil); shared != nil {
+		return shared, nil
+	}
+	var file vfs.File
+	current, err := s.accessFile(key, func(path string, row record) (err error) {
+		if err = checkFormat(formatVersion, row.Encoding); err == nil {
+			file, err = s.fs.Open(path)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	opened := &Reader{store: s, key: key, layout: s.GetLayout(key.Fingerprint, current.Size), file: file, offset: current.Offset}
+	shared := s.shareReader(key, opened)
+	if shared != opened {
+		_ = file.Close() // read-only
+	}
+	return shared, nil
+}
+
+// shareReader references the Reader of key. If there is none it registers opened, which may be nil.
+func (s *Store) shareReader(key Key, opened *Reader) *Reader {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reader := s.readers[key]
+	if reader == nil {
+		if opened == nil {
+			return nil
+		}
+		reader, s.readers[key] = opened, opened
+	}
+	reader.referenceCount++
+	return reader
+}
+
+// Close releases the pin.
+func (r *Reader) Close() {
+	r.store.mu.Lock()
+	r.referenceCount--
+	isLast := r.referenceCount == 0
+	if isLast {
+		delete(r.store.readers, r.key)
+	}
+	r.store.mu.Unlock()
+	if isLast {
+		_ = r.file.Close() // read-only
+	}
+}
+
+// Layout returns the layout of the blob.
+func (r *Reader) Layout() Layout { return r.layout }
+
+// ReadBlock returns encoded block index, verified, in buffer, whose capacity must be MaxProofSize
+// more than the block's data. On core.ErrCorrupt the blob is marked as corrupt.
+func (r *Reader) ReadBlock(index int64, buffer []byte) ([]byte, error) {
+	encoded, err := r.ReadUnverifiedBlock(index, buffer)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.layout.VerifyBlock(index, encoded); err != nil {
+		return nil, r.store.markCorrupt(r.key, err)
+	}
+	return encoded, nil
+}
+
+// ReadUnverifiedBlock is ReadBlock for a peer that calls Layout.VerifyBlock itself.
+func (r *Reader) ReadUnverifiedBlock(index int64, buffer []byte) ([]byte, error) {
+	if index < 0 || index >= r.layout.CountBlocks() {
+		return nil, fmt.Errorf("%w: blob %s of %d bytes has no block %d", core.ErrInvalid, r.key, r.layout.Size, index)
+	}
+	dataSize := r.layout.GetDataSize(index)
+	proofOffset, proofSize := r.layout.getProofRange(index)
+	encoded := buffer[:dataSize+proofSize]
+	_, err := r.file.ReadAt(encoded[:dataSize], r.offset+index*r.layout.BlockSize)
+	if err == nil && proofSize > 0 {
+		_, err = r.file.ReadAt(encoded[dataSize:], r.layout.Size+proofOffset)
+	}
+	return encoded, r.store.checkRead(r.key, err)
+}
+
+// checkRead marks the blob as corrupt if err reports a truncated file or an unreadable sector.
+func (s *Store) checkRead(key Key, err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		// Callers must not mistake the result for io.EOF, so it holds only the text of err.
+		return s.markCorrupt(key, fmt.Errorf("%w: read blob %s: %s", core.ErrCorrupt, key, err.Error()))
+	}
+	return err
+}
+
+// accessFile calls access with the file of key, again if compaction has moved the blob meanwhile.
+// It marks a blob whose file is missing or truncated as corrupt.
+func (s *Store) accessFile(key Key, access func(path string, row record) error) (record, error) {
+	for missingPath := ""; ; {
+		current, err := s.getRecord(key)
+		if err != nil {
+			return current, err
+		}
+		var path string
+		if current.Segment == 0 {
+			path = s.getFilePath(key)
+		} else {
+			path = s.getSegmentPath(current.Segment)
+		}
+		if path == missingPath {
+			return current, s.markCorrupt(key, fmt.Errorf("%w: blob %s: %s: %w", core.ErrContentMissing, key, path, fs.ErrNotExist))
+		}
+		if err := access(path, current); !errors.Is(err, fs.ErrNotExist) {
+			return current, s.checkRead(key, err)
+		}
+		missingPath = path
+	}
+}
+
+// checkFileSize returns io.EOF if the file at path ends before the data and checkpoints of row.
+func (s *Store) checkFileSize(path string, row record) error {
+	tableSize := (row.Size - 1) / int64(s.config.BlockSize) * entrySize
+	info, err := s.fs.Stat(path)
+	if err == nil && info.Size() < row.Offset+row.Size+tableSize {
+		return io.EOF
+	}
+	return err
+}
+
+// markCorrupt adds the blob to ListCorrupt and returns cause.
+func (s *Store) markCorrupt(key Key, cause error) error {
+	return errors.Join(cause, s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
+		if marked := current; !current.Corrupt {
+			s.config.Logger.Error("blob is corrupt", "blob", key, "error", cause)
+			marked.Corrupt = true
+			t.replaceRecord(key, &current, &marked)
+		}
+	}))
+}

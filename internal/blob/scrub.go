@@ -1,0 +1,70 @@
+package blob
+
+import (
+	"context"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// minScrubCost is the least number of bytes that a read is charged, which bounds reads per second.
+const minScrubCost = 64 << 10
+
+func (s *Store) runScrubber(ctx context.Context) {
+	for core.Sleep(ctx, s.config.ScrubInterval) {
+		if err := s.scrubBlobs(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("scrub failed", "error", err)
+		}
+	}
+}
+
+// scrubBlobs verifies the blobs from the saved cursor to the end of the catalog. It sleeps about
+// once per second and then saves the cursor, so that restarts do not starve the last keys.
+func (s *Store) scrubBlobs(ctx context.Context) error {
+	cursor := s.getState().ScrubCursor
+	saveCursor := func(t *transaction) error {
+		t.state.ScrubCursor = cursor
+		return nil
+	}
+	var delay time.Duration
+	paceRead := func(size int) error {
+		cost := max(size, min(minScrubCost, s.config.BlockSize))
+		if delay += time.Duration(cost) * time.Second / time.Duration(s.config.ScrubBytesPerSecond); delay < time.Second || !core.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+		delay = 0
+		return s.updateCatalog(saveCursor)
+	}
+	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
+	err := s.visitBlobs(cursor, func(key Key) error {
+		if err := s.verifyBlob(key, buffer, paceRead); err != nil && !IsLost(err) && ctx.Err() == nil {
+			s.config.Logger.Warn("scrub skipped a blob", "blob", key, "error", err)
+		}
+		cursor = key
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	cursor = Key{}
+	return s.updateCatalog(saveCursor)
+}
+
+// verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each.
+func (s *Store) verifyBlob(key Key, buffer []byte, afterRead func(size int) error) error {
+	reader, err := s.OpenReader(key)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for index := range reader.layout.CountBlocks() {
+		encoded, err := reader.ReadBlock(index, buffer)
+		if err != nil {
+			return err
+		}
+		if err := afterRead(len(encoded)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// The kind of a segment is the lowest bit of its number. Recovery replays only log segments.
+const (
+	logSegment       = 0
+	compactedSegment = 1
+)
+
+// segmentLog appends small blobs to the active segment, with group commit.
+type segmentLog struct {
+	mu    sync.Mutex
+	queue []*putRequest
+
+	lock          ioLock   // held by the leader of a batch; guards the fields below
+	file          vfs.File // nil if no segment is active
+	segment       uint64
+	offset        int64
+	allocatedSize int64
+	buffer        []byte
+}
+
+type putRequest struct {
+	header header
+	data   []byte
+	result chan error
+}
+
+// Put stores a durable, pending blob of at most SmallLimit bytes, with one serial fsync. The caller
+// vouches that data matches key.Fingerprint, and never repeats a key.
+func (s *Store) Put(key Key, data []byte) (core.Epoch, error) {
+	if len(data) == 0 || len(data) > s.config.SmallLimit {
+		return 0, fmt.Errorf("%w: small blob has %d bytes, expected 1 to %d", core.ErrInvalid, len(data), s.config.SmallLimit)
+	}
+	request := &putRequest{header: header{key: key, size: int64(len(data))}, data: data, result: make(chan error, 1)}
+	s.log.mu.Lock()
+	s.log.queue = append(s.log.queue, request)
+	s.log.mu.Unlock()
+	// The caller that gets the lock commits for all, so an uncontended Put needs no goroutine switch.
+	for {
+		select {
+		case err := <-request.result:
+			return request.header.epoch, err
+		case s.log.lock <- struct{}{}:
+			if len(request.result) == 0 {
+				batch, size := s.log.takeBatch(s.config.SegmentSize / 8)
+				err := classifyWriteError(s.commitBatch(batch, size))
+				for _, member := range batch {
+					member.result <- err
+				}
+			}
+			s.log.lock.release()
+		}
+	}
+}
+
+// takeBatch dequeues requests until their records reach sizeLimit.
+func (l *segmentLog) takeBatch(sizeLimit int64) (batch []*putRequest, size int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	count := 0
+	for ; count < len(l.queue) && size <= sizeLimit; count++ {
+		size += headerSize + l.queue[count].header.size
+	}
+	batch, l.queue = l.queue[:count], append([]*putRequest(nil), l.queue[count:]...)
+	return batch, size
+}
+
+func (s *Store) commitBatch(batch []*putRequest, size int64) error {
+	log := &s.log
+	if err := s.admitWrite(size); err != nil {
+		return err
+	}
+	if log.file == nil || log.offset >= s.config.SegmentSize {
+		if err := s.startSegment(); err != nil {
+			return err
+		}
+	}
+	log.buffer = log.buffer[:0]
+	for _, request := range batch {
+		request.header.epoch = s.config.Epochs.Now()
+		log.buffer = append(request.header.appendTo(log.buffer), request.data...)
+	}
+	// An fdatasync that overwrites allocated blocks needs no journal commit, so a small batch that
+	// extends the file also writes zeros for its successors. For a large batch, writing every byte
+	// twice would cost more than the journal commit. See journal/small-blobs.md.
+	if padding := s.config.SegmentSize / 64; log.offset+size > log.allocatedSize && size < padding/8 {
+		log.buffer = append(log.buffer, make([]byte, padding)...)
+	}
+	if _, err := log.file.WriteAt(log.buffer, log.offset); err != nil {
+		// A later, shorter batch would leave client data where recovery expects a header.
+		return errors.Join(err, s.abandonSegment())
+	}
+	if err := s.checkSync(log.file.SyncData()); err != nil {
+		return err
+	}
+	log.allocatedSize = max(log.allocatedSize, log.offset+int64(len(log.buffer)))
+	// This transaction needs no sync, because recovery repeats it from the segment.
+	return s.updateCatalog(func(t *transaction) error {
+		for _, request := range batch {
+			log.offset = t.insertLogRecord(log.segment, log.offset, request.header)
+		}
+		return nil
+	})
+}
+
+// insertLogRecord catalogs the record at offset, advances the tail and returns the record's end.
+func (t *transaction) insertLogRecord(segment uint64, offset int64, h header) int64 {
+	t.replaceRecord(h.key, nil, &record{Size: h.size, Epoch: h.epoch, Pending: true, Segment: segment, Offset: offset + headerSize})
+	t.state.TailSegment, t.state.TailOffset = segment, offset+headerSize+h.size
+	return t.state.TailOffset
+}
+
+func (s *Store) startSegment() (err error) {
+	if err := s.log.closeSegment(); err != nil {
+		return err
+	}
+	s.log.segment, s.log.file, err = s.createSegment(logSegment)
+	return err
+}
+
+// createSegment returns a new segment whose directory entry is durable.
+func (s *Store) createSegment(kind uint64) (uint64, vfs.File, error) {
+	segment := s.lastSegment.Add(2)&^1 | kind
+	path := s.getSegmentPath(segment)
+	file, err := s.fs.Create(path, writeCategory)
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := s.syncDirectory(s.fs.PathDir(path)); err != nil {
+		return 0, nil, errors.Join(err, file.Close(), s.removeFile(path))
+	}
+	return segment, file, nil
+}
+
+// abandonSegment closes the active segment, and removes it if it has no record.
+func (s *Store) abandonSegment() error {
+	segment, isEmpty := s.log.segment, s.log.offset == 0
+	err := s.log.closeSegment()
+	if isEmpty {
+		err = errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
+	}
+	return err
+}
+
+func (l *segmentLog) closeSegment() error {
+	if l.file == nil {
+		return nil
+	}
+	file := l.file
+	l.file, l.segment, l.offset, l.allocatedSize = nil, 0, 0, 0
+	return file.Close()
+}

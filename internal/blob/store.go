@@ -1,0 +1,189 @@
+// Package blob stores immutable blobs on one node's disk.
+//
+// A small blob is a record in a shared segment, and a large one has its own file. A catalog in
+// Pebble maps each Key to its bytes. docs/blob-store.md has the formats. The invariants are:
+//
+//   - A blob is durable, and pending, when Put or Writer.Seal returns.
+//   - Bytes are synced before a catalog row names them, and are removed only after the removal of
+//     that row is synced.
+//   - After a crash, Open either catalogs or removes every file, without scanning the catalog.
+//   - After a failed fsync, the store acknowledges no further write.
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Config holds the dependencies of a Store and its tunables, for which zero selects the default.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// DB holds the catalog, in the keys that start with 'b'.
+	DB     *pebble.DB
+	Epochs *core.EpochClock
+	Logger *slog.Logger
+	// OnFatal is called once, after the first failed fsync.
+	OnFatal func(error)
+
+	// BlockSize is the unit of verification and transfer: a multiple of 64 that is equal on all
+	// nodes and never changes. The default is 1 MiB.
+	BlockSize int
+	// SmallLimit is the largest blob that a segment holds. BlockSize is its default and its cap.
+	SmallLimit int
+	// SegmentSize is the size at which a segment is closed. The default is 32 MiB.
+	SegmentSize int64
+	// ReserveBytes is the free space that new blobs leave for Pebble and for compaction. The
+	// default is an eighth of the disk, up to 2 GiB.
+	ReserveBytes int64
+	// ScrubBytesPerSecond paces the scrubber. The default, 8 MB/s, covers 9 TB in 13 days.
+	ScrubBytesPerSecond int64
+	// ScrubInterval is the delay before each pass of the scrubber. The default is 10 minutes.
+	ScrubInterval time.Duration
+}
+
+// Store is the blob store of one node. It is safe for concurrent use.
+type Store struct {
+	config     Config
+	fs         vfs.FS
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	fatalError atomic.Pointer[error]
+
+	log               segmentLog
+	lastSegment       atomic.Uint64
+	unsealedBytes     atomic.Int64
+	compactionTrigger chan struct{}
+
+	// These locks are held across I/O. Their order is compactionLock, log.lock, catalogLock.
+	compactionLock ioLock
+	catalogLock    ioLock
+
+	mu       sync.Mutex
+	state    catalogState            // written under catalogLock and mu
+	segments map[uint64]segmentUsage // written under catalogLock and mu
+	readers  map[Key]*Reader
+	uploads  map[string]struct{} // the file names of open Writers
+}
+
+// ioLock is a mutex whose waiters count as blocked for testing/synctest.
+type ioLock chan struct{}
+
+func (l ioLock) acquire() { l <- struct{}{} }
+func (l ioLock) release() { <-l }
+
+// Open creates or recovers the store in config.Directory.
+func Open(config Config) (*Store, error) {
+	config.BlockSize = cmp.Or(config.BlockSize, 1<<20)
+	config.SmallLimit = min(cmp.Or(config.SmallLimit, config.BlockSize), config.BlockSize)
+	config.SegmentSize = cmp.Or(config.SegmentSize, 32<<20)
+	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8e6)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, 10*time.Minute)
+	if config.BlockSize < 0 || config.BlockSize%64 != 0 {
+		return nil, fmt.Errorf("%w: BlockSize %d is not a positive multiple of 64", core.ErrInvalid, config.BlockSize)
+	}
+	s := &Store{
+		config:            config,
+		fs:                config.FS,
+		log:               segmentLog{lock: make(ioLock, 1)},
+		compactionTrigger: make(chan struct{}, 1),
+		compactionLock:    make(ioLock, 1),
+		catalogLock:       make(ioLock, 1),
+		segments:          map[uint64]segmentUsage{},
+		readers:           map[Key]*Reader{},
+		uploads:           map[string]struct{}{},
+	}
+	if err := s.recoverState(); err != nil {
+		return nil, fmt.Errorf("open blob store %s: %w", config.Directory, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	s.triggerCompaction()
+	s.background.Go(func() { s.runCompactor(ctx) })
+	s.background.Go(func() { s.runScrubber(ctx) })
+	return s, nil
+}
+
+// Close stops the background work. All other calls must have returned; Config.DB stays open.
+func (s *Store) Close() error {
+	s.cancel()
+	s.background.Wait()
+	s.log.lock.acquire()
+	defer s.log.lock.release()
+	return s.log.closeSegment()
+}
+
+// BlockSize returns the effective Config.BlockSize.
+func (s *Store) BlockSize() int { return s.config.BlockSize }
+
+// SmallLimit returns the effective Config.SmallLimit.
+func (s *Store) SmallLimit() int { return s.config.SmallLimit }
+
+// GetUsage returns the store's totals in constant time.
+func (s *Store) GetUsage() Usage {
+	usage := s.getState().Totals
+	usage.ContentBytes += s.unsealedBytes.Load()
+	s.mu.Lock()
+	usage.UploadCount = int64(len(s.uploads))
+	s.mu.Unlock()
+	if disk, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
+		usage.CapacityBytes, usage.FreeBytes = int64(disk.TotalBytes), s.subtractReserve(disk)
+	}
+	return usage
+}
+
+// Confirm clears the pending state of the blobs that exist. A crash may undo it.
+func (s *Store) Confirm(keys []Key) error {
+	return s.updateRecords(keys, func(t *transaction, key Key, current record) {
+		confirmed := current
+		confirmed.Pending = false
+		t.replaceRecord(key, &current, &confirmed)
+	})
+}
+
+// Delete durably removes the blobs that exist. Open Readers keep their bytes.
+func (s *Store) Delete(keys []Key) error {
+	var files []Key
+	err := s.updateRecords(keys, func(t *transaction, key Key, current record) {
+		t.replaceRecord(key, &current, nil)
+		if current.Segment == 0 {
+			t.setRow(encodeRowKey(tableUnlink, key), nil)
+			files = append(files, key)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	// The sync is needed for absent keys too: a concurrent Delete is visible before it is durable.
+	if err := s.syncCatalog(); err != nil {
+		return err
+	}
+	s.triggerCompaction()
+	return s.unlinkFiles(files)
+}
+
+// CheckPresence returns nil if the blob is in the catalog, is not known to be corrupt and has a file
+// of sufficient length. It returns core.ErrContentMissing or core.ErrCorrupt if that is not so.
+func (s *Store) CheckPresence(key Key) error {
+	current, err := s.accessFile(key, s.checkFileSize)
+	if err == nil && current.Corrupt {
+		return fmt.Errorf("%w: blob %s failed verification", core.ErrCorrupt, key)
+	}
+	return err
+}
+
+// IsLost reports whether err means that a blob is definitely absent or damaged.
+func IsLost(err error) bool {
+	return errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt)
+}

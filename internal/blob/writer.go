@@ -1,0 +1,191 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// deferredBlockCount blocks of an upload stay in the page cache before writeback starts, so a
+	// duplicate of up to that size is discarded without reaching the disk.
+	deferredBlockCount = 64
+	// writebackBlockCount bounds the blocks of one upload in the device's queue, and thereby the
+	// delay that the upload adds to the fsync of a small blob.
+	writebackBlockCount = 2
+)
+
+// Writer is an unsealed large blob. It is not safe for concurrent use, and after an error it can
+// only be closed.
+type Writer struct {
+	store         *Store
+	name          string
+	file          vfs.File
+	size          int64
+	writebackSize int64
+	checkpoints   []Checkpoint
+	isFinished    bool
+}
+
+// CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
+func (s *Store) CreateWriter(expectedSize int64) (*Writer, error) {
+	if err := s.admitWrite(max(expectedSize, 1)); err != nil {
+		return nil, err
+	}
+	w := &Writer{store: s, name: core.NewID[core.BlobID]().String()}
+	s.mu.Lock()
+	s.uploads[w.name] = struct{}{}
+	s.mu.Unlock()
+	var err error
+	if w.file, err = s.fs.Create(w.getPath(), writeCategory); err != nil {
+		return nil, errors.Join(classifyWriteError(err), w.removeUpload())
+	}
+	return w, nil
+}
+
+func (w *Writer) getPath() string { return w.store.joinPath(uploadDirectory, w.name) }
+
+// AppendBlock writes the next block, given the checkpoint at its end. Only the last block may be
+// shorter than BlockSize, and its checkpoint is ignored.
+func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
+	blockSize := w.store.config.BlockSize
+	if w.isFinished || w.size%int64(blockSize) != 0 || len(data) == 0 || len(data) > blockSize {
+		return fmt.Errorf("%w: cannot append %d bytes at offset %d with BlockSize %d", core.ErrInvalid, len(data), w.size, blockSize)
+	}
+	if err := w.store.admitWrite(int64(len(data))); err != nil {
+		return err
+	}
+	if _, err := w.file.WriteAt(data, w.size); err != nil {
+		return classifyWriteError(err)
+	}
+	w.size += int64(len(data))
+	w.store.unsealedBytes.Add(int64(len(data)))
+	if w.checkpoints = append(w.checkpoints, end); len(w.checkpoints) > deferredBlockCount {
+		return w.StartWriteback()
+	}
+	return nil
+}
+
+// StartWriteback sends the appended blocks to the disk, a few at a time. It makes nothing durable.
+func (w *Writer) StartWriteback() error {
+	step := int64(writebackBlockCount * w.store.config.BlockSize)
+	for w.writebackSize+step <= w.size {
+		w.writebackSize += step
+		isFullSync, err := w.file.SyncTo(w.writebackSize)
+		if err := w.store.checkSync(err); err != nil {
+			return err
+		}
+		if isFullSync {
+			w.writebackSize = w.size
+		}
+	}
+	return nil
+}
+
+// Seal makes the appended bytes a durable, pending blob. The caller vouches that they match
+// key.Fingerprint. A further call with a new key.ID creates another blob from the same bytes, even
+// if the first was deleted.
+func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
+	if size != w.size || size == 0 {
+		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.size, size)
+	}
+	s, path, unlinkRow := w.store, w.store.getFilePath(key), encodeRowKey(tableUnlink, key)
+	// The unlink row is durable before the link exists, so a crash cannot orphan the file.
+	var group errgroup.Group
+	group.Go(func() error { return s.checkSync(s.config.DB.Set(unlinkRow, nil, pebble.Sync)) })
+	err := errors.Join(w.finishFile(key.Fingerprint), group.Wait())
+	if err == nil {
+		err = s.fs.Link(w.getPath(), path)
+	}
+	if err == nil {
+		err = s.syncDirectory(s.fs.PathDir(path))
+	}
+	if err != nil {
+		return 0, errors.Join(classifyWriteError(err), s.unlinkFiles([]Key{key}))
+	}
+	epoch := s.config.Epochs.Now()
+	err = s.updateCatalog(func(t *transaction) error {
+		t.deleteRow(unlinkRow)
+		t.replaceRecord(key, nil, &record{Size: size, Epoch: epoch, Pending: true})
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return epoch, s.syncCatalog()
+}
+
+// finishFile appends the checkpoint table and the header, and syncs the file. The header has no
+// blob ID or epoch, because several blobs may be links to this file.
+func (w *Writer) finishFile(fingerprint core.Fingerprint) error {
+	if w.isFinished {
+		return nil
+	}
+	layout := w.store.GetLayout(fingerprint, w.size)
+	trailer := make([]byte, 0, len(w.checkpoints)*entrySize+headerSize)
+	for index, checkpoint := range w.checkpoints[:len(w.checkpoints)-1] {
+		entry := layout.encodeEntry(int64(index), checkpoint)
+		trailer = append(trailer, entry[:]...)
+	}
+	trailer = header{key: Key{Fingerprint: fingerprint}, size: w.size}.appendTo(trailer)
+	if _, err := w.file.WriteAt(trailer, w.size); err != nil {
+		return err
+	}
+	if err := w.StartWriteback(); err != nil {
+		return err
+	}
+	if err := w.store.checkSync(w.file.Sync()); err != nil {
+		return err
+	}
+	w.isFinished, w.checkpoints = true, nil
+	w.store.unsealedBytes.Add(-w.size)
+	return nil
+}
+
+// Close removes the unsealed bytes. Sealed blobs remain. It must be called exactly once.
+func (w *Writer) Close() error {
+	if !w.isFinished {
+		w.store.unsealedBytes.Add(-w.size)
+	}
+	return errors.Join(w.file.Close(), w.removeUpload())
+}
+
+func (w *Writer) removeUpload() error {
+	err := w.store.removeFile(w.getPath())
+	w.store.mu.Lock()
+	defer w.store.mu.Unlock()
+	delete(w.store.uploads, w.name)
+	return err
+}
+
+// unlinkFiles removes the files of keys, and then their rows in tableUnlink.
+func (s *Store) unlinkFiles(keys []Key) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	directories := map[string]struct{}{}
+	for _, key := range keys {
+		path := s.getFilePath(key)
+		if err := s.removeFile(path); err != nil {
+			return err
+		}
+		directories[s.fs.PathDir(path)] = struct{}{}
+	}
+	// Without this sync, a crash could restore a file and keep the removal of its row.
+	for directory := range directories {
+		if err := s.syncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return s.updateCatalog(func(t *transaction) error {
+		for _, key := range keys {
+			t.deleteRow(encodeRowKey(tableUnlink, key))
+		}
+		return nil
+	})
+}
