@@ -1,0 +1,140 @@
+package content
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// A block leaves the cache at most cacheLifetime plus cacheExpiryInterval after it was fetched.
+	cacheLifetime       = 5 * time.Minute
+	cacheExpiryInterval = time.Minute
+	// cacheEntryOverhead approximates the memory of an entry beyond its data.
+	cacheEntryOverhead = 320
+)
+
+type blockKey struct {
+	fingerprint core.Fingerprint
+	index       int64
+}
+
+type cacheEntry struct {
+	block     *buffer // not pooled
+	expiresAt time.Time
+}
+
+// flight is a fetch in progress.
+type flight struct {
+	done       chan struct{}
+	hasWaiters bool
+	block      *buffer // not pooled; nil after a failure
+}
+
+// blockCache holds verified blocks, and merges concurrent fetches of one block.
+//
+// A block of a large file is admitted only when it is requested again while it is in history, which
+// spans as many bytes as the cache. So a scan neither evicts anything nor pays for a copy.
+type blockCache struct {
+	capacity int64
+
+	mu          sync.Mutex
+	entries     *simplelru.LRU[blockKey, cacheEntry]
+	size        int64
+	history     *simplelru.LRU[blockKey, int64]
+	historySize int64
+	flights     map[blockKey]*flight
+}
+
+func getCacheCost(block *buffer) int64 { return int64(len(block.data)) + cacheEntryOverhead }
+
+func newBlockCache(capacity int64) *blockCache {
+	c := &blockCache{capacity: capacity, flights: map[blockKey]*flight{}}
+	// NewLRU fails only for a size below 1.
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, entry cacheEntry) { c.size -= getCacheCost(entry.block) })
+	c.history, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, cost int64) { c.historySize -= cost })
+	return c
+}
+
+// fetchCachedBlock is fetchBlock through the cache.
+func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, error) {
+	cache, key := f.service.cache, blockKey{fingerprint: f.layout.Fingerprint, index: index}
+	block, isLeader := cache.lookUpBlock(ctx, key)
+	if block != nil {
+		return block, nil
+	}
+	block, err := f.fetchBlock(ctx, index)
+	if isLeader {
+		cache.finishFlight(key, block, f.layout.CountBlocks() == 1)
+	}
+	return block, err
+}
+
+// lookUpBlock returns the block from the cache or from the fetch in progress. If there is neither,
+// the caller becomes the leader of a new flight, and must call finishFlight.
+func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey) (block *buffer, isLeader bool) {
+	c.mu.Lock()
+	entry, isCached := c.entries.Get(key)
+	current := c.flights[key]
+	if current != nil {
+		current.hasWaiters = true
+	} else if isLeader = !isCached; isLeader {
+		c.flights[key] = &flight{done: make(chan struct{})}
+	}
+	c.mu.Unlock()
+	if current == nil {
+		return entry.block, isLeader
+	}
+	select {
+	case <-current.done:
+		return current.block, false
+	case <-ctx.Done():
+		return nil, false
+	}
+}
+
+// finishFlight publishes a copy of block, which is nil after a failure. isHot bypasses history.
+func (c *blockCache) finishFlight(key blockKey, block *buffer, isHot bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	finished := c.flights[key]
+	defer close(finished.done)
+	defer delete(c.flights, key)
+	if block == nil {
+		return
+	}
+	cost := getCacheCost(block)
+	if !c.history.Remove(key) && !finished.hasWaiters && (!isHot || cost > c.capacity) {
+		c.history.Add(key, cost)
+		for c.historySize += cost; c.historySize > c.capacity; {
+			c.history.RemoveOldest()
+		}
+		return
+	}
+	c.mu.Unlock()
+	finished.block = &buffer{data: slices.Clone(block.data)}
+	c.mu.Lock()
+	c.entries.Add(key, cacheEntry{block: finished.block, expiresAt: time.Now().Add(cacheLifetime)})
+	for c.size += cost; c.size > c.capacity; {
+		c.entries.RemoveOldest()
+	}
+}
+
+func (c *blockCache) runExpiry(ctx context.Context) {
+	for core.Sleep(ctx, cacheExpiryInterval) {
+		now := time.Now()
+		c.mu.Lock()
+		for _, key := range c.entries.Keys() {
+			if entry, _ := c.entries.Peek(key); now.After(entry.expiresAt) {
+				c.entries.Remove(key)
+			}
+		}
+		c.mu.Unlock()
+	}
+}

@@ -1,0 +1,185 @@
+package content
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// copysetWidth is the number of nodes among which a node's blobs get their next replica. See
+	// journal/copyset-width.md.
+	copysetWidth = 128
+	// maxPlacementAttempts bounds the nodes that one write tries.
+	maxPlacementAttempts = 8
+	// maxSampleCount bounds the random draws for one choice, before a scan of all members.
+	maxSampleCount = 8
+)
+
+// placement chooses the nodes that receive and serve replicas.
+type placement struct {
+	self    core.NodeID
+	members core.Membership
+	peers   *peerTable
+
+	mu       sync.Mutex
+	changed  <-chan struct{} // identifies the membership from which copysets was computed
+	copysets map[core.NodeID][]*core.Member
+}
+
+// getMember treats an unknown node as an active one that is its own host.
+func (p *placement) getMember(node core.NodeID) core.Member {
+	if member, ok := p.members.GetMember(node); ok {
+		return member
+	}
+	return core.Member{ID: node, Host: node.String()}
+}
+
+// newWriteSelector returns preferred in order, and then nodes for a blob of size bytes. Those never
+// share a host with an active attempt or with keep.
+func (p *placement) newWriteSelector(size int64, preferred []core.NodeID, keep []core.Location) nodeSelector {
+	var tried []core.NodeID
+	return func(active []core.NodeID) (node core.NodeID, ok bool) {
+		if len(tried) < len(preferred) {
+			node, ok = preferred[len(tried)], true
+		} else if len(tried) < maxPlacementAttempts {
+			var holders []core.Member
+			for _, location := range keep {
+				holders = append(holders, p.getMember(location.Node))
+			}
+			for _, node := range active {
+				holders = append(holders, p.getMember(node))
+			}
+			node, ok = p.chooseNode(size, holders, tried)
+		}
+		if ok {
+			tried = append(tried, node)
+		}
+		return node, ok
+	}
+}
+
+// newUploadSelector is newWriteSelector with a preference for the local disk, if it is healthy.
+func (p *placement) newUploadSelector(size int64) nodeSelector {
+	var preferred []core.NodeID
+	if state := p.peers.getState(p.self); p.getMember(p.self).Role == core.Active && !state.isSlow() && !state.isFull() {
+		preferred = append(preferred, p.self)
+	}
+	return p.newWriteSelector(size, preferred, nil)
+}
+
+// chooseNode takes the better of two random healthy nodes from the copyset of holders[0].
+func (p *placement) chooseNode(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+	anchor := p.getMember(p.self)
+	if len(holders) > 0 {
+		anchor = holders[0]
+	}
+	isAllowed := func(member *core.Member) bool {
+		return member.Role == core.Active && !slices.Contains(tried, member.ID) &&
+			!slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.Host == member.Host })
+	}
+	var choices []*core.Member
+	copyset := p.getCopyset(anchor)
+	for count := 0; count < maxSampleCount && len(choices) < 2 && len(copyset) > 0; count++ {
+		if member := copyset[rand.IntN(len(copyset))]; isAllowed(member) && p.getPenalty(member, size) == 0 {
+			choices = append(choices, member)
+		}
+	}
+	if len(choices) > 0 {
+		return slices.MaxFunc(choices, func(a, b *core.Member) int { return cmp.Compare(p.getWeight(a), p.getWeight(b)) }).ID, true
+	}
+	// The view may be stale, so even a node that appears to be dead or full is tried before a refusal.
+	members, _ := p.members.ListMembers()
+	for _, index := range rand.Perm(len(members)) {
+		if isAllowed(&members[index]) {
+			choices = append(choices, &members[index])
+		}
+	}
+	if len(choices) == 0 {
+		return 0, false
+	}
+	getCost := func(member *core.Member) int {
+		return 2*p.getPenalty(member, size) + countTrue(member.Zone == anchor.Zone)
+	}
+	return slices.MinFunc(choices, func(a, b *core.Member) int { return getCost(a) - getCost(b) }).ID, true
+}
+
+// getPenalty counts the reasons to expect that member fails to store size bytes.
+func (p *placement) getPenalty(member *core.Member, size int64) int {
+	state := p.peers.getState(member.ID)
+	return countTrue(!member.AcceptsReplicas(), state.isSlow(), state.isFull(), member.CapacityBytes > 0 && member.FreeBytes < max(size, 1))
+}
+
+func (p *placement) getWeight(member *core.Member) float64 {
+	return float64(member.FreeBytes+1) / float64(p.peers.getState(member.ID).load+1)
+}
+
+// getCopyset returns the active nodes with the lowest pair hashes, among those in other zones if
+// there are any, and otherwise among those on other hosts.
+func (p *placement) getCopyset(anchor core.Member) []*core.Member {
+	members, changed := p.members.ListMembers()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.copysets == nil || changed != p.changed {
+		p.changed, p.copysets = changed, map[core.NodeID][]*core.Member{}
+	}
+	copyset, ok := p.copysets[anchor.ID]
+	if !ok {
+		copyset = computeCopyset(anchor, members, copysetWidth)
+		p.copysets[anchor.ID] = copyset
+	}
+	return copyset
+}
+
+func computeCopyset(anchor core.Member, members []core.Member, width int) []*core.Member {
+	var candidates []*core.Member
+	for index := range members {
+		if member := &members[index]; member.Role == core.Active && member.Host != anchor.Host {
+			candidates = append(candidates, member)
+		}
+	}
+	if slices.ContainsFunc(candidates, func(member *core.Member) bool { return member.Zone != anchor.Zone }) {
+		candidates = slices.DeleteFunc(candidates, func(member *core.Member) bool { return member.Zone == anchor.Zone })
+	}
+	// The hash is symmetric, so two nodes tend to choose each other, which keeps the number of pairs
+	// that share data low. A join or a removal changes at most one node of a copyset.
+	hashPair := func(member *core.Member) uint64 {
+		return rand.NewPCG(uint64(min(anchor.ID, member.ID)), uint64(max(anchor.ID, member.ID))).Uint64()
+	}
+	slices.SortFunc(candidates, func(a, b *core.Member) int { return cmp.Compare(hashPair(a), hashPair(b)) })
+	return slices.Clone(candidates[:min(len(candidates), width)])
+}
+
+// newReadSelector returns the nodes of replicas: responsive ones first, then the nearest, then the
+// least loaded.
+func (p *placement) newReadSelector(replicas []core.Location) nodeSelector {
+	self := p.getMember(p.self)
+	getCost := func(location core.Location) int {
+		member, state := p.getMember(location.Node), p.peers.getState(location.Node)
+		isRemote := member.ID != self.ID
+		return countTrue(state.isSlow(), isRemote && member.Liveness != core.Alive, member.Role == core.Removed)<<24 +
+			countTrue(isRemote, member.Host != self.Host, member.Zone != self.Zone)<<20 + state.load
+	}
+	remaining := slices.Clone(replicas)
+	rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
+	return func([]core.NodeID) (core.NodeID, bool) {
+		if len(remaining) == 0 {
+			return 0, false
+		}
+		node := slices.MinFunc(remaining, func(a, b core.Location) int { return getCost(a) - getCost(b) }).Node
+		remaining = slices.DeleteFunc(remaining, func(location core.Location) bool { return location.Node == node })
+		return node, true
+	}
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,71 @@
+package content
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Replicate creates one verified, durable, pending copy of content on a host that has none of keep.
+// That host pulls each block from any replica that has it intact. The error is
+// core.ErrContentMissing if every replica definitely lacks some block, and otherwise
+// core.ErrNoSpace or core.ErrUnavailable.
+func (s *Service) Replicate(ctx context.Context, content core.Content, keep []core.Location) (core.Location, core.Epoch, error) {
+	return s.replicateContent(ctx, pullSource{Content: content}, keep)
+}
+
+// ReplicateInBackground is Replicate at a rate that leaves the target's disk to client traffic.
+func (s *Service) ReplicateInBackground(ctx context.Context, content core.Content, keep []core.Location) (core.Location, core.Epoch, error) {
+	return s.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep)
+}
+
+func (s *Service) replicateContent(ctx context.Context, source pullSource, keep []core.Location) (core.Location, core.Epoch, error) {
+	copyBlob := s.copyLargeBlob
+	if s.isSmall(source.Content.Size) {
+		copyBlob = s.copySmallBlob
+	}
+	sealed, err := copyBlob(ctx, source, s.placement.newWriteSelector(source.Content.Size, nil, keep))
+	if err != nil {
+		return core.Location{}, 0, fmt.Errorf("replicate content %s: %w", source.Content.Fingerprint, err)
+	}
+	return sealed.location, sealed.epoch, nil
+}
+
+func (s *Service) copySmallBlob(ctx context.Context, source pullSource, selectNode nodeSelector) (sealedBlob, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	outcomes, err := hedge[outcome[sealedBlob]]{
+		requiredCount: 1,
+		delay:         maxHedgeDelay,
+		selectNode:    selectNode,
+		attempt: func(ctx context.Context, node core.NodeID) (outcome[sealedBlob], error) {
+			sealed, err := s.putBlob(ctx, node, source.Content.Fingerprint, putRequest{Source: source})
+			if isMissing(err) {
+				return outcome[sealedBlob]{err: err}, nil // final: another target would find the same
+			}
+			return outcome[sealedBlob]{result: sealed}, err
+		},
+	}.run(ctx, s.peers)
+	if err != nil {
+		return sealedBlob{}, err
+	}
+	return outcomes[0].result, outcomes[0].err
+}
+
+func (s *Service) copyLargeBlob(ctx context.Context, source pullSource, selectNode nodeSelector) (sealedBlob, error) {
+	sessions, err := s.openSessions(ctx, 1, source.Content.Size, selectNode)
+	if err != nil {
+		return sealedBlob{}, err
+	}
+	defer closeSessions(sessions)
+	return sessions[0].copyBlob(ctx, source)
+}
+
+// copyBlob fills an empty session from source and seals it.
+func (s *session) copyBlob(ctx context.Context, source pullSource) (sealedBlob, error) {
+	if _, err := s.callCommand(ctx, uploadCommand{Kind: commandPull, Source: source}); err != nil {
+		return sealedBlob{}, err
+	}
+	return s.sealBlob(ctx, source.Content.Fingerprint, source.Content.Size)
+}

@@ -1,0 +1,172 @@
+// Package content moves file bytes between nodes: it stages and seals uploads on two hosts, reads
+// and copies replicas, and checks that they exist.
+//
+// It never decides that a blob is live or dead. Every blob that it seals is pending, so one that a
+// failed or hedged attempt leaves behind is removed by the resolver. Bytes are hashed by the node
+// that receives them from a client, and verified by the node that consumes them.
+package content
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wutong-build/dedupvol/internal/blob"
+	"github.com/wutong-build/dedupvol/internal/codec"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/rpc"
+)
+
+const (
+	// progressTimeout ends a call, or a transfer in which no block arrives.
+	progressTimeout = 10 * time.Second
+	// stallDelay is the time after which a bulk transfer continues on another host.
+	stallDelay = time.Second
+	// A host drops the upload or the pin of a peer that is silent for idleTimeout. A live peer
+	// sends a frame every keepaliveInterval.
+	idleTimeout       = 30 * time.Second
+	keepaliveInterval = 5 * time.Second
+)
+
+var (
+	probeMethod     = rpc.NewMethod[keysRequest, probeResponse]("content.Probe")
+	deleteMethod    = rpc.NewMethod[keysRequest, codec.Empty]("content.Delete")
+	putMethod       = rpc.NewMethod[putRequest, putResponse]("content.Put")
+	getBlockMethod  = rpc.NewMethod[blockRequest, blockResponse]("content.GetBlock")
+	readBlockMethod = rpc.NewStreamMethod[blockRequest]("content.ReadBlock")
+	uploadMethod    = rpc.NewStreamMethod[uploadRequest]("content.Upload")
+	pinMethod       = rpc.NewStreamMethod[blob.Key]("content.Pin")
+
+	errClosed = fmt.Errorf("%w: the node is shutting down", core.ErrUnavailable)
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Store    *blob.Store
+	Endpoint *rpc.Endpoint
+	Members  core.Membership
+	Logger   *slog.Logger
+	// CacheBytes bounds the cache of verified blocks. Zero disables it.
+	CacheBytes int64
+}
+
+// Service is the data plane of one node. It is safe for concurrent use.
+type Service struct {
+	store         *blob.Store
+	endpoint      *rpc.Endpoint
+	logger        *slog.Logger
+	self          core.NodeID
+	peers         *peerTable
+	placement     *placement
+	cache         *blockCache
+	probes        probeQueues
+	repairLimiter *rate.Limiter
+	sealLatency   latencyEstimator
+	readLatency   latencyEstimator
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	mu     sync.RWMutex // orders tasks.Add before cancel
+	tasks  sync.WaitGroup
+}
+
+// New returns a Service and registers its handlers on config.Endpoint.
+func New(config Config) *Service {
+	s := &Service{
+		store:         config.Store,
+		endpoint:      config.Endpoint,
+		logger:        config.Logger,
+		self:          config.Endpoint.Self(),
+		peers:         &peerTable{states: map[core.NodeID]peerState{}},
+		cache:         newBlockCache(config.CacheBytes),
+		probes:        probeQueues{queues: map[core.NodeID][]probeWaiter{}},
+		repairLimiter: rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize()),
+	}
+	s.placement = &placement{self: s.self, members: config.Members, peers: s.peers}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	handleCall(s, probeMethod, s.serveProbe)
+	handleCall(s, deleteMethod, s.serveDelete)
+	handleCall(s, putMethod, s.servePut)
+	handleCall(s, getBlockMethod, s.serveGetBlock)
+	handleStream(s, readBlockMethod, s.serveReadBlock)
+	handleStream(s, uploadMethod, s.serveUpload)
+	handleStream(s, pinMethod, s.servePin)
+	s.tasks.Go(func() { s.cache.runExpiry(s.ctx) })
+	return s
+}
+
+// Close aborts all transfers. When it returns, the Service no longer uses Config.Store.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.tasks.Wait()
+}
+
+// Delete durably removes blobs from node. It is idempotent.
+func (s *Service) Delete(ctx context.Context, node core.NodeID, keys []blob.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	if _, err := deleteMethod.Call(ctx, s.endpoint, node, &keysRequest{Keys: keys}); err != nil {
+		return fmt.Errorf("delete %d blobs on node %s: %w", len(keys), node, err)
+	}
+	return nil
+}
+
+func (s *Service) serveDelete(_ context.Context, request *keysRequest) (*codec.Empty, error) {
+	return &codec.Empty{}, s.store.Delete(request.Keys)
+}
+
+// beginTask reports whether the store may be used. If so, Close waits for a call of s.tasks.Done.
+func (s *Service) beginTask() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.tasks.Add(1)
+	return true
+}
+
+// bindContext returns a child of ctx that also ends on Close.
+func (s *Service) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func handleCall[Request, Response any](s *Service, method rpc.Method[Request, Response], handler func(context.Context, *Request) (*Response, error)) {
+	method.Handle(s.endpoint, func(ctx context.Context, request *Request) (*Response, error) {
+		if !s.beginTask() {
+			return nil, errClosed
+		}
+		defer s.tasks.Done()
+		return handler(ctx, request)
+	})
+}
+
+// serverStream is a stream that is closed by Service.Close, or when idleTimer expires.
+type serverStream struct {
+	*rpc.Stream
+	idleTimer *time.Timer
+}
+
+func (s serverStream) extendDeadline() { s.idleTimer.Reset(idleTimeout) }
+
+func handleStream[Request any](s *Service, method rpc.StreamMethod[Request], handler func(context.Context, *Request, serverStream) error) {
+	method.Handle(s.endpoint, func(ctx context.Context, request *Request, stream *rpc.Stream) error {
+		if !s.beginTask() {
+			return errClosed
+		}
+		defer s.tasks.Done()
+		closeStream := func() { _ = stream.Close() }
+		defer context.AfterFunc(s.ctx, closeStream)()
+		idleTimer := time.AfterFunc(idleTimeout, closeStream)
+		defer idleTimer.Stop()
+		return handler(ctx, request, serverStream{Stream: stream, idleTimer: idleTimer})
+	})
+}
