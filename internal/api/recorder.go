@@ -1,0 +1,27 @@
+package api
+
+import "net/http"
+
+// RequestIDHeader is set in the response before a front end runs. Its value appears in the log.
+const RequestIDHeader = "X-Request-Id"
+
+// Recorder is implemented by the gateway's http.ResponseWriter, for its metrics and its log.
+type Recorder interface {
+	RecordOperation(name string)
+	RecordError(err error)
+}
+
+// RecordOperation labels the request's metrics with name, which must come from a fixed set. The
+// default is the HTTP method in lower case.
+func RecordOperation(w http.ResponseWriter, name string) {
+	if recorder, ok := w.(Recorder); ok {
+		recorder.RecordOperation(name)
+	}
+}
+
+// RecordError attaches err to the request's log record.
+func RecordError(w http.ResponseWriter, err error) {
+	if recorder, ok := w.(Recorder); ok {
+		recorder.RecordError(err)
+	}
+}
