@@ -1,0 +1,224 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+type operation uint8
+
+const (
+	none operation = iota
+	// wait means that the next step depends on a replica catching up.
+	wait
+	addLearner
+	promoteLearner
+	removeReplica
+	transferLeadership
+)
+
+// action is the next step for one shard.
+type action struct {
+	operation operation
+	node      core.NodeID
+	// isOptional marks a step that only improves the balance.
+	isOptional bool
+}
+
+// situation is everything that the choice of an action depends on.
+type situation struct {
+	descriptor shard.Descriptor
+	leader     core.NodeID
+	members    map[core.NodeID]core.Member
+	// isCurrent holds the nodes whose replicas keep up with the log.
+	isCurrent map[core.NodeID]bool
+	// replicaCounts and leaderCounts cover the other shards.
+	replicaCounts map[core.NodeID]int
+	leaderCounts  map[core.NodeID]int
+	// mayRebalance is false while those counts may be out of date.
+	mayRebalance   bool
+	isLearnerStuck bool
+	// avoided is the node of the last stuck learner.
+	avoided           core.NodeID
+	largeClusterHosts int
+}
+
+// planAction returns the next step. A voter is replaced by adding a learner, promoting it and then
+// removing the worst voter, so the plan needs no memory and survives a change of leader.
+func (s *situation) planAction() action {
+	var voters, learners []core.Member
+	for _, replica := range s.descriptor.Replicas {
+		switch member, isKnown := s.members[replica.Node]; {
+		case !isKnown:
+			return action{operation: wait}
+		case replica.IsLearner:
+			learners = append(learners, member)
+		default:
+			voters = append(voters, member)
+		}
+	}
+	if len(learners) > 0 {
+		return s.planLearner(learners[0])
+	}
+	target := s.computeVoterTarget(len(voters))
+	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
+	candidate, hasCandidate := s.chooseCandidate(kept)
+	switch isShort := CountHosts(kept) < target; {
+	case isShort && hasCandidate:
+		return action{operation: addLearner, node: candidate.ID}
+	case isShort:
+		return action{}
+	case len(voters) > target:
+		return s.planRemoval(voters)
+	case !s.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool { return !voter.AcceptsReplicas() }):
+		return action{}
+	case countFunc(voters, s.isAvailable) < len(voters):
+		return action{operation: wait}
+	case hasCandidate && s.isImprovement(voters, candidate):
+		return action{operation: addLearner, node: candidate.ID, isOptional: true}
+	}
+	if successor, ok := s.chooseSuccessor(voters); ok && s.descriptor.Kind != shard.Control && s.leaderCounts[successor] < s.leaderCounts[s.leader] {
+		return action{operation: transferLeadership, node: successor, isOptional: true}
+	}
+	return action{}
+}
+
+func (s *situation) planLearner(learner core.Member) action {
+	switch {
+	case s.isCurrent[learner.ID] && learner.Role == core.Active:
+		return action{operation: promoteLearner, node: learner.ID}
+	case s.isLearnerStuck || !learner.AcceptsReplicas():
+		return action{operation: removeReplica, node: learner.ID}
+	}
+	return action{operation: wait}
+}
+
+func (s *situation) planRemoval(voters []core.Member) action {
+	worst := s.chooseWorstVoter(voters)
+	currentCount := countFunc(voters, func(voter core.Member) bool { return voter.ID != worst.ID && s.isCurrent[voter.ID] })
+	if currentCount <= (len(voters)-1)/2 {
+		return action{operation: wait}
+	}
+	if worst.ID != s.leader {
+		return action{operation: removeReplica, node: worst.ID}
+	}
+	if successor, ok := s.chooseSuccessor(voters); ok {
+		return action{operation: transferLeadership, node: successor}
+	}
+	return action{operation: wait}
+}
+
+// computeVoterTarget never returns less than 2, because a shard with one voter takes no writes. A
+// shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
+func (s *situation) computeVoterTarget(voterCount int) int {
+	var usable []core.Member
+	for _, member := range s.members {
+		if !member.NeedsReplacement() {
+			usable = append(usable, member)
+		}
+	}
+	hostCount, target := CountHosts(usable), SmallClusterVoters
+	if hostCount >= s.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*s.largeClusterHosts) {
+		target = largeClusterVoters
+	}
+	return max(min(target, hostCount), 2)
+}
+
+// chooseCandidate returns the best node for a new replica, on a host that none of voters is on.
+func (s *situation) chooseCandidate(voters []core.Member) (core.Member, bool) {
+	var candidates []core.Member
+	for _, member := range s.members {
+		if member.AcceptsReplicas() && countSameHost(voters, member) == 0 {
+			candidates = append(candidates, member)
+		}
+	}
+	if len(candidates) == 0 {
+		return core.Member{}, false
+	}
+	return slices.MinFunc(candidates, s.compareBy(func(member core.Member) rank {
+		return rank{toInt(member.ID == s.avoided), countSameZone(voters, member), s.replicaCounts[member.ID]}
+	})), true
+}
+
+func (s *situation) chooseWorstVoter(voters []core.Member) core.Member {
+	return slices.MaxFunc(voters, s.compareBy(func(voter core.Member) rank {
+		_, isReplica := s.descriptor.FindReplica(voter.ID)
+		return rank{
+			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !s.isAvailable(voter)),
+			countSameZone(voters, voter), s.replicaCounts[voter.ID],
+		}
+	}))
+}
+
+// isImprovement reports whether candidate is strictly better than the voter that it would displace.
+// Each such move lowers the zone crowding or the variance of the replica counts, so moves end.
+func (s *situation) isImprovement(voters []core.Member, candidate core.Member) bool {
+	enlarged := append(slices.Clone(voters), candidate)
+	displaced := s.chooseWorstVoter(enlarged)
+	return candidate.ID != s.avoided && cmp.Or(
+		cmp.Compare(countSameZone(enlarged, candidate), countSameZone(enlarged, displaced)),
+		cmp.Compare(s.replicaCounts[candidate.ID], s.replicaCounts[displaced.ID])) < 0
+}
+
+// chooseSuccessor returns the other voter that is best suited to lead.
+func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
+	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.ID == s.leader || !s.isAvailable(voter) })
+	if len(eligible) == 0 {
+		return 0, false
+	}
+	return slices.MinFunc(eligible, s.compareBy(func(voter core.Member) rank {
+		return rank{toInt(voter.NeedsReplacement()), s.leaderCounts[voter.ID]}
+	})).ID, true
+}
+
+func (s *situation) isAvailable(member core.Member) bool {
+	return s.isCurrent[member.ID] && member.Liveness == core.Alive
+}
+
+// rank holds sort keys, the most significant first.
+type rank [5]int
+
+// compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
+// and different shards choose differently.
+func (s *situation) compareBy(getRank func(core.Member) rank) func(a, b core.Member) int {
+	hash := func(node core.NodeID) uint64 { return (uint64(node) ^ uint64(s.descriptor.ID)) * 0x9e3779b97f4a7c15 }
+	return func(a, b core.Member) int {
+		rankA, rankB := getRank(a), getRank(b)
+		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(hash(a.ID), hash(b.ID)))
+	}
+}
+
+// CountHosts returns the number of distinct hosts of members.
+func CountHosts(members []core.Member) int {
+	hosts := map[string]bool{}
+	for _, member := range members {
+		hosts[member.Host] = true
+	}
+	return len(hosts)
+}
+
+func countSameHost(members []core.Member, reference core.Member) int {
+	return countFunc(members, func(member core.Member) bool { return member.Host == reference.Host })
+}
+
+func countSameZone(members []core.Member, reference core.Member) int {
+	return countFunc(members, func(member core.Member) bool { return member.Zone == reference.Zone })
+}
+
+func countFunc[T any](values []T, matches func(T) bool) int {
+	count := 0
+	for _, value := range values {
+		count += toInt(matches(value))
+	}
+	return count
+}
+
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

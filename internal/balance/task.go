@@ -1,0 +1,199 @@
+package balance
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/control"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+const (
+	minPollDelay  = 5 * time.Millisecond
+	actionTimeout = 10 * time.Second
+	// transferTimeout is how long a handover gets before the leader plans again.
+	transferTimeout = 2 * time.Second
+	// moveSpacing is the mean time between two optional moves in the cluster when every shard has
+	// one. It exceeds the time to publish a move, so that shards seldom act on the same counts.
+	moveSpacing = 100 * time.Millisecond
+)
+
+// task balances one shard for one leadership term.
+type task struct {
+	Thresholds
+	mirror *control.Mirror
+	leader *shard.Leader
+	// unpublished holds the newest entry that the directory lacks.
+	unpublished chan control.DirectoryEntry
+
+	resizer    resizePlanner
+	measuredAt time.Time
+	// moveAt is when a pending optional action is due.
+	moveAt time.Time
+	// generation is that of the descriptor, and changedAt the time at which it was first seen.
+	generation uint64
+	changedAt  time.Time
+	// avoided is the node of the last stuck learner, until avoidedUntil.
+	avoided      core.NodeID
+	avoidedUntil time.Time
+}
+
+func (t *task) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, membersChanged := t.mirror.ListMembers()
+		select {
+		case <-time.After(t.runStep(ctx)):
+		case <-membersChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runStep performs at most one action, and returns the delay until the next step.
+func (t *task) runStep(ctx context.Context) time.Duration {
+	if time.Since(t.measuredAt) >= t.CheckInterval {
+		t.leader.LogFailure(ctx, "split or merge", t.resizeShard(ctx))
+	}
+	current, err := t.observeSituation(ctx)
+	untilCheck := t.CheckInterval - time.Since(t.measuredAt)
+	pollDelay := min(max(time.Since(t.changedAt)/4, minPollDelay), time.Second)
+	if err != nil {
+		return pollDelay
+	}
+	next := current.planAction()
+	if !next.isOptional {
+		t.moveAt = time.Time{}
+	} else if t.moveAt.IsZero() {
+		t.moveAt = time.Now().Add(rand.N(moveSpacing * time.Duration(len(t.mirror.ListDirectory())+1)))
+	}
+	switch {
+	case next.operation == wait, next.operation == none && !current.mayRebalance:
+		return pollDelay
+	case next.operation == none:
+		return untilCheck
+	case time.Now().Before(t.moveAt):
+		return min(time.Until(t.moveAt), untilCheck)
+	}
+	t.moveAt = time.Time{}
+	if err := t.executeAction(ctx, &current.descriptor, next); err != nil {
+		t.leader.LogFailure(ctx, "change replicas", err)
+		return pollDelay
+	}
+	if next.operation == removeReplica && current.isLearnerStuck {
+		t.LearnerTimeout *= 2
+		t.avoided, t.avoidedUntil = next.node, time.Now().Add(t.LearnerTimeout)
+	}
+	return 0
+}
+
+// observeSituation also queues the shard's entry for publication if the directory lacks it.
+func (t *task) observeSituation(ctx context.Context) (*situation, error) {
+	status := t.leader.GetStatus()
+	if !status.IsLeader {
+		return nil, context.Canceled
+	}
+	descriptor := status.Descriptor
+	if descriptor.Generation != t.generation {
+		t.generation, t.changedAt = descriptor.Generation, time.Now()
+	}
+	isPublished := t.publishEntry(control.DirectoryEntry{Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy})
+	observed := &situation{
+		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
+		members: map[core.NodeID]core.Member{}, isCurrent: map[core.NodeID]bool{},
+		replicaCounts: map[core.NodeID]int{}, leaderCounts: map[core.NodeID]int{},
+		mayRebalance:   isPublished && !status.IsFrozen,
+		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) && time.Since(t.changedAt) > t.LearnerTimeout,
+	}
+	if time.Now().Before(t.avoidedUntil) {
+		observed.avoided = t.avoided
+	}
+	members, _ := t.mirror.ListMembers()
+	for _, member := range members {
+		observed.members[member.ID] = member
+	}
+	for _, entry := range t.mirror.ListDirectory() {
+		if entry.Descriptor.ID == descriptor.ID {
+			continue
+		}
+		for _, replica := range entry.Descriptor.Replicas {
+			observed.replicaCounts[replica.Node]++
+		}
+		// Busy shards spread among themselves, so that idle ones cannot crowd them onto one node.
+		if entry.IsBusy == t.resizer.isBusy && entry.Descriptor.Kind != shard.Control {
+			observed.leaderCounts[entry.Leader]++
+		}
+	}
+	currentReplicas, err := t.leader.ListCurrentReplicas(ctx)
+	for _, replica := range currentReplicas {
+		observed.isCurrent[replica.Node] = true
+	}
+	return observed, err
+}
+
+// publishEntry reports whether the directory already has entry, and queues it otherwise.
+func (t *task) publishEntry(entry control.DirectoryEntry) bool {
+	known := t.mirror.GetDirectoryEntry(entry.Descriptor.Kind, entry.Descriptor.Start)
+	if known.Descriptor.Generation == entry.Descriptor.Generation && known.Leader == entry.Leader && known.IsBusy == entry.IsBusy {
+		return true
+	}
+	select {
+	case <-t.unpublished:
+	default:
+	}
+	t.unpublished <- entry
+	return false
+}
+
+func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, next action) error {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	replica, _ := descriptor.FindReplica(next.node)
+	switch next.operation {
+	case addLearner:
+		return t.leader.AddLearner(ctx, descriptor.Generation, next.node)
+	case promoteLearner:
+		return t.leader.PromoteLearner(ctx, descriptor.Generation, replica)
+	case removeReplica:
+		return t.leader.RemoveReplica(ctx, descriptor.Generation, replica)
+	default:
+		t.leader.TransferLeadership(next.node)
+		// A successful handover ends ctx. A failed one stalls writes, so it is not repeated soon.
+		core.Sleep(ctx, transferTimeout)
+		t.moveAt = time.Now().Add(t.LearnerTimeout)
+		return nil
+	}
+}
+
+func (t *task) resizeShard(ctx context.Context) error {
+	status, elapsed := t.leader.GetStatus(), time.Since(t.measuredAt)
+	t.measuredAt = time.Now()
+	kind := status.Descriptor.Kind
+	if kind == shard.Control || status.IsFrozen {
+		return nil
+	}
+	members, _ := t.mirror.ListMembers()
+	hostCount := CountHosts(slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return !member.AcceptsReplicas() }))
+	busyCount := countFunc(t.mirror.ListDirectory(), func(entry control.DirectoryEntry) bool { return entry.IsBusy && entry.Descriptor.Kind == kind })
+	planned := t.resizer.planResize(measurement{
+		descriptor: status.Descriptor, rowCount: status.Counters.Rows, load: t.leader.GetLoad(), elapsed: elapsed, hasSpareHost: busyCount < hostCount,
+	})
+	var err error
+	if planned.splitsAtMedian {
+		planned.splitKey, err = t.leader.FindMedianKey()
+	}
+	switch {
+	case err != nil:
+	case planned.splitKey != "":
+		err = t.leader.Split(ctx, planned.splitKey)
+	case planned.mergesLeft:
+		err = t.leader.MergeLeft(ctx)
+	}
+	if errors.Is(err, core.ErrPrecondition) {
+		return nil // the shard changed after it was measured, or still holds recorded results
+	}
+	return err
+}
