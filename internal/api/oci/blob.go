@@ -1,0 +1,111 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// leaseLifetime is how long a blob that no manifest references stays in its repository.
+const leaseLifetime = 24 * time.Hour
+
+// unlessTombstone keeps a write of a lease from replacing a tombstone, which is an empty file.
+var unlessTombstone = core.Precondition{NoneMatch: []core.Fingerprint{core.EmptyFingerprint}}
+
+func (r repository) getLeasePath(blobDigest digest.Digest) core.Path {
+	return r.joinPath("blobs", blobDigest.String(), "lease")
+}
+
+func (r repository) newLeaseTarget(blobDigest digest.Digest, precondition core.Precondition) volume.Target {
+	return volume.Target{
+		Path:         r.getLeasePath(blobDigest),
+		Attributes:   core.Attributes{Expires: computeExpiry(leaseLifetime)},
+		Precondition: precondition,
+	}
+}
+
+// newLinkListing lists a blob's lease and pins, in small pages because the first usually decides.
+func (r repository) newLinkListing(blobDigest digest.Digest) core.ListRequest {
+	return core.ListRequest{Prefix: r.joinPath("blobs", blobDigest.String(), ""), Limit: 8}
+}
+
+// findBlob returns the lease or a pin of a blob, or errBlobUnknown.
+func (r repository) findBlob(ctx context.Context, blobDigest digest.Digest) (core.File, error) {
+	cause := errBlobUnknown
+	for link, err := range walkFiles(ctx, r.volume, r.newLinkListing(blobDigest)) {
+		if err != nil || !isPlaceholder(link) {
+			return link, err
+		}
+		if link.Path == r.getLeasePath(blobDigest) {
+			cause = errBlobDeleted
+		}
+	}
+	return core.File{}, fmt.Errorf("%w: %s in repository %s", cause, blobDigest, r.name)
+}
+
+// renewLease keeps a blob for at least half of leaseLifetime. A client that was told that the blob
+// exists can then push its manifest, even if every other manifest is deleted first.
+func (r repository) renewLease(ctx context.Context, blobDigest digest.Digest, link core.File) error {
+	if link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
+		return nil
+	}
+	_, err := r.linkContent(ctx, r.newLeaseTarget(blobDigest, unlessTombstone), link)
+	if errors.Is(err, core.ErrPrecondition) {
+		return nil
+	}
+	return err
+}
+
+// deleteBlob replaces the lease with a tombstone, which keeps HEAD from linking the content again.
+// It returns errBlobInUse if a manifest references the blob.
+func (r repository) deleteBlob(ctx context.Context, blobDigest digest.Digest) error {
+	if _, err := r.findBlob(ctx, blobDigest); err != nil {
+		return err
+	}
+	// The first pass refuses before anything has changed.
+	if err := r.visitReservedPins(ctx, blobDigest, func(core.File) error { return nil }); err != nil {
+		return err
+	}
+	if _, err := r.putPlaceholder(ctx, r.getLeasePath(blobDigest), core.Precondition{}); err != nil {
+		return err
+	}
+	// A push reserves its pin before it looks for the blob, so it either sees the tombstone or has
+	// its placeholder listed here. The preconditions then let only one of the two succeed.
+	return r.visitReservedPins(ctx, blobDigest, func(pin core.File) error {
+		if err := r.deleteIfCurrent(ctx, pin); err != nil {
+			return err
+		}
+		switch _, err := r.volume.Stat(ctx, pin.Path); {
+		case err == nil:
+			return fmt.Errorf("%w: %s is referenced by a concurrent push", errBlobInUse, blobDigest)
+		case errors.Is(err, core.ErrNotFound):
+			return nil
+		default:
+			return err
+		}
+	})
+}
+
+// visitReservedPins visits the placeholders of a blob's pins. A filled pin is errBlobInUse.
+func (r repository) visitReservedPins(ctx context.Context, blobDigest digest.Digest, visit func(core.File) error) error {
+	request := r.newLinkListing(blobDigest)
+	request.After = r.getLeasePath(blobDigest)
+	for pin, err := range walkFiles(ctx, r.volume, request) {
+		if err != nil {
+			return err
+		}
+		if !isPlaceholder(pin) {
+			return fmt.Errorf("%w: %s is referenced by manifest %s", errBlobInUse, blobDigest, getDigest(pin))
+		}
+		if err := visit(pin); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package oci
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// An upload names its digest only at the end. So a HEAD that takes a claim leaves a marker, and an
+// upload that the same client starts soon after, on any node, renews that claim while it receives
+// bytes. A wrong association costs only time.
+const (
+	// maxClaimWait bounds the wait of a HEAD, to stay below a client's response timeout.
+	maxClaimWait = 25 * time.Second
+	// claimMarkerLifetime is the longest delay between a HEAD and an upload that renews its claim.
+	claimMarkerLifetime = 10 * time.Second
+	claimRenewalPeriod  = 400 * time.Millisecond
+	maxClaimsPerUpload  = 16
+)
+
+// getClaimPrefix returns the prefix of the markers of this token, repository and client address.
+func (c *call) getClaimPrefix() core.Path {
+	host, _, _ := net.SplitHostPort(c.request.RemoteAddr)
+	return c.joinPath("claims", c.token.ID+"@"+host, "")
+}
+
+// chooseClaimant gives each HEAD its own name, so that clients behind one address wait for each
+// other. The containers/image library (skopeo, podman), recognized by versionHeader, repeats its
+// HEAD before it uploads. It is named by its connection, or it would wait for its own claim.
+func (c *call) chooseClaimant() string {
+	if c.request.Header.Get(versionHeader) != "" {
+		return c.token.ID + "@" + c.request.RemoteAddr
+	}
+	return rand.Text()
+}
+
+// linkOrClaim leases content that is stored elsewhere in the volume, after waiting for an upload of
+// it in progress. Otherwise it takes the claim and returns errBlobUnknown.
+func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.File, error) {
+	errMiss := fmt.Errorf("%w: %s in repository %s", errBlobUnknown, blobDigest, c.name)
+	fingerprint, err := c.resolveFingerprint(ctx, blobDigest)
+	if errors.Is(err, core.ErrNotFound) {
+		return core.File{}, errMiss
+	} else if err != nil {
+		return core.File{}, err
+	}
+	claimant := c.chooseClaimant()
+	result, err := c.volume.Link(ctx, volume.LinkRequest{
+		Target:      c.newLeaseTarget(blobDigest, unlessTombstone),
+		Fingerprint: fingerprint,
+		Size:        core.UnknownSize,
+		Claimant:    claimant,
+		MaxWait:     maxClaimWait,
+	})
+	if errors.Is(err, core.ErrPrecondition) {
+		return c.findBlob(ctx, blobDigest)
+	} else if !errors.Is(err, core.ErrContentMissing) {
+		return result.File, err
+	}
+	_, err = c.putMarker(ctx, volume.Target{Path: c.getClaimPrefix() + core.Path(fingerprint.String()), Attributes: core.Attributes{
+		Metadata: map[string]string{keyClaimant: claimant},
+		Expires:  computeExpiry(claimMarkerLifetime),
+	}})
+	if err != nil {
+		return core.File{}, err
+	}
+	return core.File{}, errMiss
+}
+
+// listRecentClaims maps the fingerprints of this client's newest markers to their claimants.
+func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) {
+	if !c.token.HasGrant(auth.Link) {
+		return nil, nil
+	}
+	listing, err := c.volume.List(ctx, core.ListRequest{Prefix: c.getClaimPrefix()})
+	slices.SortFunc(listing.Files, func(a, b core.File) int { return cmp.Compare(b.Attributes.Expires, a.Attributes.Expires) })
+	claims := map[string]string{}
+	for _, marker := range listing.Files {
+		if len(claims) == maxClaimsPerUpload || marker.Attributes.Expires < computeExpiry(0) {
+			break
+		}
+		claims[path.Base(string(marker.Path))] = marker.Attributes.Metadata[keyClaimant]
+	}
+	return claims, err
+}
+
+// byteCounter counts the bytes written to it.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// putRenewingClaims saves request.Body and meanwhile reports the upload's progress to its claims.
+func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
+	var received byteCounter
+	received.Store(u.size)
+	request.Body = io.TeeReader(request.Body, &received)
+
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for encoded, claimant := range u.claims {
+		fingerprint, err := core.ParseFingerprint(encoded)
+		if err != nil {
+			return volume.SaveResult{}, err
+		}
+		renewals.Go(func() {
+			// A later chunk renews at once, because each may be shorter than the period.
+			for isDue := u.size > 0; isDue || core.Sleep(ctx, claimRenewalPeriod); isDue = false {
+				u.volume.RenewClaim(ctx, fingerprint, claimant, received.Load())
+			}
+		})
+	}
+	return u.volume.Put(ctx, request)
+}

@@ -1,0 +1,216 @@
+package oci
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/opencontainers/go-digest"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+const intentPrefix = rootPrefix + "intents/"
+
+// generation is one attempt to store a manifest. The package comment has its invariants.
+type generation struct {
+	repository
+	id       string
+	manifest *manifest
+}
+
+// loadGeneration returns the generation of a committed manifest or an intent, or core.ErrNotFound.
+func (r repository) loadGeneration(ctx context.Context, file core.File) (generation, error) {
+	m, err := r.readManifest(ctx, file)
+	return generation{r, file.Attributes.Metadata[keyGeneration], m}, err
+}
+
+// mapOwnedPaths maps each pin to the descriptors of its blob, and the referrer entry to nil.
+func (g generation) mapOwnedPaths() map[core.Path][]imagespec.Descriptor {
+	owned := map[core.Path][]imagespec.Descriptor{}
+	for _, blob := range g.manifest.listBlobs() {
+		path := g.joinPath("blobs", blob.Digest.String(), "pin-"+g.id)
+		owned[path] = append(owned[path], blob)
+	}
+	if subject := g.manifest.Subject; subject != nil {
+		owned[g.joinPath("referrers", subject.Digest.String(), g.manifest.digest.String(), g.id)] = nil
+	}
+	return owned
+}
+
+func (g generation) visitOwnedPaths(visit func(core.Path, []imagespec.Descriptor) error) error {
+	owned := g.mapOwnedPaths()
+	return runParallel(slices.Collect(maps.Keys(owned)), func(_ int, path core.Path) error { return visit(path, owned[path]) })
+}
+
+// newTarget describes a file of the generation that does not expire.
+func (g generation) newTarget(path core.Path, precondition core.Precondition) volume.Target {
+	return volume.Target{Path: path, Precondition: precondition, Attributes: core.Attributes{
+		ContentType: g.manifest.MediaType,
+		Metadata:    map[string]string{keyRepository: g.name, keyDigest: g.manifest.digest.String(), keyGeneration: g.id},
+	}}
+}
+
+// storeManifest makes one attempt to commit m. It returns core.ErrPrecondition if a concurrent
+// push, delete or sweep interfered, in which case the caller looks again.
+func (r repository) storeManifest(ctx context.Context, m *manifest) error {
+	g := generation{r, rand.Text(), m}
+	err := runParallel(m.Manifests, func(_ int, child imagespec.Descriptor) error {
+		file, err := r.statManifest(ctx, child.Digest)
+		return checkReference(child, file, err)
+	})
+	if err != nil {
+		return err
+	}
+
+	// Every path starts as an expiring placeholder, and all later writes are conditional on it. So
+	// once settle has deleted a path, no delayed write can recreate it without an expiry.
+	reservation, err := r.reserveManifest(ctx, m.digest)
+	if err != nil || !isPlaceholder(reservation) {
+		return err
+	}
+	err = g.visitOwnedPaths(func(path core.Path, _ []imagespec.Descriptor) error {
+		_, err := r.putPlaceholder(ctx, path, core.Precondition{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.runWithIntent(ctx, func(intent core.File) error {
+		err := g.visitOwnedPaths(func(path core.Path, blobs []imagespec.Descriptor) error { return g.fillPath(ctx, path, blobs) })
+		if err != nil {
+			return err
+		}
+		_, err = r.linkContent(ctx, g.newTarget(reservation.Path, core.Precondition{Ref: reservation.Ref}), intent)
+		return err
+	})
+}
+
+// reserveManifest returns the file at a manifest's path: either the committed manifest, or a
+// placeholder that concurrent pushes share and only one can replace.
+func (r repository) reserveManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
+	path := r.getManifestPath(manifestDigest)
+	for {
+		file, err := r.putPlaceholder(ctx, path, core.Precondition{MustNotExist: true})
+		if errors.Is(err, core.ErrPrecondition) {
+			file, err = r.volume.Stat(ctx, path)
+		}
+		if !errors.Is(err, core.ErrNotFound) {
+			return file, err
+		}
+	}
+}
+
+// fillPath replaces the placeholder at one of mapOwnedPaths.
+func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []imagespec.Descriptor) error {
+	target := g.newTarget(path, core.Precondition{MustExist: true})
+	target.Attributes.ContentType = ""
+	if descriptors == nil {
+		_, err := g.putMarker(ctx, target)
+		return err
+	}
+	blob, findErr := g.findBlob(ctx, descriptors[0].Digest)
+	for _, descriptor := range descriptors {
+		if err := checkReference(descriptor, blob, findErr); err != nil {
+			return err
+		}
+	}
+	if findErr != nil {
+		return nil // an omitted foreign layer
+	}
+	_, err := g.linkContent(ctx, target, blob)
+	if errors.Is(err, core.ErrContentMissing) {
+		return fmt.Errorf("%w: %w", errManifestBlobUnknown, err)
+	}
+	return err
+}
+
+// checkReference validates descriptor against the result of looking up its digest.
+func checkReference(descriptor imagespec.Descriptor, file core.File, lookupErr error) error {
+	switch {
+	case errors.Is(lookupErr, errBlobUnknown) && isForeign(descriptor):
+		return nil
+	case errors.Is(lookupErr, errBlobUnknown), errors.Is(lookupErr, errManifestUnknown):
+		return fmt.Errorf("%w: %s", errManifestBlobUnknown, descriptor.Digest)
+	case lookupErr == nil && file.Size != descriptor.Size:
+		return fmt.Errorf("%w: descriptor of %s has size %d, stored size is %d", errManifestInvalid, descriptor.Digest, descriptor.Size, file.Size)
+	}
+	return lookupErr
+}
+
+// deleteManifest removes a manifest, then its pins, its referrer entry and its tags.
+func (r repository) deleteManifest(ctx context.Context, file core.File) error {
+	g, err := r.loadGeneration(ctx, file)
+	if err == nil {
+		err = g.runWithIntent(ctx, func(core.File) error {
+			return r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
+		})
+	}
+	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrPrecondition) {
+		return fmt.Errorf("%w: %s was deleted concurrently", errManifestUnknown, getDigest(file))
+	}
+	return err
+}
+
+// runWithIntent records an intent, runs change and settles the intent whatever the result. The
+// intent holds the manifest's bytes, so a sweep can find the owned paths if this node dies.
+func (g generation) runWithIntent(ctx context.Context, change func(intent core.File) error) error {
+	// A client that disconnects must not leave its pins until the next sweep.
+	ctx = context.WithoutCancel(ctx)
+	intent, err := g.volume.Put(ctx, volume.PutRequest{
+		Target: g.newTarget(intentPrefix+core.Path(rand.Text()), core.Precondition{}),
+		Body:   bytes.NewReader(g.manifest.content),
+		Size:   int64(len(g.manifest.content)),
+	})
+	if err != nil {
+		return err
+	}
+	changeErr := change(intent.File)
+	if err := g.settleIntent(ctx, intent.File); err != nil && changeErr == nil {
+		return fmt.Errorf("%w: clean up after changing manifest %s: %v", core.ErrOutcomeUnknown, g.manifest.digest, err)
+	}
+	return changeErr
+}
+
+// settleIntent removes the generation's paths unless it is live, and then the intent. It is safe at
+// any time: a push that is still running fails its preconditions and starts a new generation.
+func (g generation) settleIntent(ctx context.Context, intent core.File) error {
+	isLive, err := g.fenceCommit(ctx)
+	if err != nil {
+		return err
+	}
+	if !isLive {
+		err := g.visitOwnedPaths(func(path core.Path, _ []imagespec.Descriptor) error {
+			return g.deleteIfCurrent(ctx, core.File{Path: path})
+		})
+		if err != nil {
+			return err
+		}
+		if err := g.pruneTags(ctx, g.manifest.digest); err != nil {
+			return err
+		}
+	}
+	return g.deleteIfCurrent(ctx, intent)
+}
+
+// fenceCommit reports whether the generation is live. After false, it never will be: its commit is
+// conditional on a placeholder that preceded its intent and no longer exists.
+func (g generation) fenceCommit(ctx context.Context) (isLive bool, err error) {
+	file, err := g.volume.Stat(ctx, g.getManifestPath(g.manifest.digest))
+	if isPlaceholder(file) {
+		if err := g.deleteIfCurrent(ctx, file); err != nil {
+			return false, err
+		}
+		file, err = g.volume.Stat(ctx, file.Path)
+	}
+	if errors.Is(err, core.ErrNotFound) {
+		return false, nil
+	}
+	return file.Attributes.Metadata[keyGeneration] == g.id, err
+}

@@ -1,0 +1,137 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+const (
+	// rootPrefix includes the version of the path layout.
+	rootPrefix    = core.HiddenPrefix + "oci/1/"
+	maxNameLength = 255
+	// maxParallelism bounds the concurrent volume operations of one request.
+	maxParallelism = 16
+)
+
+// The keys of core.Attributes.Metadata.
+const (
+	keyClaimant    = "claimant"
+	keyDigest      = "digest"
+	keyFingerprint = "fingerprint"
+	keyGeneration  = "generation"
+	keyOffset      = "offset"
+	keyPlaceholder = "placeholder"
+	keyRepository  = "repository"
+)
+
+var namePattern = regexp.MustCompile(`^[a-z0-9]+(([._/]|__|-+)[a-z0-9]+)*$`)
+
+// repository is the stored state of one repository name. Its methods do not authorize.
+type repository struct {
+	volume api.Volume
+	name   string
+}
+
+func openRepository(volume api.Volume, name string) (repository, error) {
+	if len(name) > maxNameLength || !namePattern.MatchString(name) {
+		return repository{}, fmt.Errorf("%w: %.300q must match %s and have at most %d bytes", errNameInvalid, name, namePattern, maxNameLength)
+	}
+	return repository{volume, name}, nil
+}
+
+func (r repository) authorize(token *auth.Token, grants auth.Grant) error {
+	return token.Authorize(grants, core.Path(r.name+"/"))
+}
+
+// joinPath returns a hidden path of the repository. No name contains the separating colon.
+func (r repository) joinPath(elements ...string) core.Path {
+	return rootPrefix + core.Path(r.name+":"+strings.Join(elements, "/"))
+}
+
+// formatURL returns the absolute URL path of one of the repository's resources.
+func (r repository) formatURL(elements ...string) string {
+	return "/v2/" + r.name + "/" + strings.Join(elements, "/")
+}
+
+// putMarker saves an empty file, which costs only a link.
+func (r repository) putMarker(ctx context.Context, target volume.Target) (core.File, error) {
+	result, err := r.volume.Put(ctx, volume.PutRequest{Target: target, Body: http.NoBody})
+	return result.File, err
+}
+
+// putPlaceholder saves an expiring marker that readers treat as an absent file.
+func (r repository) putPlaceholder(ctx context.Context, path core.Path, precondition core.Precondition) (core.File, error) {
+	return r.putMarker(ctx, volume.Target{Path: path, Precondition: precondition, Attributes: core.Attributes{
+		Metadata: map[string]string{keyPlaceholder: "true"},
+		Expires:  computeExpiry(leaseLifetime),
+	}})
+}
+
+func isPlaceholder(file core.File) bool { return file.Attributes.Metadata[keyPlaceholder] != "" }
+
+func computeExpiry(lifetime time.Duration) core.Timestamp {
+	return core.NewTimestamp(time.Now().Add(lifetime))
+}
+
+// linkContent saves the content of source at target.
+func (r repository) linkContent(ctx context.Context, target volume.Target, source core.File) (core.File, error) {
+	result, err := r.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size})
+	return result.File, err
+}
+
+// deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.
+func (r repository) deleteIfCurrent(ctx context.Context, file core.File) error {
+	err := r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
+	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrPrecondition) {
+		return nil
+	}
+	return err
+}
+
+// walkFiles yields the files of every page of a listing. An error is the last item.
+func walkFiles(ctx context.Context, volume api.Volume, request core.ListRequest) iter.Seq2[core.File, error] {
+	return func(yield func(core.File, error) bool) {
+		for {
+			listing, err := volume.List(ctx, request)
+			if err != nil {
+				yield(core.File{}, err)
+				return
+			}
+			for _, file := range listing.Files {
+				if !yield(file, nil) {
+					return
+				}
+			}
+			if request.After = listing.Next; request.After == "" {
+				return
+			}
+		}
+	}
+}
+
+// runParallel calls action for each item until one call fails. It waits for the calls in progress
+// instead of canceling them, which would leave the outcome of their writes unknown.
+func runParallel[T any](items []T, action func(index int, item T) error) error {
+	group, failure := errgroup.WithContext(context.Background())
+	group.SetLimit(maxParallelism)
+	for index, item := range items {
+		if failure.Err() != nil {
+			break
+		}
+		group.Go(func() error { return action(index, item) })
+	}
+	return group.Wait()
+}

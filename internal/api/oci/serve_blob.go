@@ -1,0 +1,83 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func (c *call) serveBlobGet(ctx context.Context) error {
+	blobDigest, err := parseDigest(c.reference)
+	if err != nil {
+		return err
+	}
+	for {
+		link, err := c.findBlob(ctx, blobDigest)
+		if err != nil {
+			return err
+		}
+		// If this link was removed since it was listed, another may remain.
+		if err := c.serveFile(link, blobDigest); !errors.Is(err, core.ErrNotFound) {
+			return err
+		}
+	}
+}
+
+func (c *call) serveBlobHead(ctx context.Context) error {
+	blobDigest, err := parseDigest(c.reference)
+	if err != nil {
+		return err
+	}
+	link, err := c.findBlob(ctx, blobDigest)
+	switch {
+	case err == nil && c.token.HasGrant(auth.Write):
+		// Pulls send HEAD too, and must succeed while the volume refuses writes.
+		if err := c.renewLease(ctx, blobDigest, link); err != nil {
+			api.RecordError(c.response, err)
+		}
+	case errors.Is(err, errBlobUnknown) && !errors.Is(err, errBlobDeleted) && c.token.HasGrant(auth.Write|auth.Link):
+		link, err = c.linkOrClaim(ctx, blobDigest)
+	}
+	if err != nil {
+		return err
+	}
+	return c.serveFile(link, blobDigest)
+}
+
+func (c *call) serveBlobDelete(ctx context.Context) error {
+	blobDigest, err := parseDigest(c.reference)
+	if err != nil {
+		return err
+	}
+	if err := c.deleteBlob(ctx, blobDigest); err != nil {
+		return err
+	}
+	c.response.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+// mountBlob links a blob of the repository sourceName or, with the link grant, any stored content.
+// A source that the token cannot read gives the same result as one without the blob.
+func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceName string) (isMounted bool, err error) {
+	blob, err := core.File{}, errBlobUnknown
+	if source, nameErr := openRepository(c.volume, sourceName); nameErr == nil && source.authorize(c.token, auth.Read) == nil {
+		blob, err = source.findBlob(ctx, blobDigest)
+	}
+	if errors.Is(err, errBlobUnknown) && c.token.HasGrant(auth.Link) {
+		blob.Size = core.UnknownSize
+		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
+	}
+	if err == nil {
+		_, err = c.linkContent(ctx, c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
+	}
+	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}

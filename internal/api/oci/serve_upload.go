@@ -1,0 +1,143 @@
+package oci
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// chunkRangePattern matches "FIRST-LAST", and the form of RFC 9110 that some clients send instead.
+var chunkRangePattern = regexp.MustCompile(`^(?:bytes[ =])?([0-9]{1,18})-([0-9]{1,18})(?:/[0-9*]+)?$`)
+
+func (c *call) serveUploadPost(ctx context.Context) error {
+	query := c.request.URL.Query()
+	if query.Has("mount") {
+		blobDigest, err := parseDigest(query.Get("mount"))
+		if err != nil {
+			return err
+		}
+		isMounted, err := c.mountBlob(ctx, blobDigest, query.Get("from"))
+		if err != nil {
+			return err
+		} else if isMounted {
+			c.writeCreated("blobs", blobDigest)
+			return nil
+		}
+	}
+	claims, err := c.listRecentClaims(ctx)
+	if err != nil {
+		return err
+	}
+	u := c.newUpload(claims)
+	if query.Has("digest") {
+		return c.completeUpload(ctx, u)
+	}
+	if err := u.saveSession(ctx); err != nil {
+		return err
+	}
+	c.setUploadHeaders(u)
+	c.response.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+func (c *call) serveUploadGet(ctx context.Context) error {
+	u, err := c.loadUpload(ctx, c.reference)
+	if err != nil {
+		return err
+	}
+	c.setUploadHeaders(u)
+	c.response.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) serveUploadPatch(ctx context.Context) error {
+	u, err := c.loadUpload(ctx, c.reference)
+	if err != nil {
+		return err
+	}
+	size, err := parseChunkSize(c.request.Header.Get("Content-Range"), c.request.ContentLength, u.size)
+	if err == nil {
+		err = u.appendChunk(ctx, api.WrapBody(c.response, c.request), size)
+	}
+	c.setUploadHeaders(u)
+	if err != nil {
+		return err
+	}
+	c.response.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+func (c *call) serveUploadPut(ctx context.Context) error {
+	u, err := c.loadUpload(ctx, c.reference)
+	if err != nil {
+		return err
+	}
+	return c.completeUpload(ctx, u)
+}
+
+func (c *call) serveUploadDelete(ctx context.Context) error {
+	u, err := c.loadUpload(ctx, c.reference)
+	if err != nil {
+		return err
+	}
+	chunks, err := u.listChunks(ctx)
+	if err != nil {
+		return err
+	}
+	if err := u.deleteSession(ctx, chunks); err != nil {
+		return err
+	}
+	c.response.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) completeUpload(ctx context.Context, u *upload) error {
+	blobDigest, err := parseDigest(c.request.URL.Query().Get("digest"))
+	if err != nil {
+		return err
+	}
+	size, err := parseChunkSize(c.request.Header.Get("Content-Range"), c.request.ContentLength, u.size)
+	if err != nil {
+		c.setUploadHeaders(u)
+		return err
+	}
+	if err := u.commitBlob(ctx, blobDigest, api.WrapBody(c.response, c.request), size); err != nil {
+		return err
+	}
+	c.writeCreated("blobs", blobDigest)
+	return nil
+}
+
+// setUploadHeaders tells the client where to continue. By convention, zero bytes are "0-0".
+func (c *call) setUploadHeaders(u *upload) {
+	header := c.response.Header()
+	header.Set("Location", c.formatURL("blobs", "uploads", u.id))
+	header.Set("Docker-Upload-UUID", u.id)
+	header.Set("Range", "0-"+strconv.FormatInt(max(u.size-1, 0), 10))
+}
+
+// parseChunkSize returns the size of a chunk that must start at offset, or core.UnknownSize.
+func parseChunkSize(contentRange string, contentLength, offset int64) (int64, error) {
+	if contentRange == "" || contentLength == 0 {
+		return contentLength, nil
+	}
+	match := chunkRangePattern.FindStringSubmatch(contentRange)
+	if match == nil {
+		return 0, fmt.Errorf("%w: Content-Range %.80q is not FIRST-LAST", errUploadInvalid, contentRange)
+	}
+	first, _ := strconv.ParseInt(match[1], 10, 64) // 18 digits cannot overflow.
+	last, _ := strconv.ParseInt(match[2], 10, 64)
+	size := last - first + 1
+	switch {
+	case first != offset:
+		return 0, fmt.Errorf("%w: Content-Range starts at %d, expected %d", errChunkOutOfOrder, first, offset)
+	case size <= 0 || contentLength != core.UnknownSize && contentLength != size:
+		return 0, fmt.Errorf("%w: Content-Range %d-%d contradicts Content-Length %d", errUploadInvalid, first, last, contentLength)
+	}
+	return size, nil
+}

@@ -1,0 +1,94 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+var tagPattern = regexp.MustCompile(`^[a-zA-Z0-9_][a-zA-Z0-9._-]{0,127}$`)
+
+func (r repository) putTag(ctx context.Context, tag string, manifestDigest digest.Digest) error {
+	_, err := r.putMarker(ctx, volume.Target{
+		Path:       r.joinPath("tags", tag),
+		Attributes: core.Attributes{Metadata: map[string]string{keyDigest: manifestDigest.String()}},
+	})
+	return err
+}
+
+// resolveTag returns the manifest that a tag names, or errManifestUnknown.
+func (r repository) resolveTag(ctx context.Context, tag string) (core.File, error) {
+	for tagPattern.MatchString(tag) {
+		tagFile, err := r.volume.Stat(ctx, r.joinPath("tags", tag))
+		if errors.Is(err, core.ErrNotFound) {
+			break
+		} else if err != nil {
+			return core.File{}, err
+		}
+		file, err := r.statManifest(ctx, getDigest(tagFile))
+		if !errors.Is(err, errManifestUnknown) {
+			return file, err
+		}
+		// Either the tag has moved since it was read, or it outlived its manifest. A push writes
+		// its tag after its manifest, so the version that was read is obsolete in both cases.
+		if err := r.deleteIfCurrent(ctx, tagFile); err != nil {
+			return core.File{}, err
+		}
+	}
+	return core.File{}, fmt.Errorf("%w: tag %.200q in repository %s", errManifestUnknown, tag, r.name)
+}
+
+// pruneTags removes the tags of a manifest, unless the manifest exists.
+func (r repository) pruneTags(ctx context.Context, manifestDigest digest.Digest) error {
+	if _, err := r.statManifest(ctx, manifestDigest); !errors.Is(err, errManifestUnknown) {
+		return err
+	}
+	for tagFile, err := range walkFiles(ctx, r.volume, core.ListRequest{Prefix: r.joinPath("tags", "")}) {
+		if getDigest(tagFile) == manifestDigest {
+			_, err = r.resolveTag(ctx, path.Base(string(tagFile.Path)))
+		}
+		if err != nil && !errors.Is(err, errManifestUnknown) {
+			return err
+		}
+	}
+	return nil
+}
+
+// listTags returns up to limit tags that sort after last, and whether more may follow.
+func (r repository) listTags(ctx context.Context, last string, limit int) (tags []string, hasMore bool, err error) {
+	tags = []string{}
+	request := core.ListRequest{Prefix: r.joinPath("tags", ""), After: r.joinPath("tags", last)}
+	for request.After != "" && len(tags) < limit {
+		request.Limit = min(limit-len(tags), core.MaxListLimit)
+		listing, err := r.volume.List(ctx, request)
+		if err != nil {
+			return nil, false, err
+		}
+		page := make([]string, len(listing.Files))
+		err = runParallel(listing.Files, func(index int, tagFile core.File) error {
+			tag := path.Base(string(tagFile.Path))
+			_, err := r.statManifest(ctx, getDigest(tagFile))
+			if errors.Is(err, errManifestUnknown) {
+				if _, err = r.resolveTag(ctx, tag); errors.Is(err, errManifestUnknown) {
+					return nil
+				}
+			}
+			page[index] = tag
+			return err
+		})
+		if err != nil {
+			return nil, false, err
+		}
+		tags = append(tags, slices.DeleteFunc(page, func(tag string) bool { return tag == "" })...)
+		request.After = listing.Next
+	}
+	return tags, request.After != "" && limit > 0, nil
+}

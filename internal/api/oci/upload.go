@@ -1,0 +1,167 @@
+package oci
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+const (
+	// uploadLifetime is the time from the start of an upload until its session and chunks expire.
+	uploadLifetime = 24 * time.Hour
+	maxChunkCount  = 10_000
+)
+
+var uploadIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+
+// upload is the state of an upload session. Chunk names count down from maxChunkCount, so that one
+// listing of two files returns the session and its newest chunk.
+type upload struct {
+	repository
+	id      string
+	expires core.Timestamp
+	// claims maps the fingerprints that this upload may turn out to have to their claimants.
+	claims     map[string]string
+	chunkCount int
+	size       int64
+}
+
+func (r repository) newUpload(claims map[string]string) *upload {
+	return &upload{repository: r, id: rand.Text(), expires: computeExpiry(uploadLifetime), claims: claims}
+}
+
+// getSessionPath returns the session's path, which is also the prefix of its chunks.
+func (u *upload) getSessionPath() core.Path { return u.joinPath("uploads", u.id, "") }
+
+func (u *upload) saveSession(ctx context.Context) error {
+	_, err := u.putMarker(ctx, volume.Target{Path: u.getSessionPath(), Attributes: core.Attributes{Metadata: u.claims, Expires: u.expires}})
+	return err
+}
+
+// loadUpload returns an open session, or errUploadUnknown.
+func (r repository) loadUpload(ctx context.Context, id string) (*upload, error) {
+	if !uploadIDPattern.MatchString(id) {
+		return nil, fmt.Errorf("%w: %.80q is not an upload ID", errUploadUnknown, id)
+	}
+	u := &upload{repository: r, id: id}
+	listing, err := r.volume.List(ctx, core.ListRequest{Prefix: u.getSessionPath(), Limit: 2})
+	if err != nil {
+		return nil, err
+	}
+	if len(listing.Files) == 0 || listing.Files[0].Path != u.getSessionPath() {
+		return nil, fmt.Errorf("%w: %s is not open in repository %s", errUploadUnknown, id, r.name)
+	}
+	session := listing.Files[0].Attributes
+	u.expires, u.claims = session.Expires, session.Metadata
+	if len(listing.Files) == 1 {
+		return u, nil
+	}
+	chunk := listing.Files[1]
+	remainingCount, nameErr := strconv.Atoi(path.Base(string(chunk.Path)))
+	offset, offsetErr := strconv.ParseInt(chunk.Attributes.Metadata[keyOffset], 10, 64)
+	u.chunkCount, u.size = maxChunkCount-remainingCount, offset+chunk.Size
+	return u, errors.Join(nameErr, offsetErr)
+}
+
+// appendChunk saves body as the next chunk. Of two concurrent appends, one is errChunkOutOfOrder.
+func (u *upload) appendChunk(ctx context.Context, body io.Reader, size int64) error {
+	if size == 0 {
+		return nil
+	}
+	if u.chunkCount == maxChunkCount || size > core.MaxFileSize-u.size {
+		return fmt.Errorf("%w: an upload has at most %d chunks and %d bytes", core.ErrTooLarge, maxChunkCount, core.MaxFileSize)
+	}
+	result, err := u.putRenewingClaims(ctx, volume.PutRequest{Body: body, Size: size, Target: volume.Target{
+		Path:         u.joinPath("uploads", u.id, fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)),
+		Attributes:   core.Attributes{Metadata: map[string]string{keyOffset: strconv.FormatInt(u.size, 10)}, Expires: u.expires},
+		Precondition: core.Precondition{MustNotExist: true},
+	}})
+	if errors.Is(err, core.ErrPrecondition) {
+		return fmt.Errorf("%w: another request appended at offset %d", errChunkOutOfOrder, u.size)
+	} else if err != nil {
+		return err
+	}
+	u.chunkCount++
+	u.size += result.File.Size
+	return nil
+}
+
+// commitBlob appends body, verifies the whole against blobDigest, leases it and ends the session.
+func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body io.Reader, size int64) error {
+	if u.chunkCount == 0 && blobDigest.Algorithm() == digest.SHA256 {
+		if err := u.putWholeBlob(ctx, blobDigest, body, size); err != nil {
+			return err
+		}
+		return u.deleteSession(ctx, nil)
+	}
+	if err := u.appendChunk(ctx, body, size); err != nil {
+		return err
+	}
+	files, err := u.listChunks(ctx)
+	if err != nil {
+		return err
+	}
+	// A single chunk is already the blob, and its hash is known.
+	if len(files) != 1 {
+		target := volume.Target{Path: u.joinPath("uploads", u.id), Attributes: core.Attributes{Expires: u.expires}}
+		result, err := u.volume.Concatenate(ctx, target, files)
+		if err != nil {
+			return err
+		}
+		files = append(files, result.File)
+	}
+	whole := files[len(files)-1]
+	if err := u.verifyDigest(ctx, whole, blobDigest); err != nil {
+		return err
+	}
+	if _, err := u.linkContent(ctx, u.newLeaseTarget(blobDigest, core.Precondition{}), whole); err != nil {
+		return err
+	}
+	return u.deleteSession(ctx, files)
+}
+
+// putWholeBlob saves body directly as the lease of a SHA-256 digest.
+func (u *upload) putWholeBlob(ctx context.Context, blobDigest digest.Digest, body io.Reader, size int64) error {
+	fingerprint, err := core.ParseFingerprint(blobDigest.Encoded())
+	if err != nil {
+		return err
+	}
+	_, err = u.putRenewingClaims(ctx, volume.PutRequest{
+		Target: volume.Target{Path: u.getLeasePath(blobDigest)}, Body: body, Size: size, Fingerprint: fingerprint,
+		AmendAttributes: func(attributes *core.Attributes) { attributes.Expires = computeExpiry(leaseLifetime) },
+	})
+	return err
+}
+
+// listChunks returns the chunks in the order of their offsets.
+func (u *upload) listChunks(ctx context.Context) ([]core.File, error) {
+	var chunks []core.File
+	for chunk, err := range walkFiles(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()}) {
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, chunk)
+	}
+	slices.Reverse(chunks)
+	return chunks, nil
+}
+
+// deleteSession removes the session first, so that no request continues it with missing files.
+func (u *upload) deleteSession(ctx context.Context, files []core.File) error {
+	if err := u.deleteIfCurrent(ctx, core.File{Path: u.getSessionPath()}); err != nil {
+		return err
+	}
+	return runParallel(files, func(_ int, file core.File) error { return u.deleteIfCurrent(ctx, file) })
+}
