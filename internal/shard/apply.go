@@ -120,6 +120,9 @@ func (a *application) finish() (err error) {
 	}
 	r.store.endpoint.Epochs().Observe(r.state.Floor)
 	r.publishView()
+	for _, function := range a.afterCommit {
+		function()
+	}
 	if a.created != nil {
 		return r.startRightHalf(a.created)
 	}

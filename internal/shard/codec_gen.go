@@ -2035,6 +2035,165 @@ func (z *rowBatch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *scanRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Lower)
+	o = msgp.AppendBytes(o, z.Upper)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *scanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Lower, bts, err = msgp.ReadBytesBytes(bts, z.Lower)
+		if err != nil {
+			err = msgp.WrapError(err, "Lower")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Upper, bts, err = msgp.ReadBytesBytes(bts, z.Upper)
+		if err != nil {
+			err = msgp.WrapError(err, "Upper")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *scanRequest) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Lower) + msgp.BytesPrefixSize + len(z.Upper)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *scanResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0001 := range z.Rows {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Rows[za0001].Key)
+		o = msgp.AppendBytes(o, z.Rows[za0001].Value)
+	}
+	o = msgp.AppendString(o, string(z.End))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *scanResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if cap(z.Rows) >= int(zb0002) {
+			z.Rows = (z.Rows)[:zb0002]
+		} else {
+			z.Rows = make([]rawRow, zb0002)
+		}
+		for za0001 := range z.Rows {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Rows[za0001].Key, bts, err = msgp.ReadBytesBytes(bts, z.Rows[za0001].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Rows[za0001].Value, bts, err = msgp.ReadBytesBytes(bts, z.Rows[za0001].Value)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 string
+			zb0004, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End")
+				return
+			}
+			z.End = Key(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *scanResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Rows {
+		s += 1 + msgp.BytesPrefixSize + len(z.Rows[za0001].Key) + msgp.BytesPrefixSize + len(z.Rows[za0001].Value)
+	}
+	s += msgp.StringPrefixSize + len(string(z.End))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z signal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))

@@ -5,7 +5,7 @@ import "github.com/wutong-build/dedupvol/internal/core"
 // This file declares everything that the package stores or sends.
 
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
-//msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch
+//msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
 // Kind names a key space and the state machine that runs on it.
@@ -228,4 +228,16 @@ type forceRequest struct {
 
 type outboxAcknowledgement struct {
 	ID [16]byte
+}
+
+// scanRequest bounds a scan by Pebble keys.
+type scanRequest struct {
+	Lower []byte
+	Upper []byte
+}
+
+type scanResponse struct {
+	Rows []rawRow
+	// End is the end of the shard's range.
+	End Key
 }

@@ -55,3 +55,6 @@ func (l *Leader) TransferLeadership(node core.NodeID) {
 		}
 	})
 }
+
+// Router returns the node's router.
+func (l *Leader) Router() *Router { return l.replica.store.config.Router }

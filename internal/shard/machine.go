@@ -38,6 +38,7 @@ const (
 	codeAcknowledge
 	codeFreeze
 	codeDescribe
+	codeScan
 	// A command with one of the remaining codes changes the descriptor and has an entry to itself.
 	codeSplit
 	codeAbsorb
@@ -57,6 +58,7 @@ func (m *Machine) registerBuiltins() {
 	newPruneCommand(m.Kind).Handle(m, applyPrune)
 	newAcknowledgeCommand(m.Kind).Handle(m, applyAcknowledge)
 	newFreezeCommand(m.Kind).Handle(m, applyFreeze)
+	newScanQuery(m.Kind).Handle(m, serveScan)
 	newDescribeQuery(m.Kind).Handle(m, func(_ context.Context, reader *Reader, _ Key, _ *codec.Empty) (Descriptor, error) {
 		return *reader.descriptor, nil
 	})

@@ -20,8 +20,10 @@ func (t *Transaction) Enqueue(key Key, id [16]byte, payload codec.Message) {
 	t.Set(Row{Table: outboxTable, Key: key, ID: id}, payload)
 }
 
-// ScanOutbox yields the undelivered rows and their payloads.
-func (r *Reader) ScanOutbox() iter.Seq2[Row, []byte] { return r.Scan(Row{Table: outboxTable}) }
+// ScanOutbox yields the undelivered rows of all shards of kind.
+func ScanOutbox[Payload any, P codec.Pointer[Payload]](ctx context.Context, router *Router, kind Kind) iter.Seq2[[]Record[Payload], error] {
+	return ScanTable[Payload, P](ctx, router, kind, outboxTable)
+}
 
 func newAcknowledgeCommand(kind Kind) Command[outboxAcknowledgement, codec.Empty] {
 	return NewCommand[outboxAcknowledgement, codec.Empty](kind, codeAcknowledge)

@@ -30,7 +30,7 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 	interval := min(leader.replica.store.endpoint.Epochs().Interval(), maxQueueInterval)
 	for core.Sleep(ctx, interval) {
 		changed := leader.Changed()
-		if isEmpty := q.runPass(ctx, leader); isEmpty {
+		if isEmpty := q.RunPass(ctx, leader); isEmpty {
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -39,7 +39,8 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 	}
 }
 
-func (q Queue[Item]) runPass(ctx context.Context, leader *Leader) (isEmpty bool) {
+// RunPass processes the due rows once, and reports whether the shard has no rows in the table.
+func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool) {
 	dueBound := uint64(math.MaxUint64)
 	if q.GetDueBound != nil {
 		dueBound = q.GetDueBound(ctx)

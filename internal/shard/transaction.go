@@ -17,6 +17,7 @@ type Transaction struct {
 	time        core.Timestamp
 	epoch       core.Epoch
 	valueBuffer []byte
+	afterCommit []func()
 }
 
 func newTransaction(db *pebble.DB, state *state) *Transaction {
@@ -41,6 +42,9 @@ func (t *Transaction) Delete(row Row) { t.recordError(t.batch.Delete(t.encodeKey
 
 // Fence raises the shard's floor above epoch, so that no later command with that epoch applies.
 func (t *Transaction) Fence(epoch core.Epoch) { t.state.Floor = max(t.state.Floor, epoch+1) }
+
+// AfterCommit runs function, which must not block, once queries can see the command's writes.
+func (t *Transaction) AfterCommit(function func()) { t.afterCommit = append(t.afterCommit, function) }
 
 func (t *Transaction) setRaw(key []byte, value codec.Message) {
 	t.valueBuffer = codec.Append(t.valueBuffer[:0], value)
