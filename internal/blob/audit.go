@@ -7,10 +7,9 @@ import (
 	"io/fs"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
 )
 
 const (
@@ -117,7 +116,7 @@ func (s *Store) isFileReferenced(directory, name string) (bool, error) {
 	s.catalogLock.acquire() // a transaction moves the reference between the two tables
 	defer s.catalogLock.release()
 	for _, t := range []table{tableBlobs, tableUnlink} {
-		if err := s.getRow(encodeRowKey(t, key), &codec.Empty{}); !errors.Is(err, pebble.ErrNotFound) {
+		if exists, err := database.Get(s.config.DB, encodeRowKey(t, key), &codec.Empty{}); exists || err != nil {
 			return true, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
 )
 
 // table is a prefix of Pebble keys.
@@ -21,18 +22,23 @@ const (
 	tablePending  table = "bp" // Key → record, for pending blobs
 	tableCorrupt  table = "bc" // Key → record, for corrupt blobs
 	tableSegments table = "bs" // segment → segmentUsage
-	tableMembers  table = "bm" // segment, Key → nothing, for the live records of each segment
+	tableMembers  table = "bm" // segment, offset, Key → nothing, for the live records of each segment
 	tableUnlink   table = "bu" // Key → nothing, for files that recovery must remove
 
 	keySize = len(core.Fingerprint{}) + len(core.BlobID{})
 )
 
-func (t table) appendSegment(segment uint64) table {
-	return table(binary.BigEndian.AppendUint64([]byte(t), segment))
+func (t table) appendNumber(number uint64) table {
+	return table(binary.BigEndian.AppendUint64([]byte(t), number))
 }
 
 func encodeRowKey(t table, key Key) []byte {
 	return slices.Concat([]byte(t), key.Fingerprint[:], key.ID[:])
+}
+
+// encodeMemberKey orders the records of a segment by offset, so that compaction reads sequentially.
+func encodeMemberKey(key Key, row record) []byte {
+	return encodeRowKey(tableMembers.appendNumber(row.Segment).appendNumber(uint64(row.Offset)), key)
 }
 
 func decodeKey(encoded []byte) Key {
@@ -70,10 +76,12 @@ func (s *Store) listBlobs(t table, after Key, limit int) ([]Info, error) {
 
 const noLimit = -1
 
+var errLimitReached = errors.New("row limit reached")
+
 func (s *Store) listKeys(t table) ([]Key, error) {
 	var keys []Key
 	err := s.scanRows(t, nil, noLimit, func(suffix, _ []byte) error {
-		keys = append(keys, decodeKey(suffix))
+		keys = append(keys, decodeKey(suffix[len(suffix)-keySize:]))
 		return nil
 	})
 	return keys, err
@@ -81,32 +89,24 @@ func (s *Store) listKeys(t table) ([]Key, error) {
 
 // scanRows visits up to limit rows of t, from the key suffix start.
 func (s *Store) scanRows(t table, start []byte, limit int, visit func(suffix, value []byte) error) error {
-	iterator, err := s.config.DB.NewIter(&pebble.IterOptions{
-		LowerBound: append([]byte(t), start...),
-		UpperBound: append([]byte(t), slices.Repeat([]byte{0xff}, keySize+1)...),
-	})
-	if err != nil {
-		return err
-	}
-	for valid := iterator.First(); valid && limit != 0 && err == nil; valid = iterator.Next() {
-		err = visit(iterator.Key()[len(t):], iterator.Value())
+	end := append([]byte(t), slices.Repeat([]byte{0xff}, keySize+1)...)
+	err := database.Scan(s.config.DB, append([]byte(t), start...), end, func(rowKey, value []byte) error {
+		if limit == 0 {
+			return errLimitReached
+		}
 		limit--
+		return visit(rowKey[len(t):], value)
+	})
+	if errors.Is(err, errLimitReached) {
+		return nil
 	}
-	return errors.Join(err, iterator.Close())
-}
-
-func (s *Store) getRow(rowKey []byte, row codec.Message) error {
-	value, closer, err := s.config.DB.Get(rowKey)
-	if err != nil {
-		return err
-	}
-	return errors.Join(codec.Decode(value, row), closer.Close())
+	return err
 }
 
 func (s *Store) getRecord(key Key) (record, error) {
 	var row record
-	err := s.getRow(encodeRowKey(tableBlobs, key), &row)
-	if errors.Is(err, pebble.ErrNotFound) {
+	exists, err := database.Get(s.config.DB, encodeRowKey(tableBlobs, key), &row)
+	if err == nil && !exists {
 		err = fmt.Errorf("%w: blob %s is not in the catalog", core.ErrContentMissing, key)
 	}
 	return row, err

@@ -122,7 +122,7 @@ func (s *Store) planCompaction() ([]uint64, error) {
 func (s *Store) moveRecords(sources []uint64) error {
 	var keys []Key
 	for _, source := range sources {
-		members, err := s.listKeys(tableMembers.appendSegment(source))
+		members, err := s.listKeys(tableMembers.appendNumber(source))
 		if err != nil {
 			return err
 		}

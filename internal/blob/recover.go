@@ -10,10 +10,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
 )
 
 // recoverState brings the catalog and the files into agreement. It may be interrupted at any point.
@@ -28,7 +27,7 @@ func (s *Store) recoverState() error {
 
 func (s *Store) loadCatalog() error {
 	s.state = catalogState{Version: formatVersion, BlockSize: s.config.BlockSize}
-	if err := s.getRow([]byte(tableState), &s.state); err != nil && !errors.Is(err, pebble.ErrNotFound) {
+	if _, err := database.Get(s.config.DB, []byte(tableState), &s.state); err != nil {
 		return err
 	}
 	if err := checkFormat(s.state.Version, encodingRaw); err != nil {

@@ -50,21 +50,21 @@ func (s *Store) scrubBlobs(ctx context.Context) error {
 	return s.updateCatalog(saveCursor)
 }
 
-// verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each.
+// verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each. It
+// holds no pin during that call, so a paced pass does not retain the space of a deleted blob.
 func (s *Store) verifyBlob(key Key, buffer []byte, afterRead func(size int) error) error {
-	reader, err := s.OpenReader(key)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for index := range reader.layout.CountBlocks() {
-		encoded, err := reader.ReadBlock(index, buffer)
+	for index := int64(0); ; index++ {
+		reader, err := s.OpenReader(key)
 		if err != nil {
 			return err
 		}
-		if err := afterRead(len(encoded)); err != nil {
+		encoded, err := reader.ReadBlock(index, buffer)
+		reader.Close()
+		if err != nil {
+			return err
+		}
+		if err := afterRead(len(encoded)); err != nil || index == reader.layout.CountBlocks()-1 {
 			return err
 		}
 	}
-	return nil
 }

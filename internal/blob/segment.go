@@ -80,7 +80,7 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 	if err := s.admitWrite(size); err != nil {
 		return err
 	}
-	if log.file == nil || log.offset >= s.config.SegmentSize {
+	if !s.isSegmentWritable() {
 		if err := s.startSegment(); err != nil {
 			return err
 		}
@@ -118,6 +118,16 @@ func (t *transaction) insertLogRecord(segment uint64, offset int64, h header) in
 	t.replaceRecord(h.key, nil, &record{Size: h.size, Epoch: h.epoch, Pending: true, Segment: segment, Offset: offset + headerSize})
 	t.state.TailSegment, t.state.TailOffset = segment, offset+headerSize+h.size
 	return t.state.TailOffset
+}
+
+// isSegmentWritable reports whether an active segment has room and still exists: the fsync of a file
+// that was removed by another process would succeed and preserve nothing.
+func (s *Store) isSegmentWritable() bool {
+	if s.log.file == nil || s.log.offset >= s.config.SegmentSize {
+		return false
+	}
+	_, err := s.fs.Stat(s.getSegmentPath(s.log.segment))
+	return err == nil
 }
 
 func (s *Store) startSegment() (err error) {

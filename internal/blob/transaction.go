@@ -33,7 +33,7 @@ func (s *Store) updateCatalog(update func(*transaction) error) error {
 	}
 	t.setRow([]byte(tableState), codec.Encode(&t.state))
 	for segment, usage := range t.segments {
-		t.updateRow([]byte(tableSegments.appendSegment(segment)), codec.Encode(&usage), usage != segmentUsage{})
+		t.updateRow([]byte(tableSegments.appendNumber(segment)), codec.Encode(&usage), usage != segmentUsage{})
 	}
 	if err := s.checkSync(t.batch.Commit(pebble.NoSync)); err != nil {
 		return err
@@ -106,11 +106,11 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 		return
 	}
 	if before.Segment != 0 {
-		t.deleteRow(encodeRowKey(tableMembers.appendSegment(before.Segment), key))
+		t.deleteRow(encodeMemberKey(key, before))
 		t.addToSegment(before.Segment, -(headerSize + before.Size), headerSize+before.Size)
 	}
 	if after.Segment != 0 {
-		t.setRow(encodeRowKey(tableMembers.appendSegment(after.Segment), key), nil)
+		t.setRow(encodeMemberKey(key, after), nil)
 		t.addToSegment(after.Segment, headerSize+after.Size, 0)
 	}
 }

@@ -1,0 +1,99 @@
+package blob
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// crashImage is a disk after a power loss, with what had been acknowledged by then.
+type crashImage struct {
+	memory        *vfs.MemFS
+	live, deleted []Key
+}
+
+func (c crashImage) requireRecovery(t *testing.T) {
+	f := openFixture(t, c.memory)
+	defer f.close()
+	keys := f.requireConsistent()
+	f.requireReadable(c.live...)
+	for _, key := range c.deleted {
+		require.False(t, slices.Contains(keys, key), "deleted blob %s is back", key)
+	}
+	require.NoError(t, f.Delete(append(keys, f.addBlob(smallSize))))
+	time.Sleep(time.Minute)
+	require.Zero(t, f.sumFileSizes())
+	require.Zero(t, f.GetUsage())
+}
+
+func TestCrashBeforeEveryWrite(t *testing.T) {
+	for seed, unsyncedPercent := range []int{0, 0, 30, 70, 100} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.random = rand.New(rand.NewPCG(uint64(seed), 0))
+				cloneConfig := vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(uint64(seed), 1))}
+				var mu sync.Mutex
+				var images []crashImage
+				var live, deleted []Key
+				captureImage := func(update func()) {
+					mu.Lock()
+					defer mu.Unlock()
+					update()
+					images = append(images, crashImage{f.memory.CrashClone(cloneConfig), slices.Clone(live), slices.Clone(deleted)})
+				}
+				compactionCount := 0
+				f.intercept(func(op errorfs.Op) (err error) {
+					if seed == 1 { // as when a Raft log write syncs the shared WAL
+						err = f.syncCatalog()
+					}
+					if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+						captureImage(func() {
+							if op.Kind == errorfs.OpFileWrite {
+								compactionCount++
+							}
+						})
+					}
+					return err
+				})
+				for range 50 {
+					switch choice := f.random.IntN(10); {
+					case choice < 6 || len(live) == 0:
+						key := f.addBlob(1 + f.random.IntN([]int{50, testBlockSize, testBlockSize, largeSize}[f.random.IntN(4)]))
+						captureImage(func() { live = append(live, key) })
+					case choice < 9:
+						index := f.random.IntN(len(live))
+						key := live[index]
+						captureImage(func() { live = slices.Delete(live, index, index+1) })
+						require.NoError(t, f.Delete([]Key{key}))
+						captureImage(func() { deleted = append(deleted, key) })
+					default:
+						time.Sleep(2 * compactionDelay)
+					}
+				}
+				f.requireConsistent() // orders the compactor's captures before the reads below
+				f.intercept(nil)
+				require.Positive(t, compactionCount)
+				for _, image := range images {
+					image.requireRecovery(t)
+				}
+			})
+		})
+	}
+}
+
+func TestReplaySkipsDamagedRecord(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := f.addBlobs(3, smallSize)
+		f.flipBit(keys[0], 0)
+		recovered := openFixture(t, f.memory.CrashClone(vfs.CrashCloneCfg{}))
+		defer recovered.close()
+		require.ElementsMatch(t, keys[1:], recovered.requireConsistent())
+	})
+}
