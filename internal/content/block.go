@@ -2,52 +2,63 @@ package content
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/blob"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// maxCallBlockSize is the largest block that is read by a call. A larger one uses a stream, which
-// delays no other traffic and is received without a copy.
-const maxCallBlockSize = 64 << 10
+// maxCallFraction is BlockSize divided by the largest content that is read by a call. Larger content
+// uses one stream per block, which delays no other traffic and can be redirected.
+const maxCallFraction = 16
+
+func (r *blockRequest) getBlockKey() blockKey {
+	return blockKey{fingerprint: r.Key.Fingerprint, size: r.Size, index: r.Index}
+}
+
+func (s *Service) getLayout(request *blockRequest) blob.Layout {
+	return s.store.GetLayout(request.Key.Fingerprint, request.Size)
+}
 
 // fetchVerifiedBlock gets a block from one node, which may be this one.
-func (s *Service) fetchVerifiedBlock(ctx context.Context, node core.NodeID, layout blob.Layout, request blockRequest) (*buffer, error) {
-	block, err := s.requestBlock(ctx, node, layout.GetDataSize(request.Index), &request)
+func (s *Service) fetchVerifiedBlock(ctx context.Context, node core.NodeID, request blockRequest) (*buffer, error) {
+	block, err := s.requestBlock(ctx, node, request)
 	if err != nil {
 		return nil, err
 	}
-	return block, layout.VerifyBlock(request.Index, block.data)
+	if err := s.getLayout(&request).VerifyBlock(request.Index, block.data); err != nil {
+		return nil, err
+	}
+	return block, nil
 }
 
-func (s *Service) requestBlock(ctx context.Context, node core.NodeID, size int, request *blockRequest) (*buffer, error) {
+func (s *Service) requestBlock(ctx context.Context, node core.NodeID, request blockRequest) (*buffer, error) {
 	if node == s.self {
-		return s.readLocalBlock(request)
+		return s.readLocalBlock(&request)
 	}
-	if size <= min(maxCallBlockSize, s.store.BlockSize()/2) {
-		response, err := getBlockMethod.Call(ctx, s.endpoint, node, request)
+	if request.Size <= int64(s.store.BlockSize()/maxCallFraction) {
+		response, err := getBlockMethod.Call(ctx, s.endpoint, node, &request)
 		if err != nil {
 			return nil, err
 		}
 		return &buffer{data: response.Data}, nil
 	}
-	stream, err := readBlockMethod.Open(ctx, s.endpoint, node, request)
+	stream, err := readBlockMethod.Open(ctx, s.endpoint, node, &request)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	block, err := receiveBuffer(stream, size)
-	if err != nil {
+	var route blockRoute
+	if err := stream.ReceiveMessage(&route); err != nil {
 		return nil, err
 	}
-	if _, err := stream.ReceiveData(nil); !errors.Is(err, io.EOF) {
-		return nil, errors.Join(fmt.Errorf("stream of block %d did not end", request.Index), err)
+	if route.IsHot {
+		s.cache.shareFlight(request.getBlockKey())
 	}
-	return block, nil
+	if len(route.Cachers) > 0 {
+		return s.followRedirect(ctx, node, route.Cachers, request)
+	}
+	return receiveBuffer(stream, s.getLayout(&request).GetDataSize(request.Index))
 }
 
 func (s *Service) readLocalBlock(request *blockRequest) (*buffer, error) {
@@ -80,8 +91,21 @@ func (s *Service) serveGetBlock(_ context.Context, request *blockRequest) (*bloc
 	return &blockResponse{Data: slices.Clone(block.data)}, nil
 }
 
-func (s *Service) serveReadBlock(_ context.Context, request *blockRequest, stream serverStream) error {
-	block, err := s.readLocalBlock(request)
+// serveReadBlock sends a blockRoute and, unless that redirects, the block as a data frame.
+func (s *Service) serveReadBlock(ctx context.Context, request *blockRequest, stream serverStream) (err error) {
+	var route blockRoute
+	if request.Cacher != 0 {
+		route = s.redirector.routeRequest(request.getBlockKey(), request.Cacher)
+	}
+	if err := stream.SendMessage(&route); err != nil || len(route.Cachers) > 0 {
+		return err
+	}
+	var block *buffer
+	if request.IsCacheOnly {
+		block, err = s.readCachedBlock(ctx, request.getBlockKey())
+	} else {
+		block, err = s.readLocalBlock(request)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ const (
 
 type blockKey struct {
 	fingerprint core.Fingerprint
+	size        int64
 	index       int64
 }
 
@@ -32,9 +33,9 @@ type cacheEntry struct {
 
 // flight is a fetch in progress.
 type flight struct {
-	done       chan struct{}
-	hasWaiters bool
-	block      *buffer // not pooled; nil after a failure
+	done     chan struct{}
+	isShared bool
+	block    *buffer // not pooled; nil after a failure
 }
 
 // blockCache holds verified blocks, and merges concurrent fetches of one block.
@@ -64,8 +65,8 @@ func newBlockCache(capacity int64) *blockCache {
 
 // fetchCachedBlock is fetchBlock through the cache.
 func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, error) {
-	cache, key := f.service.cache, blockKey{fingerprint: f.layout.Fingerprint, index: index}
-	block, isLeader := cache.lookUpBlock(ctx, key)
+	cache, key := f.service.cache, blockKey{fingerprint: f.layout.Fingerprint, size: f.layout.Size, index: index}
+	block, isLeader := cache.lookUpBlock(ctx, key, true)
 	if block != nil {
 		return block, nil
 	}
@@ -77,14 +78,14 @@ func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, e
 }
 
 // lookUpBlock returns the block from the cache or from the fetch in progress. If there is neither,
-// the caller becomes the leader of a new flight, and must call finishFlight.
-func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey) (block *buffer, isLeader bool) {
+// a caller with canLead becomes the leader of a new flight, and must call finishFlight.
+func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey, canLead bool) (block *buffer, isLeader bool) {
 	c.mu.Lock()
 	entry, isCached := c.entries.Get(key)
 	current := c.flights[key]
 	if current != nil {
-		current.hasWaiters = true
-	} else if isLeader = !isCached; isLeader {
+		current.isShared = true
+	} else if isLeader = canLead && !isCached; isLeader {
 		c.flights[key] = &flight{done: make(chan struct{})}
 	}
 	c.mu.Unlock()
@@ -99,6 +100,15 @@ func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey) (block *buff
 	}
 }
 
+// shareFlight makes the fetch in progress, if any, cache its block.
+func (c *blockCache) shareFlight(key blockKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if current := c.flights[key]; current != nil {
+		current.isShared = true
+	}
+}
+
 // finishFlight publishes a copy of block, which is nil after a failure. isHot bypasses history.
 func (c *blockCache) finishFlight(key blockKey, block *buffer, isHot bool) {
 	c.mu.Lock()
@@ -110,7 +120,7 @@ func (c *blockCache) finishFlight(key blockKey, block *buffer, isHot bool) {
 		return
 	}
 	cost := getCacheCost(block)
-	if !c.history.Remove(key) && !finished.hasWaiters && (!isHot || cost > c.capacity) {
+	if !c.history.Remove(key) && !finished.isShared && (!isHot || cost > c.capacity) {
 		c.history.Add(key, cost)
 		for c.historySize += cost; c.historySize > c.capacity; {
 			c.history.RemoveOldest()

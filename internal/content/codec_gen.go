@@ -5,6 +5,7 @@ package content
 import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/wutong-build/dedupvol/internal/blob"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -38,15 +39,22 @@ func (z Presence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *blockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendInt64(o, z.Index)
 	o = msgp.AppendBool(o, z.Verify)
+	o, err = z.Cacher.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cacher")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsCacheOnly)
 	return
 }
 
@@ -62,6 +70,14 @@ func (z *blockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Key.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -83,6 +99,22 @@ func (z *blockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Cacher.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cacher")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCacheOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCacheOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -97,7 +129,7 @@ func (z *blockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blockRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Cacher.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -142,6 +174,82 @@ func (z *blockResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blockResponse) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *blockRoute) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.IsHot)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cachers)))
+	for za0001 := range z.Cachers {
+		o, err = z.Cachers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cachers", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *blockRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsHot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cachers")
+			return
+		}
+		if cap(z.Cachers) >= int(zb0002) {
+			z.Cachers = (z.Cachers)[:zb0002]
+		} else {
+			z.Cachers = make([]core.NodeID, zb0002)
+		}
+		for za0001 := range z.Cachers {
+			bts, err = z.Cachers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cachers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *blockRoute) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Cachers {
+		s += z.Cachers[za0001].Msgsize()
+	}
 	return
 }
 

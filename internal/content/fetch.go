@@ -27,6 +27,8 @@ type fetcher struct {
 	refreshLock chan struct{}
 	// pinned holds the replica that pinReplica chose, which stays readable if it is unlisted.
 	pinned []core.Location
+	// cacher is the value of blockRequest.Cacher.
+	cacher core.NodeID
 }
 
 func (s *Service) newFetcher(content core.Content, refresh func(context.Context) (core.Content, error)) *fetcher {
@@ -44,11 +46,11 @@ func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*buffer, error) 
 	defer s.readLatency.recordSince(time.Now())
 	return replicaOperation[*buffer]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*buffer, error) {
-			request := blockRequest{Key: key, Index: index}
-			block, err := s.fetchVerifiedBlock(ctx, node, f.layout, request)
+			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher}
+			block, err := s.fetchVerifiedBlock(ctx, node, request)
 			if errors.Is(err, core.ErrCorrupt) {
-				request.Verify = true
-				return s.fetchVerifiedBlock(ctx, node, f.layout, request)
+				request.Verify, request.Cacher = true, 0
+				return s.fetchVerifiedBlock(ctx, node, request)
 			}
 			return block, err
 		},

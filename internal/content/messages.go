@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 
-//msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockResponse
+//msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockRoute blockResponse
 
 // Presence is a host's answer to whether it holds a replica.
 type Presence uint8
@@ -73,13 +73,26 @@ type uploadCommand struct {
 }
 
 type blockRequest struct {
-	Key   blob.Key
+	Key blob.Key
+	// Size is that of the whole content.
+	Size  int64
 	Index int64
 	// Verify makes the host verify the block too, and so learn that its blob is corrupt.
 	Verify bool
+	// Cacher, if nonzero, is the requester, which accepts a redirect and caches hot blocks.
+	Cacher core.NodeID
+	// IsCacheOnly marks a redirected request, which the host serves from its cache.
+	IsCacheOnly bool
 }
 
-// blockResponse holds an encoded block. On a stream, Data follows as a data frame instead.
+type blockRoute struct {
+	// IsHot asks the requester to cache the block, because others will be redirected to it.
+	IsHot bool
+	// Cachers, if not empty, are the peers to ask instead.
+	Cachers []core.NodeID
+}
+
+// blockResponse holds an encoded block.
 type blockResponse struct {
 	Data []byte
 }

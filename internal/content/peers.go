@@ -23,6 +23,8 @@ type peerState struct {
 	load      int
 	slowUntil time.Time
 	fullUntil time.Time
+	// isSilent holds from the timeout of a probe until the next answer to one.
+	isSilent bool
 }
 
 func (p peerState) isSlow() bool { return !p.slowUntil.IsZero() && time.Until(p.slowUntil) > 0 }
@@ -57,6 +59,10 @@ func (t *peerTable) markSlow(node core.NodeID) {
 
 func (t *peerTable) markFull(node core.NodeID) {
 	t.updateState(node, func(state *peerState) { state.fullUntil = time.Now().Add(avoidDuration) })
+}
+
+func (t *peerTable) setSilent(node core.NodeID, isSilent bool) {
+	t.updateState(node, func(state *peerState) { state.isSilent = isSilent })
 }
 
 // recordFailure avoids node if err is about the node rather than about one blob.

@@ -12,7 +12,7 @@ import (
 const (
 	// copysetWidth is the number of nodes among which a node's blobs get their next replica. See
 	// journal/copyset-width.md.
-	copysetWidth = 128
+	copysetWidth = 192
 	// maxPlacementAttempts bounds the nodes that one write tries.
 	maxPlacementAttempts = 8
 	// maxSampleCount bounds the random draws for one choice, before a scan of all members.
@@ -30,12 +30,12 @@ type placement struct {
 	copysets map[core.NodeID][]*core.Member
 }
 
-// getMember treats an unknown node as an active one that is its own host.
+// getMember treats an unknown node as a removed one that is its own host.
 func (p *placement) getMember(node core.NodeID) core.Member {
 	if member, ok := p.members.GetMember(node); ok {
 		return member
 	}
-	return core.Member{ID: node, Host: node.String()}
+	return core.Member{ID: node, Host: node.String(), Role: core.Removed}
 }
 
 // newWriteSelector returns preferred in order, and then nodes for a blob of size bytes. Those never
@@ -48,7 +48,11 @@ func (p *placement) newWriteSelector(size int64, preferred []core.NodeID, keep [
 		} else if len(tried) < maxPlacementAttempts {
 			var holders []core.Member
 			for _, location := range keep {
-				holders = append(holders, p.getMember(location.Node))
+				holder, isKnown := p.members.GetMember(location.Node)
+				if !isKnown {
+					return 0, false // any node might share its host
+				}
+				holders = append(holders, holder)
 			}
 			for _, node := range active {
 				holders = append(holders, p.getMember(node))

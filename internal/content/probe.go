@@ -49,7 +49,7 @@ func (s *Service) Probe(ctx context.Context, content core.Content, enough int) [
 	}
 	isResponsive := func(index int) bool {
 		node := content.Replicas[index].Node
-		return !s.peers.getState(node).isSlow() && s.placement.getMember(node).Liveness == core.Alive
+		return !s.peers.getState(node).isSilent && s.placement.getMember(node).Liveness == core.Alive
 	}
 	s.enqueueProbes(content, silent, answers)
 	ticker := time.NewTicker(shortProbeTimeout)
@@ -78,6 +78,9 @@ func (s *Service) Probe(ctx context.Context, content core.Content, enough int) [
 			if len(hosts) > 0 && (isExpired || !slices.ContainsFunc(silent, isResponsive)) {
 				for _, index := range silent {
 					s.peers.markSlow(content.Replicas[index].Node)
+					if isExpired {
+						s.peers.setSilent(content.Replicas[index].Node, true)
+					}
 				}
 				return presence
 			}
@@ -137,6 +140,9 @@ func (s *Service) sendProbes(node core.NodeID, batch []probeWaiter) {
 	response, err := probeMethod.Call(ctx, s.endpoint, node, request)
 	if ctx.Err() != nil {
 		return
+	}
+	if err == nil {
+		s.peers.setSilent(node, false)
 	}
 	for _, waiter := range batch {
 		answer := probeAnswer{index: waiter.index}

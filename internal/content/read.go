@@ -26,6 +26,9 @@ func (s *Service) Open(ctx context.Context, content core.Content, offset, length
 	if length == 0 {
 		return r, nil
 	}
+	if s.cache.capacity > 0 {
+		fetcher.cacher = s.self
+	}
 	var err error
 	blockSize := r.layout.BlockSize
 	if r.blocks, err = openBlockIterator(ctx, fetcher, fetcher.fetchCachedBlock, offset/blockSize, (r.end-1)/blockSize+1); err != nil {

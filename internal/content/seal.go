@@ -32,6 +32,9 @@ func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) 
 		sealBlobs = u.sealMemory
 	}
 	sealed, err := sealBlobs(ctx)
+	if isMissing(err) { // the blob that a replacement host was to pull is gone
+		err = newUnavailableError(err)
+	}
 	if err != nil {
 		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
 	}
@@ -80,6 +83,11 @@ func classifyWriteError(err error) error {
 	if isNoSpace(err) || blob.IsLost(err) || errors.Is(err, core.ErrUnavailable) {
 		return err
 	}
+	return newUnavailableError(err)
+}
+
+// newUnavailableError keeps the text of err and drops its class.
+func newUnavailableError(err error) error {
 	return fmt.Errorf("%w: %s", core.ErrUnavailable, err.Error())
 }
 

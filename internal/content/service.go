@@ -63,6 +63,7 @@ type Service struct {
 	peers         *peerTable
 	placement     *placement
 	cache         *blockCache
+	redirector    *redirector
 	probes        probeQueues
 	repairLimiter *rate.Limiter
 	sealLatency   latencyEstimator
@@ -83,6 +84,7 @@ func New(config Config) *Service {
 		self:          config.Endpoint.Self(),
 		peers:         &peerTable{states: map[core.NodeID]peerState{}},
 		cache:         newBlockCache(config.CacheBytes),
+		redirector:    newRedirector(),
 		probes:        probeQueues{queues: map[core.NodeID][]probeWaiter{}},
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize()),
 	}

@@ -1,0 +1,92 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// A block is hot while successive peers request it within hotInterval of each other.
+	hotInterval = time.Minute
+	// A replica host sends a hot block to seedCount peers, and redirects each later one to
+	// redirectCount of the last maxCacherCount.
+	seedCount      = 2
+	redirectCount  = 2
+	maxCacherCount = 32
+	// maxTrackedBlocks bounds the memory of a redirector.
+	maxTrackedBlocks = 8192
+)
+
+// redirector spreads the reads of a hot block over the caches of the peers that have read it.
+type redirector struct {
+	mu     sync.Mutex
+	blocks *simplelru.LRU[blockKey, blockHistory]
+}
+
+type blockHistory struct {
+	requestedAt time.Time
+	// cachers are the peers that were told to cache the block, oldest first.
+	cachers []core.NodeID
+}
+
+func newRedirector() *redirector {
+	blocks, _ := simplelru.NewLRU[blockKey, blockHistory](maxTrackedBlocks, nil) // fails only for a size below 1
+	return &redirector{blocks: blocks}
+}
+
+// routeRequest records that peer reads a block, and decides who sends it.
+func (r *redirector) routeRequest(key blockKey, peer core.NodeID) (route blockRoute) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	history, isTracked := r.blocks.Get(key)
+	var cachers []core.NodeID
+	if route.IsHot = isTracked && time.Since(history.requestedAt) < hotInterval; route.IsHot {
+		cachers = slices.DeleteFunc(history.cachers, func(cacher core.NodeID) bool { return cacher == peer })
+		if len(cachers) >= seedCount {
+			for _, index := range rand.Perm(len(cachers))[:redirectCount] {
+				route.Cachers = append(route.Cachers, cachers[index])
+			}
+		}
+		cachers = append(cachers[max(len(cachers)+1-maxCacherCount, 0):], peer)
+	}
+	r.blocks.Add(key, blockHistory{requestedAt: time.Now(), cachers: cachers})
+	return route
+}
+
+// followRedirect gets a block from one of cachers, or else from the replica on node after all.
+func (s *Service) followRedirect(ctx context.Context, node core.NodeID, cachers []core.NodeID, request blockRequest) (*buffer, error) {
+	request.Cacher = 0
+	cacheRequest := request
+	cacheRequest.IsCacheOnly = true
+	for _, cacher := range cachers {
+		if s.peers.getState(cacher).isSlow() {
+			continue
+		}
+		// The cacher may still be fetching the block. The timeout also breaks a cycle of such waits.
+		cacheCtx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
+		block, err := s.requestBlock(cacheCtx, cacher, cacheRequest)
+		cancel()
+		if err == nil {
+			return block, nil
+		}
+	}
+	return s.requestBlock(ctx, node, request)
+}
+
+// readCachedBlock serves a redirected peer. It waits for a fetch in progress, but starts none.
+func (s *Service) readCachedBlock(ctx context.Context, key blockKey) (*buffer, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
+	defer cancel()
+	if block, _ := s.cache.lookUpBlock(ctx, key, false); block != nil {
+		return block, nil
+	}
+	return nil, fmt.Errorf("%w: block %d of content %s is not cached", core.ErrUnavailable, key.index, key.fingerprint)
+}
