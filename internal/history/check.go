@@ -1,0 +1,97 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// ErrNotLinearizable means that no order of a path's operations explains their responses.
+var ErrNotLinearizable = errors.New("history is not linearizable")
+
+// CheckLinearizability assumes that every path starts absent. Its error lists the operations on the
+// first path that fails.
+func CheckLinearizability(operations []Operation) error {
+	operationsByPath := map[string][]*Operation{}
+	for _, operation := range operations {
+		operationsByPath[operation.Path] = append(operationsByPath[operation.Path], &operation)
+	}
+	for _, path := range slices.Sorted(maps.Keys(operationsByPath)) {
+		if !isLinearizable(operationsByPath[path]) {
+			var lines strings.Builder
+			for _, o := range operationsByPath[path] {
+				fmt.Fprintf(&lines, "\n  %d-%d %+v: %s %s", o.Start, o.End, o.Request, o.Outcome, o.Observed)
+			}
+			return fmt.Errorf("%w: path %q%s", ErrNotLinearizable, path, lines.String())
+		}
+	}
+	return nil
+}
+
+func isLinearizable(operations []*Operation) bool {
+	var checked []porcupine.Operation
+	for _, operation := range operations {
+		switch {
+		case operation.Outcome == Refused, operation.Outcome == Unknown && operation.Kind == Get:
+		case operation.Outcome == Unknown:
+			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.Start})
+		default:
+			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.End})
+		}
+	}
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{state{}} },
+		Step: func(current, input, _ any) []any { return current.(state).listSuccessors(input.(*Operation), true) },
+		Equal: func(a, b any) bool {
+			return a.(state).value == b.(state).value && slices.Equal(a.(state).pending, b.(state).pending)
+		},
+	}
+	return porcupine.CheckOperations(model.ToModel(), checked)
+}
+
+// state is the model of one path. A write of unknown outcome joins pending when it starts, and is
+// applied only when a response cannot be explained without it. As an operation that never ends, each
+// such write would instead double the orders to search.
+type state struct {
+	value   Value
+	pending []Request
+}
+
+// listSuccessors returns the states in which operation can leave s. After one pending write, only
+// conditional ones are worth applying: any other would hide its effect.
+func (s state) listSuccessors(operation *Operation, isFirstWrite bool) (successors []any) {
+	if operation.Outcome == Unknown {
+		return []any{state{s.value, append(slices.Clip(s.pending), operation.Request)}}
+	}
+	if next, outcome := operation.applyTo(s.value); outcome == operation.Outcome && (operation.Kind != Get || operation.Observed == s.value) {
+		return []any{state{next, s.pending}}
+	}
+	for index, write := range s.pending {
+		next, outcome := write.applyTo(s.value)
+		if outcome == Succeeded && slices.Index(s.pending, write) == index && (isFirstWrite || write.IfAbsent || write.IfMatch != "") {
+			remaining := slices.Concat(s.pending[:index], s.pending[index+1:])
+			successors = append(successors, state{next, remaining}.listSuccessors(operation, false)...)
+		}
+	}
+	return successors
+}
+
+// applyTo is the sequential specification of a path.
+func (r *Request) applyTo(current Value) (Value, Outcome) {
+	isAbsent := current == Value{}
+	switch {
+	case r.IfAbsent && !isAbsent, r.IfMatch != "" && r.IfMatch != current.Fingerprint:
+		return current, PreconditionFailed
+	case r.Kind == Put:
+		return r.Value, Succeeded
+	case isAbsent:
+		return current, NotFound
+	case r.Kind == Delete:
+		return Value{}, Succeeded
+	}
+	return current, Succeeded
+}
