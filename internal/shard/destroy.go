@@ -9,7 +9,7 @@ import (
 
 // removeSuperseded destroys r, unless a snapshot or a merge has replaced it meanwhile.
 func (s *Store) removeSuperseded(r *replica, successor Descriptor) {
-	if s.lockRanges(s.ctx) != nil {
+	if s.lockRanges(s.group.Context()) != nil {
 		return
 	}
 	defer s.unlockRanges()

@@ -134,7 +134,7 @@ func (r *replica) startHandshake() {
 	for _, sender := range r.peers {
 		senders = append(senders, sender.node)
 	}
-	r.store.startGoroutine(func() {
+	r.store.group.Go(func() {
 		collected := r.store.collectReports(r.ctx, descriptor, senders)
 		r.post(func() { r.finishHandshake(collected) })
 	})

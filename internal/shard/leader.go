@@ -23,7 +23,7 @@ func (r *replica) startTasks() {
 		tasks = append(tasks, deliverOutbox)
 	}
 	for _, task := range tasks {
-		r.store.startGoroutine(func() { task(ctx, &Leader{r}) })
+		r.store.group.Go(func() { task(ctx, &Leader{r}) })
 	}
 }
 

@@ -88,7 +88,7 @@ func (w *logWriter) flush() {
 	w.enqueue(barrier)
 	select {
 	case <-barrier.flushed:
-	case <-w.store.ctx.Done():
+	case <-w.store.group.Context().Done():
 	}
 }
 
@@ -114,7 +114,7 @@ func (w *logWriter) run() {
 			select {
 			case <-w.wake:
 				continue
-			case <-w.store.ctx.Done():
+			case <-w.store.group.Context().Done():
 				return
 			}
 		}

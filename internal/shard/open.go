@@ -49,7 +49,7 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load shard %s: %w", r.id, err)
 	}
-	r.ctx, r.cancel = context.WithCancel(s.ctx)
+	r.ctx, r.cancel = context.WithCancel(s.group.Context())
 	s.endpoint.Epochs().Observe(loaded.Floor)
 	r.publishView()
 	return r, nil
@@ -105,7 +105,7 @@ func (s *Store) startReplica(loaded state, recovery recovery) (*replica, error) 
 	s.replicas[r.id] = r
 	s.mu.Unlock()
 	r.post(r.startHandshake)
-	if !s.startGoroutine(r.run) {
+	if !s.group.Go(r.run) {
 		r.closeInbox()
 		close(r.stopped)
 	}

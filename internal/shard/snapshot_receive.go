@@ -23,7 +23,7 @@ import (
 // that file, which is atomic.
 func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
 	abort := func() { _ = stream.Close() }
-	defer context.AfterFunc(s.ctx, abort)()
+	defer context.AfterFunc(s.group.Context(), abort)()
 	watchdog := time.AfterFunc(snapshotStallTimeout, abort)
 	defer watchdog.Stop()
 
@@ -91,7 +91,7 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	if previous != nil {
 		previous.stop()
 	}
-	err := errors.Join(s.ctx.Err(), s.checkSnapshot(incoming))
+	err := errors.Join(s.group.Context().Err(), s.checkSnapshot(incoming))
 	if err == nil {
 		err = table.finish(incoming, previous)
 	}

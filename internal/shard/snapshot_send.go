@@ -35,7 +35,7 @@ func (r *replica) startSnapshot(to ReplicaID) {
 		return
 	}
 	follower.isSendingSnapshot = true
-	r.store.startGoroutine(func() {
+	r.store.group.Go(func() {
 		if err := r.sendSnapshot(member); err != nil {
 			r.logger.Debug("snapshot failed", "node", member.Node, "error", err)
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -58,17 +57,13 @@ type Store struct {
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	// users counts the goroutines and RPC handlers that may use config.DB.
-	users sync.WaitGroup
+	// group has the goroutines and RPC handlers that may use config.DB.
+	group *core.Group
 
 	mu        sync.RWMutex
 	replicas  map[ID]*replica
 	lostNodes []core.NodeID
 }
-
-var errStopped = fmt.Errorf("%w: the node is stopping", core.ErrUnavailable)
 
 // Open starts the stored replicas, all recovering, and serves the shard RPCs.
 func Open(config Config) (*Store, error) {
@@ -77,28 +72,27 @@ func Open(config Config) (*Store, error) {
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 32<<20)
 	s := &Store{
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
-		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1),
+		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),
 	}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, machine := range config.Machines {
 		machine.registerBuiltins()
 		s.machines[machine.Kind] = machine
 	}
-	s.startGoroutine(s.writer.run)
+	s.group.Go(s.writer.run)
 	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory), config.FS.MkdirAll(config.SnapshotDirectory, 0o700), s.startStoredReplicas())
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
-	s.startGoroutine(s.runTicker)
+	s.group.Go(s.runTicker)
 	// Only now may the node report that it has no replica of some shard.
 	s.registerHandlers()
 	return s, nil
 }
 
 func (s *Store) startStoredReplicas() error {
-	if err := s.lockRanges(s.ctx); err != nil {
+	if err := s.lockRanges(s.group.Context()); err != nil {
 		return err
 	}
 	defer s.unlockRanges()
@@ -114,26 +108,15 @@ func (s *Store) startStoredReplicas() error {
 
 func (s *Store) registerHandlers() {
 	messageMethod.Handle(s.endpoint, s.serveMessage)
-	executeMethod.Handle(s.endpoint, guardHandler(s, s.serveRequest))
-	reportMethod.Handle(s.endpoint, guardHandler(s, s.serveReport))
+	executeMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveRequest))
+	reportMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveReport))
 	snapshotMethod.Handle(s.endpoint, func(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
-		if !s.addUser() {
-			return errStopped
+		if !s.group.Enter() {
+			return core.ErrStopped
 		}
-		defer s.users.Done()
+		defer s.group.Leave()
 		return s.serveSnapshot(ctx, header, stream)
 	})
-}
-
-// guardHandler makes Close wait for handler, and refuses calls after Close.
-func guardHandler[Request, Response any](s *Store, handler func(context.Context, *Request) (*Response, error)) func(context.Context, *Request) (*Response, error) {
-	return func(ctx context.Context, received *Request) (*Response, error) {
-		if !s.addUser() {
-			return nil, errStopped
-		}
-		defer s.users.Done()
-		return handler(ctx, received)
-	}
 }
 
 // Drain hands the leadership of all shards to other nodes, and keeps this one from campaigning. It
@@ -153,42 +136,16 @@ func (s *Store) Drain(ctx context.Context) {
 
 // Close stops all replicas. When it returns, the Store no longer uses Config.DB.
 func (s *Store) Close() {
-	s.mu.Lock()
-	s.cancel()
-	s.mu.Unlock()
-	s.users.Wait()
+	s.group.Close()
 }
 
 // fail stops the Store if err is not nil, and returns err.
 func (s *Store) fail(err error) error {
 	if err != nil {
-		s.cancel()
+		s.group.Cancel()
 		s.config.OnFatal(err)
 	}
 	return err
-}
-
-// addUser returns false once the Store has stopped.
-func (s *Store) addUser() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.ctx.Err() != nil {
-		return false
-	}
-	s.users.Add(1)
-	return true
-}
-
-// startGoroutine returns false, without running function, once the Store has stopped.
-func (s *Store) startGoroutine(function func()) bool {
-	if !s.addUser() {
-		return false
-	}
-	go func() {
-		defer s.users.Done()
-		function()
-	}()
-	return true
 }
 
 func (s *Store) lockRanges(ctx context.Context) error { return s.rangeLock.Acquire(ctx, 1) }

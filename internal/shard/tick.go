@@ -26,7 +26,7 @@ func (s *Store) runTicker() {
 	for tickCount := 0; ; tickCount++ {
 		select {
 		case <-ticker.C:
-		case <-s.ctx.Done():
+		case <-s.group.Context().Done():
 			return
 		}
 		for _, r := range s.listReplicas() {
@@ -41,7 +41,7 @@ func (r *replica) tick() {
 	descriptor := &r.state.Descriptor
 	if owner, _ := r.store.shards.Lookup(descriptor.Kind, descriptor.Start); r.state.isSupersededBy(&owner) {
 		r.cancel()
-		r.store.startGoroutine(func() { r.store.removeSuperseded(r, owner) })
+		r.store.group.Go(func() { r.store.removeSuperseded(r, owner) })
 		return
 	}
 	r.tickCount++
