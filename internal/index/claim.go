@@ -44,6 +44,9 @@ func (c *claim) getDeadline() (deadline time.Time) {
 // 4, ... claimants, so a series of failing holders delays the others only logarithmically.
 func (c *claim) acquire(now time.Time, request *claimRequest) bool {
 	reserved := c.holders[request.Claimant]
+	if reserved != nil && request.IsReentrant {
+		return true
+	}
 	if isTakeover := request.HasBody && reserved != nil && !reserved.hasStarted; !isTakeover {
 		if !now.Before(c.getDeadline()) {
 			c.vacancyCount = max(1, 1<<min(c.roundCount, 20)/2)

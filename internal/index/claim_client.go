@@ -16,6 +16,8 @@ type Claim struct {
 	Claimant string
 	// HasBody means that the caller uploads at once, and takes over an unused claim of its name.
 	HasBody bool
+	// IsReentrant means that no other caller uses this name, so it never waits for its own claim.
+	IsReentrant bool
 	// MaxWait, if nonzero, ends the wait for another holder.
 	MaxWait time.Duration
 }
@@ -24,7 +26,7 @@ type Claim struct {
 // upload. The answer may be stale: only AddRef proves that content is stored (safety rule 8).
 func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
 	header := shard.Header{Key: EncodeKey(claim.Fingerprint)}
-	request := &claimRequest{Claimant: claim.Claimant, HasBody: claim.HasBody}
+	request := &claimRequest{Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant}
 	response, err := claimQuery.Call(ctx, c.router, header, request)
 	request.ShouldWait = true
 	for start := time.Now(); err == nil && response == (claimResponse{}) && claim.Claimant != ""; {

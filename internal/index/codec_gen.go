@@ -209,12 +209,13 @@ func (z *addRefRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z claimRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *claimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Claimant)
 	o = msgp.AppendBool(o, z.HasBody)
+	o = msgp.AppendBool(o, z.IsReentrant)
 	o = msgp.AppendBool(o, z.ShouldWait)
 	return
 }
@@ -244,6 +245,14 @@ func (z *claimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsReentrant, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReentrant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.ShouldWait, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ShouldWait")
@@ -265,8 +274,8 @@ func (z *claimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z claimRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.BoolSize + msgp.BoolSize
+func (z *claimRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -81,12 +81,12 @@ type setReplicasRequest struct {
 	Replicas []core.Location
 }
 
+// claimRequest has the fields of Claim.
 type claimRequest struct {
-	// Claimant is empty to look the entry up without a claim.
-	Claimant string
-	// HasBody means that the claimant starts its upload on a grant, and takes over its unused claim.
-	HasBody    bool
-	ShouldWait bool
+	Claimant    string
+	HasBody     bool
+	IsReentrant bool
+	ShouldWait  bool
 }
 
 // claimResponse has neither field set while another claimant holds the claim.

@@ -51,6 +51,8 @@ type LinkRequest struct {
 	// Claimant, if not empty, makes a miss wait for a progressing upload of the content, or else
 	// take the claim under this name. A Put takes over the claim whose claimant is its path.
 	Claimant string
+	// IsReentrant means that no other caller uses Claimant, so it never waits for its own claim.
+	IsReentrant bool
 	// MaxWait, if nonzero, bounds the wait for another upload. The result is then a miss.
 	MaxWait time.Duration
 }

@@ -1,0 +1,70 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/index"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+// retryInterval separates the passes over repairs that have failed.
+const retryInterval = 3 * time.Second
+
+// RepairAll repairs each of fingerprints in the background, in order, and reports which are done.
+// If evacuated is nonzero, it also moves their replicas off that node.
+func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID) (isDone []bool) {
+	isDone = make([]bool, len(fingerprints))
+	var running sync.WaitGroup
+	var logOnce sync.Once
+	for position, fingerprint := range fingerprints {
+		if r.backgroundSlots.Acquire(ctx, 1) != nil {
+			break
+		}
+		running.Go(func() {
+			defer r.backgroundSlots.Release(1)
+			_, err := r.repair(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
+			if isDone[position] = err == nil; err != nil && ctx.Err() == nil {
+				logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(fingerprints), "first_error", err) })
+			}
+		})
+	}
+	running.Wait()
+	return isDone
+}
+
+func (r *Repairer) repairRequested(ctx context.Context, fingerprints []core.Fingerprint) []bool {
+	isDone := r.RepairAll(ctx, fingerprints, 0)
+	if !slices.Contains(isDone, true) {
+		core.Sleep(ctx, retryInterval)
+	}
+	return isDone
+}
+
+// evacuateNodes is the task that replaces the replicas on dead, draining and removed nodes.
+func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
+	for ctx.Err() == nil {
+		members, membersChanged := r.config.Members.ListMembers()
+		var departing []core.NodeID
+		var shardChanged <-chan struct{}
+		for _, member := range members {
+			if member.NeedsReplacement() {
+				// A late commit or a new ref can still put referenced content on such a node.
+				departing, shardChanged = append(departing, member.ID), leader.Changed()
+			}
+		}
+		fingerprints, err := index.ListContentOnNodes(leader, departing)
+		if err == nil && !slices.Contains(r.RepairAll(ctx, fingerprints, 0), false) {
+			select {
+			case <-membersChanged:
+				continue
+			case <-shardChanged:
+			case <-ctx.Done():
+			}
+		}
+		core.Sleep(ctx, retryInterval)
+	}
+}

@@ -1,0 +1,97 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Get opens the bytes of path that selectRange chooses.
+func (v *Volume) Get(ctx context.Context, path core.Path, selectRange RangeSelector) (core.File, io.ReadCloser, error) {
+	if err := v.beginTransfer(); err != nil {
+		return core.File{}, nil, err
+	}
+	opened := &download{volume: v}
+	var resolved core.File
+	err := v.useContent(ctx, path, func(file core.File) (err error) {
+		resolved = file
+		selected := Range{Length: file.Size}
+		if selectRange != nil {
+			if selected, err = selectRange(file); err != nil {
+				return err
+			}
+		}
+		opened.ReadCloser, err = v.openContent(ctx, file.Fingerprint, selected)
+		return err
+	})
+	if err != nil {
+		v.endTransfer()
+		return resolved, nil, err
+	}
+	return resolved, opened, nil
+}
+
+// useContent calls use with the file at path. If its content turns out to be gone because the path
+// has changed meanwhile, it resolves the path again.
+func (v *Volume) useContent(ctx context.Context, path core.Path, use func(core.File) error) error {
+	var previous core.RefID
+	for range maxAttempts {
+		file, err := v.Stat(ctx, path)
+		if err != nil {
+			return err
+		}
+		if err := use(file); !errors.Is(err, core.ErrContentMissing) {
+			return err
+		}
+		if file.Ref == previous {
+			return fmt.Errorf("%w: no intact replica of path %q (SHA-256 %s) is reachable", core.ErrCorrupt, path, file.Fingerprint)
+		}
+		previous = file.Ref
+	}
+	return fmt.Errorf("%w: path %q changed %d times during the operation", core.ErrUnavailable, path, maxAttempts)
+}
+
+func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, selected Range) (io.ReadCloser, error) {
+	if selected.Length == 0 {
+		return io.NopCloser(bytes.NewReader(nil)), nil
+	}
+	refresh := func(ctx context.Context) (core.Content, error) {
+		entry, err := v.index.Lookup(ctx, fingerprint)
+		if err != nil {
+			v.locations.Remove(fingerprint)
+			return core.Content{}, err
+		}
+		v.locations.Add(fingerprint, entry.ToContent(fingerprint))
+		return entry.ToContent(fingerprint), nil
+	}
+	stored, isCached := v.locations.Get(fingerprint)
+	if !isCached {
+		var err error
+		if stored, err = refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return v.config.Content.Open(ctx, stored, selected.Offset, selected.Length, refresh)
+}
+
+// download counts as a transfer until it is closed.
+type download struct {
+	io.ReadCloser
+	volume *Volume
+}
+
+// WriteTo keeps the underlying reader's copy-free path.
+func (d *download) WriteTo(writer io.Writer) (int64, error) { return io.Copy(writer, d.ReadCloser) }
+
+func (d *download) Close() error {
+	if d.volume == nil {
+		return nil
+	}
+	d.volume.endTransfer()
+	d.volume = nil
+	return d.ReadCloser.Close()
+}
