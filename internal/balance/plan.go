@@ -200,6 +200,11 @@ func CountHosts(members []core.Member) int {
 	return len(hosts)
 }
 
+// CountAcceptingHosts returns the number of hosts that have a member that accepts replicas.
+func CountAcceptingHosts(members []core.Member) int {
+	return CountHosts(slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return !member.AcceptsReplicas() }))
+}
+
 func countSameHost(members []core.Member, reference core.Member) int {
 	return countFunc(members, func(member core.Member) bool { return member.Host == reference.Host })
 }

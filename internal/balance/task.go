@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/control"
@@ -176,7 +175,7 @@ func (t *task) resizeShard(ctx context.Context) error {
 		return nil
 	}
 	members, _ := t.mirror.ListMembers()
-	hostCount := CountHosts(slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return !member.AcceptsReplicas() }))
+	hostCount := CountAcceptingHosts(members)
 	busyCount := countFunc(t.mirror.ListDirectory(), func(entry control.DirectoryEntry) bool { return entry.IsBusy && entry.Descriptor.Kind == kind })
 	planned := t.resizer.planResize(measurement{
 		descriptor: status.Descriptor, rowCount: status.Counters.Rows, load: t.leader.GetLoad(), elapsed: elapsed, hasSpareHost: busyCount < hostCount,

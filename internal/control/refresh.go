@@ -46,7 +46,7 @@ func (s *Service) runRefreshes(ctx context.Context) {
 		}
 		if limiter.Wait(ctx) != nil {
 			last := s.mirror.nextRefresh.Load()
-			last.err = fmt.Errorf("%w: the node is stopping", core.ErrUnavailable)
+			last.err = core.ErrStopped
 			close(last.done)
 			return
 		}

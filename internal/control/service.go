@@ -45,7 +45,7 @@ type Config struct {
 	// AdoptCluster durably makes the node part of a cluster, or fails if it is part of another.
 	AdoptCluster func(context.Context, core.ClusterID) error
 	// DescribeNode returns the contents of the node's Report without blocking.
-	DescribeNode func() (Usage, RequestCounts, []shard.Status)
+	DescribeNode func() (Usage, []shard.Status)
 	Logger       *slog.Logger
 }
 
@@ -64,24 +64,28 @@ type Service struct {
 	syncedAt atomic.Pointer[time.Time]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
+
+	requestCount       atomic.Int64
+	failedRequestCount atomic.Int64
 }
 
-// NewService returns a Service that does nothing until Run.
+// NewService returns a Service and registers its handlers.
 func NewService(config Config) *Service {
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, DefaultDeadTimeout)
 	suspectTimeout := min(config.DeadTimeout, maxSuspectTimeout)
-	return &Service{
+	s := &Service{
 		config: config, mirror: config.Mirror, endpoint: config.Router.Endpoint(),
 		suspectTimeout: suspectTimeout, heartbeatInterval: suspectTimeout * 3 / 10,
 	}
-}
-
-// Run serves the control RPCs, joins the cluster and syncs the mirror until ctx ends.
-func (s *Service) Run(ctx context.Context) {
 	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) { return new(s.getIdentity()), nil })
-	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) { return s.buildReport(), nil })
 	surveyMethod.Handle(s.endpoint, func(ctx context.Context, _ *codec.Empty) (*Survey, error) { return s.pollMembers(ctx), nil })
 	syncMethod.Handle(s.endpoint, s.serveSync)
+	return s
+}
+
+// Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
+func (s *Service) Run(ctx context.Context) {
+	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) { return s.buildReport(), nil })
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRefreshes(ctx) })
 	loops.Go(func() { s.runPeerSyncs(ctx) })
@@ -113,6 +117,26 @@ func (s *Service) CheckMembership() error {
 		return fmt.Errorf("%w: the control shard has not yet recorded the node as alive at %s", core.ErrUnavailable, s.config.Self.Address)
 	}
 	return nil
+}
+
+// WaitForMembership returns nil once CheckMembership does, or its last error when ctx ends.
+func (s *Service) WaitForMembership(ctx context.Context) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		if err := s.CheckMembership(); err == nil || !core.Sleep(ctx, delay) {
+			return err
+		}
+	}
+}
+
+// HasLeader reports whether a control leader answered the last heartbeat.
+func (s *Service) HasLeader() bool { return s.leader.Load() != 0 }
+
+// CountRequest adds one client request to the node's Report.
+func (s *Service) CountRequest(hasFailed bool) {
+	s.requestCount.Add(1)
+	if hasFailed {
+		s.failedRequestCount.Add(1)
+	}
 }
 
 // IsReclaimSuspended reports whether nothing may be reclaimed. That holds after a forced recovery,

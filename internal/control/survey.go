@@ -17,7 +17,8 @@ var (
 )
 
 func (s *Service) buildReport() *Report {
-	usage, requests, statuses := s.config.DescribeNode()
+	usage, statuses := s.config.DescribeNode()
+	requests := RequestCounts{Total: s.requestCount.Load(), Failed: s.failedRequestCount.Load()}
 	report := &Report{Node: s.config.Self.ID, Usage: usage, Requests: requests, IsReclaimSuspended: s.mirror.isReclaimSuspended()}
 	for _, status := range statuses {
 		descriptor := &status.Descriptor

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/balance"
+	"github.com/wutong-build/dedupvol/internal/blob"
+	"github.com/wutong-build/dedupvol/internal/content"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
+	"github.com/wutong-build/dedupvol/internal/maintenance"
+	"github.com/wutong-build/dedupvol/internal/rpc"
+	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// DefaultEpochInterval is the default of Config.EpochInterval.
+const DefaultEpochInterval = 10 * time.Second
+
+// Config configures a Node. A zero tunable selects its default.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Transport rpc.Transport
+	Clock     core.WallClock
+	Logger    *slog.Logger
+	// OnFatal is called after a storage error from which the node cannot continue. It must not return.
+	OnFatal func(error)
+
+	// Address is the advertised peer address, and Endpoint the advertised client URL.
+	Address       string
+	Endpoint      string
+	Host          string
+	Zone          string
+	JoinAddresses []string
+
+	EpochInterval time.Duration
+	DeadTimeout   time.Duration
+	Balance       balance.Thresholds
+
+	// These hold the tunables of each layer. Open sets their dependencies.
+	Database    database.Config
+	Shard       shard.Config
+	Blob        blob.Config
+	Content     content.Config
+	Maintenance maintenance.Config
+	Volume      volume.Config
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/codec"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
+)
+
+const (
+	formatFile          = "FORMAT"
+	temporaryFormatFile = "FORMAT.tmp"
+	formatVersion       = "dedupvol data format 1\n"
+
+	identityKey = "ni"
+	epochKey    = "ne"
+)
+
+// prepareDirectory marks an empty directory with the format version, and refuses any directory that
+// has other contents without that mark.
+func prepareDirectory(disk vfs.FS, directory string) error {
+	if err := createDirectory(disk, directory); err != nil {
+		return err
+	}
+	names, err := disk.List(directory)
+	if err != nil {
+		return err
+	}
+	path, temporaryPath := disk.PathJoin(directory, formatFile), disk.PathJoin(directory, temporaryFormatFile)
+	if slices.Contains(names, formatFile) {
+		return checkFormat(disk, path)
+	}
+	if index := slices.IndexFunc(names, func(name string) bool { return name != temporaryFormatFile && name != "lost+found" }); index >= 0 {
+		return fmt.Errorf("%w: %s is neither empty nor a data directory: it has %q and no file %s", core.ErrInvalid, directory, names[index], formatFile)
+	}
+	file, err := disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(formatVersion))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(disk.Rename(temporaryPath, path), syncDirectory(disk, directory))
+}
+
+func checkFormat(disk vfs.FS, path string) error {
+	file, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	version, err := io.ReadAll(io.LimitReader(file, 100))
+	if err == nil && string(version) != formatVersion {
+		return fmt.Errorf("%w: %s holds %q, but this version supports only %q", core.ErrInvalid, path, version, formatVersion)
+	}
+	return err
+}
+
+// createDirectory durably creates path and its missing parents, for the owner alone.
+func createDirectory(disk vfs.FS, path string) error {
+	parent := disk.PathDir(path)
+	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	return errors.Join(createDirectory(disk, parent), disk.MkdirAll(path, 0o700), syncDirectory(disk, parent))
+}
+
+func syncDirectory(disk vfs.FS, path string) error {
+	directory, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// loadIdentity restores epochs, and gives an empty node its ID.
+func (n *Node) loadIdentity(epochs *core.EpochClock) (stored identity, err error) {
+	var epoch core.Epoch
+	if _, err := database.Get(n.db, []byte(epochKey), &epoch); err != nil {
+		return stored, err
+	}
+	epochs.Observe(epoch)
+	if exists, err := database.Get(n.db, []byte(identityKey), &stored); exists || err != nil {
+		return stored, err
+	}
+	stored.Node = core.NewShortID[core.NodeID]()
+	return stored, n.db.Set([]byte(identityKey), codec.Encode(&stored), pebble.Sync)
+}
+
+// advanceEpochs drives the epoch clock. It stores each epoch, so that pending items do not wait for
+// the clock to catch up with them after a restart of the whole cluster.
+func (n *Node) advanceEpochs(ctx context.Context) {
+	epochs := n.Endpoint.Epochs()
+	for delay := epochs.Advance(); core.Sleep(ctx, delay); {
+		delay = epochs.Advance()
+		if err := n.db.Set([]byte(epochKey), codec.Encode(new(epochs.Now())), pebble.Sync); err != nil {
+			n.config.OnFatal(fmt.Errorf("store the epoch: %w", err))
+		}
+	}
+}

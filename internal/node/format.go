@@ -1,0 +1,23 @@
+package node
+
+import "github.com/wutong-build/dedupvol/internal/core"
+
+// This file declares everything that the package stores or sends.
+
+//go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple identity declareLostRequest declareLostResponse
+
+type identity struct {
+	Node    core.NodeID
+	Cluster core.ClusterID
+}
+
+type declareLostRequest struct {
+	Lost []core.NodeID
+	// RestartsShards is false in the first round, which only suspends reclamation.
+	RestartsShards bool
+}
+
+type declareLostResponse struct {
+	RestartedCount int
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/balance"
+	"github.com/wutong-build/dedupvol/internal/codec"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/rpc"
+)
+
+var initMethod = rpc.NewMethod[auth.Token, codec.Empty]("node.init")
+
+// NewRootToken returns a token to create a cluster with.
+func NewRootToken() auth.Token { return auth.NewToken("root", auth.AllGrants) }
+
+// CallInit runs Init on the node at a peer address, from a process that is not a node.
+func CallInit(ctx context.Context, transport rpc.Transport, address string, root auth.Token) error {
+	endpoint := rpc.NewEndpoint(0, transport, nil, core.NewEpochClock(DefaultEpochInterval))
+	_, err := initMethod.CallAddress(ctx, endpoint, address, &root)
+	return err
+}
+
+func (n *Node) serveInit(ctx context.Context, root *auth.Token) (*codec.Empty, error) {
+	return &codec.Empty{}, n.Init(ctx, *root)
+}
+
+// Init creates a cluster on this node, with root as its first token. It fails with
+// core.ErrPrecondition if this node or a reachable join address already has an initialized cluster.
+// An interrupted call can be repeated, and so can a successful one with the same token.
+func (n *Node) Init(ctx context.Context, root auth.Token) error {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	if err := n.createCluster(ctx); err != nil {
+		return err
+	}
+	if err := n.Control.WaitForMembership(ctx); err != nil {
+		return err
+	}
+	root.Created = core.NewTimestamp(n.config.Clock())
+	return n.Control.Initialize(ctx, root)
+}
+
+func (n *Node) createCluster(ctx context.Context) error {
+	return n.setClusterOnce(ctx, core.NewShortID[core.ClusterID](), func(encodedIdentity []byte) error {
+		var checks errgroup.Group
+		for _, address := range n.config.JoinAddresses {
+			checks.Go(func() error {
+				if peer, err := n.Control.Identify(ctx, address); err == nil && peer.Cluster != 0 {
+					return fmt.Errorf("%w: the join address %s already belongs to cluster %s", core.ErrPrecondition, address, peer.Cluster)
+				}
+				return nil
+			})
+		}
+		if err := checks.Wait(); err != nil {
+			return err
+		}
+		batch := n.db.NewBatch()
+		_ = batch.Set([]byte(identityKey), encodedIdentity, nil) // cannot fail without an index
+		return n.Shards.Bootstrap(ctx, batch, balance.ListInitialSplitKeys())
+	})
+}
+
+func (n *Node) adoptCluster(ctx context.Context, cluster core.ClusterID) error {
+	err := n.setClusterOnce(ctx, cluster, func(encodedIdentity []byte) error {
+		return n.db.Set([]byte(identityKey), encodedIdentity, pebble.Sync)
+	})
+	if own := n.Endpoint.Cluster(); err == nil && own != cluster {
+		return fmt.Errorf("%w: a peer is in cluster %s, but this node is in cluster %s", core.ErrPrecondition, cluster, own)
+	}
+	return err
+}
+
+// setClusterOnce calls store and enters cluster, unless the node already has one.
+func (n *Node) setClusterOnce(ctx context.Context, cluster core.ClusterID, store func(encodedIdentity []byte) error) error {
+	if err := n.joinLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.joinLock.Release(1)
+	if n.Endpoint.Cluster() != 0 {
+		return nil
+	}
+	if err := store(codec.Encode(&identity{Node: n.ID(), Cluster: cluster})); err != nil {
+		return err
+	}
+	n.Endpoint.SetCluster(cluster)
+	n.config.Logger.Info("entered cluster", "cluster", cluster, "node", n.ID())
+	return nil
+}

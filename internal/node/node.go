@@ -1,0 +1,190 @@
+// Package node assembles all layers of one node. It opens no socket and reaches the disk only
+// through a vfs.FS, so the simulation runs the same assembly as the server.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/internal/balance"
+	"github.com/wutong-build/dedupvol/internal/blob"
+	"github.com/wutong-build/dedupvol/internal/content"
+	"github.com/wutong-build/dedupvol/internal/control"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
+	"github.com/wutong-build/dedupvol/internal/fsck"
+	"github.com/wutong-build/dedupvol/internal/maintenance"
+	"github.com/wutong-build/dedupvol/internal/retention"
+	"github.com/wutong-build/dedupvol/internal/rpc"
+	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// Node is a running node. Its exported fields do not change after Open.
+type Node struct {
+	// Endpoint is the rpc.Handler that the owner attaches to the transport.
+	Endpoint *rpc.Endpoint
+	Router   *shard.Router
+	Mirror   *control.Mirror
+	Control  *control.Service
+	Shards   *shard.Store
+	Blobs    *blob.Store
+	Volume   *volume.Volume
+	Fsck     *fsck.Checker
+
+	config Config
+	db     *pebble.DB
+	group  *core.Group
+	// closers release the layers, and run in reverse order.
+	closers   []func() error
+	closeOnce sync.Once
+	// joinLock serializes joining and creating a cluster.
+	joinLock *semaphore.Weighted
+	// hasStarted is set once the checks that only a starting node makes have passed.
+	hasStarted atomic.Bool
+	isDraining atomic.Bool
+}
+
+// Open starts the node in config.Directory, which it creates if necessary. An empty node then waits
+// until it can join a cluster, or until Init.
+func Open(config Config) (*Node, error) {
+	n := &Node{config: config, group: core.NewGroup(), joinLock: semaphore.NewWeighted(1)}
+	for _, open := range []func() error{n.openDatabase, n.openControl, n.openServices} {
+		if err := open(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
+	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
+	n.startLoop(n.Control.Run)
+	n.startLoop(n.advanceEpochs)
+	n.startLoop(n.wakeOrphanedShards)
+	return n, nil
+}
+
+func (n *Node) openDatabase() (err error) {
+	c := &n.config
+	if err := prepareDirectory(c.FS, c.Directory); err != nil {
+		return err
+	}
+	c.Database.FS, c.Database.Directory = c.FS, c.FS.PathJoin(c.Directory, "metadata")
+	c.Database.Logger, c.Database.OnFatal = c.Logger, c.OnFatal
+	if n.db, err = database.Open(c.Database); err == nil {
+		n.closers = append(n.closers, n.db.Close)
+	}
+	return err
+}
+
+func (n *Node) openControl() error {
+	c, shards := &n.config, new(shard.Map)
+	epochs := core.NewEpochClock(cmp.Or(c.EpochInterval, DefaultEpochInterval))
+	stored, err := n.loadIdentity(epochs)
+	if err != nil {
+		return err
+	}
+	if n.Mirror, err = control.OpenMirror(n.db, shards, c.Clock); err != nil {
+		return err
+	}
+	n.Endpoint = rpc.NewEndpoint(stored.Node, c.Transport, n.Mirror, epochs)
+	n.Endpoint.SetCluster(stored.Cluster)
+	n.Router = shard.NewRouter(n.Endpoint, shards)
+	n.Control = control.NewService(control.Config{
+		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses, DeadTimeout: c.DeadTimeout, Logger: c.Logger,
+		Self:         core.Member{ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint, Host: c.Host, Zone: c.Zone},
+		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode,
+	})
+	return n.Mirror.CheckAdmission(stored.Node)
+}
+
+func (n *Node) openServices() (err error) {
+	c := &n.config
+	c.Blob.FS, c.Blob.Directory, c.Blob.DB = c.FS, c.FS.PathJoin(c.Directory, "blobs"), n.db
+	c.Blob.Epochs, c.Blob.Logger, c.Blob.OnFatal = n.Endpoint.Epochs(), c.Logger, c.OnFatal
+	if n.Blobs, err = blob.Open(c.Blob); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Blobs.Close)
+
+	c.Content.Store, c.Content.Endpoint, c.Content.Members, c.Content.Logger = n.Blobs, n.Endpoint, n.Mirror, c.Logger
+	contents := content.New(c.Content)
+	n.addCloser(contents.Close)
+
+	c.Volume.Router, c.Volume.Content, c.Volume.Members, c.Volume.Clock = n.Router, contents, n.Mirror, c.Clock
+	n.Volume = volume.New(c.Volume)
+	n.Fsck = fsck.New(fsck.Config{Router: n.Router, Blobs: n.Blobs, Members: n.Mirror})
+	n.addCloser(n.Fsck.Close)
+
+	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
+	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
+	maintainer := maintenance.New(c.Maintenance)
+
+	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
+	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
+	c.Shard.Machines = append(maintainer.NewMachines(), n.Control.NewMachine())
+	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, []shard.Task{balance.NewTask(n.Mirror, n.Control, c.Balance), retention.NewTask(n.Mirror, n.Volume)})
+	if n.Shards, err = shard.Open(c.Shard); err != nil {
+		return err
+	}
+	n.addCloser(n.Shards.Close)
+	n.startLoop(func(ctx context.Context) {
+		if n.Control.WaitForMembership(ctx) == nil {
+			maintainer.Run(ctx)
+		}
+	})
+	return nil
+}
+
+func (n *Node) addCloser(closeLayer func()) {
+	n.closers = append(n.closers, func() error {
+		closeLayer()
+		return nil
+	})
+}
+
+func (n *Node) startLoop(loop func(context.Context)) { n.group.Go(func() { loop(n.group.Context()) }) }
+
+// bindContext returns a context that also ends when the node closes.
+func (n *Node) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	bound, cancel := context.WithCancel(n.group.Context())
+	stop := context.AfterFunc(ctx, cancel)
+	return bound, func() {
+		stop()
+		cancel()
+	}
+}
+
+func (n *Node) describeNode() (control.Usage, []shard.Status) {
+	usage := n.Blobs.GetUsage()
+	return control.Usage{
+		ContentBytes: usage.ContentBytes, BlobCount: usage.BlobCount, PendingCount: usage.PendingCount,
+		CorruptCount: usage.CorruptCount, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.FreeBytes,
+	}, n.Shards.ListStatuses()
+}
+
+// ID returns the node's ID, which belongs to its data directory.
+func (n *Node) ID() core.NodeID { return n.Endpoint.Self() }
+
+// Drain prepares a graceful stop: it fails readiness and hands over the leadership of all shards.
+// The node keeps serving until Close.
+func (n *Node) Drain(ctx context.Context) {
+	n.isDraining.Store(true)
+	n.Shards.Drain(ctx)
+}
+
+// Close stops the node, and fails the operations in progress.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		n.group.Close()
+		for _, closeLayer := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeLayer())
+		}
+	})
+	return err
+}
