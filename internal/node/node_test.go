@@ -149,8 +149,9 @@ func TestAllNodesChangeTheirAddresses(t *testing.T) {
 			cluster.StopNode(index)
 		}
 		addresses := []string{"moved-0:1", "moved-1:1", "moved-2:1"}
-		for index, address := range addresses {
-			require.NoError(t, cluster.StartNode(index, func(config *node.Config) { config.Address, config.JoinAddresses = address, addresses }))
+		cluster.Addresses = addresses
+		for index := range addresses {
+			require.NoError(t, cluster.StartNode(index, func(config *node.Config) { config.JoinAddresses = addresses }))
 		}
 		cluster.WaitUntilReady()
 		time.Sleep(time.Minute)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,14 +26,14 @@ const waitTimeout = 5 * time.Minute
 type Cluster struct {
 	// Nodes holds nil for a stopped node. A node's Mirror is its auth.TokenSource.
 	Nodes []*node.Node
-	// Disks may be replaced while their nodes are stopped.
+	// The disk and the peer address of a stopped node may be replaced.
+	Addresses []string
 	Disks     []*vfs.MemFS
 	Network   *rpctest.Network
 	RootToken auth.Token
 
-	t         testing.TB
-	options   []Option
-	addresses []string
+	t       testing.TB
+	options []Option
 }
 
 // Option modifies the configuration of a node before each start.
@@ -68,7 +69,7 @@ func FormatAddress(index int) string { return fmt.Sprintf("node-%d:1", index) }
 
 // AddNode starts a node with an empty disk on a new host.
 func (c *Cluster) AddNode(options ...Option) {
-	c.Nodes, c.Disks, c.addresses = append(c.Nodes, nil), append(c.Disks, vfs.NewCrashableMem()), append(c.addresses, "")
+	c.Nodes, c.Disks, c.Addresses = append(c.Nodes, nil), append(c.Disks, vfs.NewCrashableMem()), append(c.Addresses, FormatAddress(len(c.Nodes)))
 	require.NoError(c.t, c.StartNode(len(c.Nodes)-1, options...))
 }
 
@@ -76,20 +77,19 @@ func (c *Cluster) AddNode(options ...Option) {
 func (c *Cluster) StartNode(index int, options ...Option) error {
 	config := node.Config{
 		FS: c.Disks[index], Directory: "/data", Clock: time.Now, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) },
-		Address: FormatAddress(index), Endpoint: fmt.Sprintf("http://node-%d.invalid", index), Host: fmt.Sprintf("host-%d", index),
-		JoinAddresses: []string{FormatAddress(0), FormatAddress(1), FormatAddress(2)},
+		Address: c.Addresses[index], Endpoint: fmt.Sprintf("http://node-%d.invalid", index), Host: fmt.Sprintf("host-%d", index),
+		Transport: c.Network.NewTransport(c.Addresses[index]), JoinAddresses: []string{FormatAddress(0), FormatAddress(1), FormatAddress(2)},
 	}
 	if os.Getenv("DEDUPVOL_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("at", config.Host)
 	}
 	config.Database.CacheBytes, config.Database.MemTableBytes = 8<<20, 2<<20
-	for _, option := range append(c.options[:len(c.options):len(c.options)], options...) {
+	for _, option := range slices.Concat(c.options, options) {
 		option(&config)
 	}
-	config.Transport = c.Network.NewTransport(config.Address)
 	started, err := node.Open(config)
 	if err == nil {
-		c.Nodes[index], c.addresses[index] = started, config.Address
+		c.Nodes[index] = started
 		c.Network.Attach(config.Address, started.Endpoint)
 	}
 	return err
@@ -100,7 +100,7 @@ func (c *Cluster) StopNode(index int) {
 	if c.Nodes[index] == nil {
 		return
 	}
-	c.Network.Detach(c.addresses[index])
+	c.Network.Detach(c.Addresses[index])
 	c.Disks[index] = c.Disks[index].CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(c.t, c.Nodes[index].Close())
 	c.Nodes[index] = nil

@@ -1,0 +1,118 @@
+// Package admin serves the administration routes under /v1/. All but GET /v1/endpoints require the
+// admin grant.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/control"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/fsck"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+const maxBodyBytes = 64 << 10
+
+// Operations is the part of *node.Node that changes the cluster's membership.
+type Operations interface {
+	DrainMember(ctx context.Context, id core.NodeID) error
+	RemoveMember(ctx context.Context, id core.NodeID) error
+	ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error)
+	ResumeReclamation(ctx context.Context) error
+}
+
+// Config holds the dependencies of a Handler.
+type Config struct {
+	Operations Operations
+	Control    *control.Service
+	Mirror     *control.Mirror
+	Router     *shard.Router
+	Fsck       *fsck.Checker
+	Volume     api.Volume
+}
+
+// Handler serves the administration routes.
+type Handler struct {
+	config Config
+	mux    *http.ServeMux
+}
+
+// NewHandler returns a Handler.
+func NewHandler(config Config) *Handler {
+	h := &Handler{config: config, mux: http.NewServeMux()}
+	h.addRoute("GET /v1/endpoints", 0, respondWithJSON(h.listEndpoints))
+	for pattern, serve := range map[string]func(*http.Request) (any, error){
+		"GET /v1/status":              h.getStatus,
+		"GET /v1/fsck":                h.runFsck,
+		"GET /v1/nodes":               h.listNodes,
+		"PUT /v1/nodes/{id}/drain":    withNodeID(config.Operations.DrainMember),
+		"DELETE /v1/nodes/{id}/drain": withNodeID(h.cancelDrain),
+		"DELETE /v1/nodes/{id}":       withNodeID(config.Operations.RemoveMember),
+		"POST /v1/recovery":           h.forceRecovery,
+		"POST /v1/reclamation/resume": h.resumeReclamation,
+		"GET /v1/tokens":              h.listTokens,
+		"POST /v1/tokens":             h.createToken,
+		"DELETE /v1/tokens/{id}":      h.revokeToken,
+		"GET /v1/retention":           h.listRules,
+		"PUT /v1/retention":           h.setRule,
+		"DELETE /v1/retention":        h.deleteRule,
+		"GET /v1/retention/preview":   h.previewRule,
+	} {
+		h.addRoute(pattern, auth.Admin, respondWithJSON(serve))
+	}
+	for name, serve := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		h.addRoute("GET /v1/debug/pprof/"+name, auth.Admin, http.StripPrefix("/v1", serve))
+	}
+	h.addRoute("/", 0, respondWithJSON(func(r *http.Request) (any, error) {
+		return nil, fmt.Errorf("%w: no route matches %s %.200q", core.ErrNotFound, r.Method, r.URL.Path)
+	}))
+	return h
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
+
+func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handler) {
+	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		token, err := api.Authenticate(r, h.config.Mirror)
+		if err == nil && !token.HasGrant(grants) {
+			err = token.Authorize(grants, "")
+		}
+		if err != nil {
+			api.WriteError(w, err)
+			return
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// respondWithJSON sends the value that serve returns, or 204 for nil.
+func respondWithJSON(serve func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		switch response, err := serve(r); {
+		case err != nil:
+			api.WriteError(w, err)
+		case response == nil:
+			w.WriteHeader(http.StatusNoContent)
+		default:
+			api.WriteJSON(w, http.StatusOK, response)
+		}
+	}
+}
+
+// decodeBody refuses unknown fields: a misspelled "prefixes" would give a token for all paths.
+func decodeBody(r *http.Request, value any) error {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("%w: JSON body: %w", core.ErrInvalid, err)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func (h *Handler) listEndpoints(*http.Request) (any, error) {
+	list := schema.EndpointList{Endpoints: []schema.Endpoint{}}
+	members, _ := h.config.Mirror.ListMembers()
+	for _, member := range members {
+		if member.AcceptsReplicas() {
+			list.Endpoints = append(list.Endpoints, schema.Endpoint{URL: member.Endpoint, Zone: member.Zone})
+		}
+	}
+	return list, nil
+}
+
+func (h *Handler) listNodes(r *http.Request) (any, error) {
+	return schema.NodeList{Nodes: h.buildStatus(h.config.Control.CollectSurvey(r.Context())).Nodes}, nil
+}
+
+func withNodeID(operation func(context.Context, core.NodeID) error) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		id, err := core.ParseNodeID(r.PathValue("id"))
+		if err != nil {
+			return nil, err
+		}
+		return nil, operation(r.Context(), id)
+	}
+}
+
+func (h *Handler) cancelDrain(ctx context.Context, id core.NodeID) error {
+	return h.config.Control.SetRole(ctx, id, core.Active)
+}
+
+func (h *Handler) forceRecovery(r *http.Request) (any, error) {
+	var request schema.RecoveryRequest
+	if err := decodeBody(r, &request); err != nil {
+		return nil, err
+	}
+	var lost []core.NodeID
+	for _, text := range request.LostNodes {
+		id, err := core.ParseNodeID(text)
+		if _, isMember := h.config.Mirror.GetMember(id); !isMember {
+			return nil, cmp.Or(err, fmt.Errorf("%w: node %s is not a member", core.ErrNotFound, id))
+		}
+		lost = append(lost, id)
+	}
+	if len(lost) == 0 {
+		return nil, fmt.Errorf("%w: lost_nodes is empty", core.ErrInvalid)
+	}
+	forcedCount, err := h.config.Operations.ForceRecovery(r.Context(), lost)
+	return schema.RecoveryResult{ForcedShardCount: forcedCount}, err
+}
+
+func (h *Handler) resumeReclamation(r *http.Request) (any, error) {
+	return nil, h.config.Operations.ResumeReclamation(r.Context())
+}
+
+func (h *Handler) runFsck(r *http.Request) (any, error) {
+	verifyBytes, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("verify"), "false"))
+	if err != nil {
+		return nil, fmt.Errorf("%w: verify is neither true nor false", core.ErrInvalid)
+	}
+	return h.config.Fsck.Run(r.Context(), verifyBytes)
+}

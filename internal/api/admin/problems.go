@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+// lowSpacePercent is the free share of a disk below which the status reports it.
+const lowSpacePercent = 2
+
+// diagnoseProblems lists the problems, the most urgent first.
+func (b *statusBuilder) diagnoseProblems() {
+	b.diagnoseShards()
+	hosts := map[string]bool{}
+	for _, node := range b.Nodes {
+		b.diagnoseNode(&node)
+		if isAlive(&node) && node.Role == roleNames[core.Active] {
+			hosts[node.Host] = true
+		}
+	}
+	if len(hosts) < 2 {
+		b.addProblem("too_few_hosts", "fewer than 2 hosts take data, so saves are refused", "start a node on another host")
+	}
+	if b.ReclamationSuspended {
+		b.addProblem("reclamation_suspended", "reclamation is suspended after a forced recovery, so deletes free no space",
+			"check the result with `dedupvol fsck`, then run `dedupvol recover resume`")
+	}
+	b.Healthy = len(b.Problems) == 0
+}
+
+func (b *statusBuilder) diagnoseShards() {
+	const restoreAction = "restart or reconnect the nodes that do not answer"
+	dataCount := len(b.leaderless)
+	if dataCount > 0 && b.leaderless[0].Kind == shard.Control {
+		dataCount--
+		b.addProblem("control_unavailable", "the control shard has no quorum, so members, tokens and retention rules cannot change", restoreAction)
+	}
+	if dataCount > 0 {
+		b.addProblem("shards_unavailable", fmt.Sprintf("requests fail for %s without a quorum", english.Plural(dataCount, "shard", "")), restoreAction)
+	}
+	if len(b.awaited) > 0 {
+		var names, ids []string
+		for _, id := range slices.Sorted(maps.Keys(b.awaited)) {
+			member, _ := b.mirror.GetMember(id)
+			names, ids = append(names, fmt.Sprintf("host %s (node %s)", member.Host, id)), append(ids, id.String())
+		}
+		b.addProblem("shards_waiting", "shard recovery waits for "+english.OxfordWordSeries(names, "and"),
+			fmt.Sprintf("start what is down; only if the disks are gone for good, run `dedupvol recover declare-lost %s`", strings.Join(ids, " ")))
+	}
+	if b.degradedCount > 0 {
+		b.addProblem("shards_degraded", fmt.Sprintf("a voter is down or catching up in %s", english.Plural(b.degradedCount, "shard", "")),
+			"stop no other node until this clears")
+	}
+}
+
+func (b *statusBuilder) diagnoseNode(node *schema.Node) {
+	name := fmt.Sprintf("node %s on host %s", node.ID, node.Host)
+	switch {
+	case node.Liveness == livenessNames[core.Dead]:
+		b.addProblem("node_dead", name+" is dead, and other hosts take over its data",
+			fmt.Sprintf("restart it, or run `dedupvol node remove %s` once its data is copied", node.ID))
+	case !isAlive(node):
+		b.addProblem("node_unreachable", name+" does not answer", "check its process and the network to "+node.Address)
+	case node.CorruptBlobCount > 0:
+		b.addProblem("corrupt_blobs", fmt.Sprintf("%s has %s", name, english.Plural(int(node.CorruptBlobCount), "corrupt blob", "")),
+			"repair is automatic; check the disk, and run `dedupvol fsck` if this stays")
+	case node.FreeBytes < node.CapacityBytes/100*lowSpacePercent:
+		b.addProblem("low_space", fmt.Sprintf("%s has %s free", name, humanize.IBytes(uint64(node.FreeBytes))), "add hosts, delete files or shorten retention")
+	}
+}
+
+func (b *statusBuilder) addProblem(code, message, action string) {
+	b.Problems = append(b.Problems, schema.Problem{Code: code, Message: message, Action: action})
+}

@@ -1,0 +1,136 @@
+// Package schema declares the JSON bodies of the administration API. It has no dependencies, so that
+// the client commands build without the server.
+package schema
+
+import "time"
+
+// Status is the response to GET /v1/status.
+type Status struct {
+	// Healthy means that Problems is empty.
+	Healthy              bool      `json:"healthy"`
+	ClusterID            string    `json:"cluster_id"`
+	FileCount            int64     `json:"file_count"`
+	ContentCount         int64     `json:"content_count"`
+	LogicalBytes         int64     `json:"logical_bytes"`
+	DistinctBytes        int64     `json:"distinct_bytes"`
+	PhysicalBytes        int64     `json:"physical_bytes"`
+	CapacityBytes        int64     `json:"capacity_bytes"`
+	FreeBytes            int64     `json:"free_bytes"`
+	ReclamationSuspended bool      `json:"reclamation_suspended"`
+	Problems             []Problem `json:"problems"`
+	Nodes                []Node    `json:"nodes"`
+	Shards               []Shard   `json:"shards"`
+}
+
+// Problem says what is wrong and what the operator can do.
+type Problem struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Action  string `json:"action"`
+}
+
+// Node describes one member.
+type Node struct {
+	ID      string `json:"id"`
+	Host    string `json:"host"`
+	Zone    string `json:"zone"`
+	Address string `json:"address"`
+	URL     string `json:"url"`
+	// Liveness is "alive", "suspect" or "dead".
+	Liveness string `json:"liveness"`
+	// Role is "active" or "draining".
+	Role               string `json:"role"`
+	PhysicalBytes      int64  `json:"physical_bytes"`
+	CapacityBytes      int64  `json:"capacity_bytes"`
+	FreeBytes          int64  `json:"free_bytes"`
+	BlobCount          int64  `json:"blob_count"`
+	PendingBlobCount   int64  `json:"pending_blob_count"`
+	CorruptBlobCount   int64  `json:"corrupt_blob_count"`
+	ReplicaCount       int    `json:"replica_count"`
+	LeaderCount        int    `json:"leader_count"`
+	RequestCount       int64  `json:"request_count"`
+	FailedRequestCount int64  `json:"failed_request_count"`
+}
+
+// Shard describes one shard. Its members are node IDs.
+type Shard struct {
+	ID   string `json:"id"`
+	Kind string `json:"kind"`
+	// Start is the first path of a namespace shard, or the first fingerprint of an index shard.
+	Start    string   `json:"start"`
+	Leader   string   `json:"leader"`
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners,omitempty"`
+	RowCount int64    `json:"row_count"`
+}
+
+// NodeList is the response to GET /v1/nodes.
+type NodeList struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// Endpoint is a URL that clients can use.
+type Endpoint struct {
+	URL  string `json:"url"`
+	Zone string `json:"zone"`
+}
+
+// EndpointList is the response to GET /v1/endpoints.
+type EndpointList struct {
+	Endpoints []Endpoint `json:"endpoints"`
+}
+
+// RecoveryRequest is the body of POST /v1/recovery.
+type RecoveryRequest struct {
+	LostNodes []string `json:"lost_nodes"`
+}
+
+// RecoveryResult is the response to POST /v1/recovery.
+type RecoveryResult struct {
+	// ForcedShardCount is the number of shards that had lost their quorum.
+	ForcedShardCount int `json:"forced_shard_count"`
+}
+
+// TokenRequest is the body of POST /v1/tokens.
+type TokenRequest struct {
+	Name     string   `json:"name"`
+	Grants   []string `json:"grants"`
+	Prefixes []string `json:"prefixes,omitempty"`
+	// ExpiresIn is a duration such as "12h" or "30d", or empty for no expiry.
+	ExpiresIn string `json:"expires_in,omitempty"`
+}
+
+// Token describes a token. Secret and Bearer appear only in the response that creates it.
+type Token struct {
+	ID       string    `json:"id"`
+	Secret   string    `json:"secret,omitempty"`
+	Bearer   string    `json:"token,omitempty"`
+	Name     string    `json:"name"`
+	Grants   []string  `json:"grants"`
+	Prefixes []string  `json:"prefixes"`
+	Created  time.Time `json:"created"`
+	Expires  time.Time `json:"expires,omitzero"`
+}
+
+// TokenList is the response to GET /v1/tokens.
+type TokenList struct {
+	Tokens []Token `json:"tokens"`
+}
+
+// Rule is a retention rule. MaxAge is a duration such as "12h" or "30d".
+type Rule struct {
+	Prefix string `json:"prefix"`
+	MaxAge string `json:"max_age"`
+}
+
+// RuleList is the response to GET /v1/retention.
+type RuleList struct {
+	Rules []Rule `json:"rules"`
+}
+
+// RulePreview is the response to GET /v1/retention/preview: what a rule would delete now.
+type RulePreview struct {
+	FileCount    int64    `json:"file_count"`
+	LogicalBytes int64    `json:"logical_bytes"`
+	Examples     []string `json:"examples"`
+}

@@ -1,0 +1,202 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/control"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+// electionTimeout is how long a status request lets a shard without a leader elect one.
+const electionTimeout = 2 * time.Second
+
+func (h *Handler) getStatus(r *http.Request) (any, error) {
+	built := h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
+	if h.waitForLeaders(r.Context(), built.leaderless) {
+		built = h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
+	}
+	return built.Status, nil
+}
+
+// waitForLeaders reports whether any of the shards answers. The call also wakes an idle one.
+func (h *Handler) waitForLeaders(ctx context.Context, descriptors []shard.Descriptor) bool {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	var hasAnswer atomic.Bool
+	var calls sync.WaitGroup
+	for _, descriptor := range descriptors {
+		calls.Go(func() {
+			if _, err := h.config.Router.Describe(ctx, descriptor.Kind, descriptor.Start); err == nil {
+				hasAnswer.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return hasAnswer.Load()
+}
+
+// statusBuilder combines a survey with the local mirror.
+type statusBuilder struct {
+	schema.Status
+	mirror *control.Mirror
+	nodes  map[core.NodeID]*schema.Node
+	// replicas holds the current reports about each shard.
+	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
+
+	leaderless    []shard.Descriptor
+	degradedCount int
+	// awaited holds the silent nodes that a shard needs in order to recover.
+	awaited map[core.NodeID]bool
+}
+
+func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
+	b := &statusBuilder{
+		Status: schema.Status{ClusterID: h.config.Router.Endpoint().Cluster().String(), Problems: []schema.Problem{}},
+		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{},
+		replicas: map[shard.ID]map[core.NodeID]control.ReplicaReport{}, awaited: map[core.NodeID]bool{},
+	}
+	members, _ := b.mirror.ListMembers()
+	for _, member := range members {
+		b.addMember(member, slices.Contains(survey.Silent, member.ID))
+	}
+	shards := h.config.Router.Map()
+	for index := range survey.Reports {
+		b.addReport(&survey.Reports[index], shards)
+	}
+	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
+		for _, descriptor := range shards.List(kind) {
+			b.addShard(descriptor)
+		}
+	}
+	for _, node := range b.nodes {
+		b.Nodes = append(b.Nodes, *node)
+	}
+	slices.SortFunc(b.Nodes, func(a, b schema.Node) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address))
+	})
+	b.diagnoseProblems()
+	return b
+}
+
+// The values of schema.Node.Liveness and schema.Node.Role.
+var (
+	livenessNames = []string{core.Alive: "alive", core.Suspect: "suspect", core.Dead: "dead"}
+	roleNames     = []string{core.Active: "active", core.Draining: "draining"}
+)
+
+// addMember trusts the survey over the record, which is stale while control has no quorum.
+func (b *statusBuilder) addMember(member core.Member, isSilent bool) {
+	if member.Role == core.Removed {
+		return
+	}
+	liveness := core.Alive
+	if isSilent {
+		liveness = max(member.Liveness, core.Suspect)
+	}
+	b.nodes[member.ID] = &schema.Node{
+		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Address: member.Address, URL: member.Endpoint,
+		Liveness: livenessNames[liveness], Role: roleNames[member.Role],
+	}
+}
+
+func isAlive(node *schema.Node) bool {
+	return node != nil && node.Liveness == livenessNames[core.Alive]
+}
+
+func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
+	node, usage := b.nodes[report.Node], report.Usage
+	if node == nil {
+		return
+	}
+	node.PhysicalBytes, node.CapacityBytes, node.FreeBytes = usage.ContentBytes, usage.CapacityBytes, usage.FreeBytes
+	node.BlobCount, node.PendingBlobCount, node.CorruptBlobCount = usage.BlobCount, usage.PendingCount, usage.CorruptCount
+	node.RequestCount, node.FailedRequestCount = report.Requests.Total, report.Requests.Failed
+	if node.Liveness != livenessNames[core.Dead] {
+		b.PhysicalBytes += usage.ContentBytes
+		b.CapacityBytes += usage.CapacityBytes
+		b.FreeBytes += usage.FreeBytes
+	}
+	if !isAlive(node) {
+		return
+	}
+	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
+	for _, replica := range report.Replicas {
+		if replica.Descriptor != nil {
+			shards.Update(*replica.Descriptor)
+		}
+		if b.replicas[replica.Shard] == nil {
+			b.replicas[replica.Shard] = map[core.NodeID]control.ReplicaReport{}
+		}
+		b.replicas[replica.Shard][report.Node] = replica
+	}
+}
+
+func (b *statusBuilder) addShard(descriptor shard.Descriptor) {
+	described := schema.Shard{ID: descriptor.ID.String(), Kind: descriptor.Kind.String(), Start: string(descriptor.Start)}
+	var newest control.ReplicaReport
+	var silentVoters, awaited []core.NodeID
+	isDegraded := false
+	for _, replica := range descriptor.Replicas {
+		report, node := b.replicas[descriptor.ID][replica.Node], cmp.Or(b.nodes[replica.Node], &schema.Node{})
+		node.ReplicaCount++
+		if report.AppliedIndex > newest.AppliedIndex {
+			newest = report
+		}
+		if report.IsLeader {
+			described.Leader = node.ID
+			node.LeaderCount++
+		}
+		if replica.IsLearner {
+			described.Learners = append(described.Learners, replica.Node.String())
+			continue
+		}
+		described.Voters = append(described.Voters, replica.Node.String())
+		isDegraded = isDegraded || !isAlive(node) || report.IsRecovering
+		awaited = append(awaited, report.AwaitedNodes...)
+		if !isAlive(node) {
+			silentVoters = append(silentVoters, replica.Node)
+		}
+	}
+	// An idle leader takes a while to notice that it has lost its quorum.
+	isLeaderless := described.Leader == "" || 2*len(silentVoters) >= len(described.Voters)
+	if isLeaderless {
+		b.leaderless = append(b.leaderless, descriptor)
+	} else if isDegraded {
+		b.degradedCount++
+	}
+	for _, node := range silentVoters {
+		if isLeaderless || slices.Contains(awaited, node) {
+			b.awaited[node] = true
+		}
+	}
+
+	switch described.RowCount = newest.Counters.Rows; descriptor.Kind {
+	case shard.Namespace:
+		b.FileCount += newest.Counters.Items
+		b.LogicalBytes += newest.Counters.Bytes
+	case shard.Index:
+		b.ContentCount += newest.Counters.Items
+		b.DistinctBytes += newest.Counters.Bytes
+		described.Start = hex.EncodeToString([]byte(descriptor.Start))
+	}
+	b.Shards = append(b.Shards, described)
+}
+
+// GetHeartbeatStatus returns the status as of the last heartbeats, without any call to a peer. It
+// returns nil unless this node leads the control shard.
+func (h *Handler) GetHeartbeatStatus() *schema.Status {
+	survey := h.config.Control.GetHeartbeatSurvey()
+	if survey == nil {
+		return nil
+	}
+	return &h.buildStatus(survey).Status
+}

@@ -1,0 +1,50 @@
+package balance
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+func TestPlanResize(t *testing.T) {
+	uniform := func(_, sample int) int { return sample }
+	for name, test := range map[string]struct {
+		descriptor     shard.Descriptor
+		rowCount, rate int64
+		// getBuild returns the build number of one of the 100 samples of an interval.
+		getBuild    func(interval, sample int) int
+		isSaturated bool
+		expected    resize
+	}{
+		"small":                  {rowCount: 5000},
+		"large":                  {rowCount: 10_001, expected: resize{splitsAtMedian: true}},
+		"below the split rate":   {rate: 999, getBuild: uniform},
+		"uniform load":           {rate: 1000, getBuild: uniform, expected: resize{splitKey: "builds/0050"}},
+		"no spare host":          {rate: 1000, getBuild: uniform, isSaturated: true},
+		"concurrent builds":      {rate: 1000, getBuild: func(interval, sample int) int { return 10*interval + sample }, expected: resize{splitKey: "builds/0050"}},
+		"sequential builds":      {rate: 1000, getBuild: func(interval, sample int) int { return 100*interval + sample }},
+		"one hot key":            {rate: 1000, getBuild: func(_, sample int) int { return min(sample, 10) }},
+		"not a fingerprint":      {descriptor: shard.Descriptor{Kind: shard.Index}, rate: 1000, getBuild: uniform},
+		"emptied":                {descriptor: shard.Descriptor{Start: "a"}, expected: resize{mergesLeft: true}},
+		"empty but busy":         {descriptor: shard.Descriptor{Start: "a"}, rate: 300},
+		"not empty":              {descriptor: shard.Descriptor{Start: "a"}, rowCount: 1001},
+		"initial index boundary": {descriptor: shard.Descriptor{Kind: shard.Index, Start: ListInitialSplitKeys()[shard.Index][0]}},
+	} {
+		planner := resizePlanner{Thresholds: Thresholds{SplitRows: 10_000, SplitRate: 1000}}
+		var actual resize
+		for interval := 0; interval < 10 && actual == (resize{}); interval++ {
+			load := shard.Load{OperationCount: test.rate * int64(interval+1)}
+			for sample := 0; sample < 100 && test.getBuild != nil; sample++ {
+				load.RecentKeys = append(load.RecentKeys, shard.Key(fmt.Sprintf("builds/%04d", test.getBuild(interval, sample))))
+			}
+			slices.Sort(load.RecentKeys)
+			actual = planner.planResize(measurement{descriptor: test.descriptor, rowCount: test.rowCount, load: load, elapsed: time.Second, hasSpareHost: !test.isSaturated})
+		}
+		require.Equal(t, test.expected, actual, name)
+	}
+}

@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/node/nodetest"
+	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+func TestDrainAndRemoveMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		leaving, staying := cluster.Nodes[0], cluster.Nodes[1]
+		saveFiles(t, leaving, "a")
+		require.ErrorContains(t, staying.RemoveMember(t.Context(), leaving.ID()), "is active")
+		require.ErrorIs(t, staying.RemoveMember(t.Context(), 7), core.ErrNotFound)
+		require.NoError(t, staying.DrainMember(t.Context(), leaving.ID()))
+		require.ErrorContains(t, staying.DrainMember(t.Context(), staying.ID()), "add a host first")
+
+		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), leaving.ID()) })
+		require.ErrorContains(t, leaving.WaitForExpulsion(t.Context()), "was removed")
+		cluster.StopNode(0)
+		require.ErrorContains(t, cluster.StartNode(0), "was removed")
+		requireFiles(t, staying, "a")
+		waitForConvergence(t, cluster, staying)
+	})
+}
+
+func TestRemoveIsRefusedForTheOnlyCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 2, func(config *node.Config) { config.Balance.LargeClusterHosts = 5 })
+		saveFiles(t, cluster.Nodes[0], "a")
+		for range 3 {
+			cluster.AddNode()
+		}
+		time.Sleep(20 * time.Second)
+		holder := cluster.Nodes[0].ID()
+		cluster.StopNode(0)
+		cluster.StopNode(1)
+		time.Sleep(5 * time.Minute)
+		require.ErrorContains(t, cluster.Nodes[2].RemoveMember(t.Context(), holder), "needed copy")
+	})
+}
+
+func TestEmptyNodeCompletesRecoveryWithoutControl(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		saveFiles(t, cluster.Nodes[0], "a")
+		for index := range cluster.Nodes {
+			cluster.StopNode(index)
+		}
+		cluster.Disks[0] = vfs.NewCrashableMem()
+		for index := range cluster.Nodes {
+			require.NoError(t, cluster.StartNode(index))
+		}
+		cluster.WaitUntilReady()
+		requireFiles(t, cluster.Nodes[0], "a")
+	})
+}
+
+func TestForcedRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4)
+		time.Sleep(time.Minute)
+		controlShard, _ := cluster.Nodes[0].Router.Map().Lookup(shard.Control, "")
+		lost := []core.NodeID{controlShard.Replicas[0].Node, controlShard.Replicas[1].Node}
+		isLost := func(member *node.Node) bool { return member != nil && slices.Contains(lost, member.ID()) }
+		lostIndex := slices.IndexFunc(cluster.Nodes, isLost)
+		survivorIndex := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool { return !isLost(member) })
+		saveFiles(t, cluster.Nodes[survivorIndex], "a")
+		_, err := cluster.Nodes[survivorIndex].ForceRecovery(t.Context(), lost)
+		require.ErrorContains(t, err, "is running")
+		require.False(t, cluster.Nodes[survivorIndex].Control.IsReclaimSuspended())
+
+		time.Sleep(time.Second)
+		for range lost {
+			cluster.StopNode(slices.IndexFunc(cluster.Nodes, isLost))
+		}
+		forcedCount, err := cluster.Nodes[survivorIndex].ForceRecovery(t.Context(), lost)
+		require.NoError(t, err)
+		require.Positive(t, forcedCount)
+		time.Sleep(time.Minute)
+
+		cluster.StopNode(survivorIndex)
+		require.NoError(t, cluster.StartNode(survivorIndex))
+		cluster.WaitUntilReady()
+		survivor := cluster.Nodes[survivorIndex]
+		require.True(t, survivor.Control.IsReclaimSuspended())
+		requireFiles(t, survivor, "a")
+		saveFiles(t, survivor, "b")
+
+		require.NoError(t, cluster.StartNode(lostIndex))
+		require.ErrorContains(t, cluster.Nodes[lostIndex].WaitForExpulsion(t.Context()), "declared lost")
+		cluster.StopNode(lostIndex)
+
+		require.NoError(t, survivor.ResumeReclamation(t.Context()))
+		require.False(t, survivor.Control.IsReclaimSuspended())
+		waitForConvergence(t, cluster, survivor)
+	})
+}
