@@ -18,7 +18,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/database"
 )
 
-func openDiskStore(b *testing.B, directory string) *Store {
+func openDiskStore(b testing.TB) *Store {
+	directory := b.TempDir()
 	logger, onFatal := slog.New(slog.DiscardHandler), func(err error) { b.Error(err) }
 	db, err := database.Open(database.Config{FS: vfs.Default, Directory: directory + "/db", Logger: logger, OnFatal: onFatal})
 	require.NoError(b, err)
@@ -72,7 +73,7 @@ func runClients(b *testing.B, clientCount int, operation func(index int) error) 
 func BenchmarkWrite(b *testing.B) {
 	for _, test := range []struct{ size, clientCount int }{{16 << 10, 1}, {16 << 10, 64}, {32 << 20, 1}} {
 		b.Run(fmt.Sprintf("size=%d/clients=%d", test.size, test.clientCount), func(b *testing.B) {
-			store, data := openDiskStore(b, b.TempDir()), generateRandomBytes(test.size)
+			store, data := openDiskStore(b), generateRandomBytes(test.size)
 			b.SetBytes(int64(test.size))
 			runClients(b, test.clientCount, func(int) error { return writeBlob(store, generateKey(), data) })
 		})
@@ -80,7 +81,7 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func BenchmarkCheckPresence(b *testing.B) {
-	store, key := openDiskStore(b, b.TempDir()), generateKey()
+	store, key := openDiskStore(b), generateKey()
 	require.NoError(b, writeBlob(store, key, []byte{1}))
 	runClients(b, 1, func(int) error { return store.CheckPresence(key) })
 }

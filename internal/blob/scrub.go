@@ -22,18 +22,15 @@ func (s *Store) runScrubber(ctx context.Context) {
 // once per second and then saves the cursor, so that restarts do not starve the last keys.
 func (s *Store) scrubBlobs(ctx context.Context) error {
 	cursor := s.getState().ScrubCursor
-	saveCursor := func(t *transaction) error {
-		t.state.ScrubCursor = cursor
-		return nil
-	}
 	var delay time.Duration
 	paceRead := func(size int) error {
 		cost := max(size, min(minScrubCost, s.config.BlockSize))
-		if delay += time.Duration(cost) * time.Second / time.Duration(s.config.ScrubBytesPerSecond); delay < time.Second || !core.Sleep(ctx, delay) {
+		delay += time.Duration(cost) * time.Second / time.Duration(s.config.ScrubBytesPerSecond)
+		if delay < time.Second || !core.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
 		delay = 0
-		return s.updateCatalog(saveCursor)
+		return s.saveScrubCursor(cursor)
 	}
 	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
 	err := s.visitBlobs(cursor, func(key Key) error {
@@ -46,8 +43,14 @@ func (s *Store) scrubBlobs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cursor = Key{}
-	return s.updateCatalog(saveCursor)
+	return s.saveScrubCursor(Key{})
+}
+
+func (s *Store) saveScrubCursor(cursor Key) error {
+	return s.updateCatalog(func(t *transaction) error {
+		t.state.ScrubCursor = cursor
+		return nil
+	})
 }
 
 // verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each. It

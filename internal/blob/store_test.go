@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"crypto/sha256"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -183,4 +184,21 @@ func TestOpenRefusesOtherFormats(t *testing.T) {
 		_, err = Open(f.config)
 		require.ErrorContains(t, err, "version 2")
 	})
+}
+
+func TestBufferedAndDirectWritesOnDisk(t *testing.T) {
+	store, data := openDiskStore(t), generateRandomBytes(3<<20+100)
+	writer, err := store.CreateWriter(core.UnknownSize)
+	require.NoError(t, err)
+	digest := sha256.New()
+	for block := range slices.Chunk(data, store.BlockSize()) {
+		digest.Write(block)
+		require.NoError(t, writer.AppendBlock(block, GetCheckpoint(digest)))
+		writer.BypassPageCache()
+	}
+	key := Key{Fingerprint: sha256.Sum256(data)}
+	_, err = writer.Seal(key, int64(len(data)))
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	require.NoError(t, store.verifyBlob(key, data, func(int) error { return nil }))
 }

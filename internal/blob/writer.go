@@ -3,6 +3,7 @@ package blob
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +14,14 @@ import (
 
 const (
 	// deferredBlockCount blocks of an upload stay in the page cache before writeback starts, so a
-	// duplicate of up to that size is discarded without reaching the disk.
+	// duplicate of up to that size is discarded without reaching the disk. Later blocks bypass the
+	// page cache. See journal/large-blob-io.md.
 	deferredBlockCount = 64
 	// writebackBlockCount bounds the blocks of one upload in the device's queue, and thereby the
 	// delay that the upload adds to the fsync of a small blob.
 	writebackBlockCount = 2
+	// directAlignment divides the address, length and offset of a direct write.
+	directAlignment = 4096
 )
 
 // Writer is an unsealed large blob. It is not safe for concurrent use, and after an error it can
@@ -29,6 +33,7 @@ type Writer struct {
 	size          int64
 	writebackSize int64
 	checkpoints   []Checkpoint
+	isDirect      bool
 	isFinished    bool
 }
 
@@ -60,21 +65,37 @@ func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
 	if err := w.store.admitWrite(int64(len(data))); err != nil {
 		return err
 	}
-	if _, err := w.file.WriteAt(data, w.size); err != nil {
+	if err := w.writeBlock(data); err != nil {
 		return classifyWriteError(err)
 	}
 	w.size += int64(len(data))
 	w.store.unsealedBytes.Add(int64(len(data)))
 	if w.checkpoints = append(w.checkpoints, end); len(w.checkpoints) > deferredBlockCount {
-		return w.StartWriteback()
+		w.BypassPageCache()
 	}
-	return nil
+	if !w.isDirect {
+		return nil
+	}
+	// The deferred blocks follow gradually, because a long pause would look like a stalled host.
+	return w.startWriteback(min(w.size, w.writebackSize+int64(writebackBlockCount*blockSize)))
 }
 
-// StartWriteback sends the appended blocks to the disk, a few at a time. It makes nothing durable.
-func (w *Writer) StartWriteback() error {
+// BypassPageCache sends further blocks straight to the disk. It suits bytes that will be sealed.
+func (w *Writer) BypassPageCache() { w.isDirect = true }
+
+func (w *Writer) writeBlock(data []byte) error {
+	if address := uintptr(unsafe.Pointer(&data[0])); w.isDirect && (address|uintptr(len(data))|uintptr(w.size))%directAlignment == 0 {
+		setDirectIO(w.file, true)
+		defer setDirectIO(w.file, false)
+	}
+	_, err := w.file.WriteAt(data, w.size)
+	return err
+}
+
+// startWriteback sends the blocks before end to the disk, a few at a time. It makes nothing durable.
+func (w *Writer) startWriteback(end int64) error {
 	step := int64(writebackBlockCount * w.store.config.BlockSize)
-	for w.writebackSize+step <= w.size {
+	for w.writebackSize+step <= end {
 		w.writebackSize += step
 		isFullSync, err := w.file.SyncTo(w.writebackSize)
 		if err := w.store.checkSync(err); err != nil {
@@ -136,7 +157,7 @@ func (w *Writer) finishFile(fingerprint core.Fingerprint) error {
 	if _, err := w.file.WriteAt(trailer, w.size); err != nil {
 		return err
 	}
-	if err := w.StartWriteback(); err != nil {
+	if err := w.startWriteback(w.size); err != nil {
 		return err
 	}
 	if err := w.store.checkSync(w.file.Sync()); err != nil {

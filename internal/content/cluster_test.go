@@ -82,12 +82,8 @@ func generateMembers(count int) (members []core.Member) {
 
 func (c *testCluster) startNode(member core.Member) {
 	node := &testNode{address: member.Address, memory: vfs.NewMem()}
-	db, err := database.Open(database.Config{
-		FS: vfs.NewMem(), Directory: "/db", MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { c.t.Error(err) },
-	})
-	require.NoError(c.t, err)
-	epochs, logger := core.NewEpochClock(time.Second), slog.New(slog.DiscardHandler)
-	store, err := blob.Open(blob.Config{
+	c.t.Cleanup(func() { c.network.Detach(member.Address) })
+	node.Service = startService(c.t, c, member.ID, c.network.NewTransport(member.Address), vfs.NewMem(), blob.Config{
 		FS: errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt {
 				node.readCount.Add(1)
@@ -95,20 +91,32 @@ func (c *testCluster) startNode(member core.Member) {
 			}
 			return nil
 		})),
-		Directory: "/blobs", DB: db, Epochs: epochs, Logger: logger, OnFatal: func(err error) { c.t.Error(err) },
-		BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
+		Directory: "/blobs", BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
 	})
-	require.NoError(c.t, err)
-	endpoint := rpc.NewEndpoint(member.ID, c.network.NewTransport(member.Address), c, epochs)
-	node.Service = New(Config{Store: store, Endpoint: endpoint, Members: c, Logger: logger, CacheBytes: testCacheBytes})
-	c.network.Attach(member.Address, countingHandler{endpoint, &node.sentBytes})
+	c.network.Attach(member.Address, countingHandler{node.endpoint, &node.sentBytes})
 	c.nodes = append(c.nodes, node)
-	c.t.Cleanup(func() {
-		node.Close()
-		c.network.Detach(member.Address)
-		require.NoError(c.t, store.Close())
-		require.NoError(c.t, db.Close())
+}
+
+func startService(t testing.TB, members core.Membership, id core.NodeID, peers rpc.Transport, databaseFS vfs.FS, config blob.Config) *Service {
+	config.Epochs, config.Logger = core.NewEpochClock(time.Second), slog.New(slog.DiscardHandler)
+	config.OnFatal = func(err error) { t.Error(err) }
+	var err error
+	config.DB, err = database.Open(database.Config{
+		FS: databaseFS, Directory: config.Directory + "-db", Logger: config.Logger, OnFatal: config.OnFatal,
 	})
+	require.NoError(t, err)
+	store, err := blob.Open(config)
+	require.NoError(t, err)
+	service := New(Config{
+		Store: store, Endpoint: rpc.NewEndpoint(id, peers, members, config.Epochs),
+		Members: members, Logger: config.Logger, CacheBytes: testCacheBytes,
+	})
+	t.Cleanup(func() {
+		service.Close()
+		require.NoError(t, store.Close())
+		require.NoError(t, config.DB.Close())
+	})
+	return service
 }
 
 type countingHandler struct {

@@ -38,7 +38,7 @@ func (s *Service) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (
 	}
 	pinCtx, cancel := context.WithCancel(s.ctx)
 	defer context.AfterFunc(ctx, cancel)()
-	stream, err := pinMethod.Open(pinCtx, s.endpoint, node, &key)
+	stream, err := openStream(pinCtx, s, pinMethod, node, &key)
 	if err != nil {
 		cancel()
 		return nil, err
@@ -46,7 +46,6 @@ func (s *Service) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (
 	_, err = stream.ReceiveData(nil)
 	go func(err error) {
 		defer cancel()
-		defer stream.Close()
 		for err == nil && core.Sleep(pinCtx, keepaliveInterval) {
 			err = stream.SendData(nil)
 		}

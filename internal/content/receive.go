@@ -73,12 +73,9 @@ func (s *Service) executeOperation(ctx context.Context, writer *blob.Writer, op 
 	case commandSeal:
 		return writer.Seal(command.Key, command.Size)
 	case commandPull:
+		writer.BypassPageCache() // a copy is never a duplicate, and should not evict what clients read
 		return 0, s.pullBlocks(ctx, command.Source, func(data []byte, end blob.Checkpoint) error {
 			if err := writer.AppendBlock(data, end); err != nil {
-				return err
-			}
-			// A copy is never a duplicate, so deferring its writeback gains nothing.
-			if err := writer.StartWriteback(); err != nil {
 				return err
 			}
 			return reportProgress()

@@ -172,3 +172,16 @@ func handleStream[Request any](s *Service, method rpc.StreamMethod[Request], han
 		return handler(ctx, request, serverStream{Stream: stream, idleTimer: idleTimer})
 	})
 }
+
+// openStream returns a stream that is closed when ctx ends. Unlike the cancellation of a stream's
+// own context, Close lets the transport reuse the connection.
+func openStream[Request any](ctx context.Context, s *Service, method rpc.StreamMethod[Request], node core.NodeID, request *Request) (*rpc.Stream, error) {
+	streamCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, cancel)()
+	stream, err := method.Open(streamCtx, s.endpoint, node, request)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	return stream, nil
+}

@@ -158,11 +158,10 @@ func (s *Service) runLocalSession(local *session, expectedSize int64) error {
 
 func (s *Service) runRemoteSession(remote *session, expectedSize int64) error {
 	request := &uploadRequest{ExpectedSize: expectedSize, BlockSize: s.store.BlockSize()}
-	stream, err := uploadMethod.Open(remote.ctx, s.endpoint, remote.node, request)
+	stream, err := openStream(remote.ctx, s, uploadMethod, remote.node, request)
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
 	return remote.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
 		return forwardOperation(stream, op, reportProgress)
 	})
