@@ -65,6 +65,7 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 		Fingerprint: fingerprint,
 		Size:        core.UnknownSize,
 		Claimant:    claimant,
+		IsReentrant: true,
 		MaxWait:     maxClaimWait,
 	})
 	if errors.Is(err, core.ErrPrecondition) {
