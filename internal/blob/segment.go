@@ -90,9 +90,9 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 		request.header.epoch = s.config.Epochs.Now()
 		log.buffer = append(request.header.appendTo(log.buffer), request.data...)
 	}
-	// An fdatasync that overwrites allocated blocks needs no journal commit, so a small batch that
+	// An fdatasync that overwrites allocated blocks writes no metadata, so a small batch that
 	// extends the file also writes zeros for its successors. For a large batch, writing every byte
-	// twice would cost more than the journal commit. See journal/small-blobs.md.
+	// twice would cost more than the metadata write. See journal/small-blobs.md.
 	if padding := s.config.SegmentSize / 64; log.offset+size > log.allocatedSize && size < padding/8 {
 		log.buffer = append(log.buffer, make([]byte, padding)...)
 	}

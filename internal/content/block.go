@@ -62,10 +62,10 @@ func (s *Service) requestBlock(ctx context.Context, node core.NodeID, request bl
 }
 
 func (s *Service) readLocalBlock(request *blockRequest) (*buffer, error) {
-	if !s.beginTask() {
-		return nil, errClosed
+	if !s.group.Enter() {
+		return nil, core.ErrStopped
 	}
-	defer s.tasks.Done()
+	defer s.group.Leave()
 	reader, err := s.store.OpenReader(request.Key)
 	if err != nil {
 		return nil, err

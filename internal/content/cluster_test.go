@@ -223,7 +223,7 @@ func (c *testCluster) deleteContent(content core.Content) {
 
 // verifyRead reads all of content and compares its hash.
 func (n *testNode) verifyRead(content core.Content) error {
-	reader, err := n.Open(n.ctx, content, 0, content.Size, nil)
+	reader, err := n.Open(n.group.Context(), content, 0, content.Size, nil)
 	if err != nil {
 		return err
 	}

@@ -28,15 +28,15 @@ func (f *fetcher) pinReplica(ctx context.Context) (release func(), err error) {
 
 // pinBlob returns once node has pinned the blob. The pin outlives ctx.
 func (s *Service) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (release func(), err error) {
-	if !s.beginTask() {
-		return nil, errClosed
+	if !s.group.Enter() {
+		return nil, core.ErrStopped
 	}
-	defer s.tasks.Done()
+	defer s.group.Leave()
 	if node == s.self {
 		reader, err := s.store.OpenReader(key)
 		return reader.Close, err
 	}
-	pinCtx, cancel := context.WithCancel(s.ctx)
+	pinCtx, cancel := context.WithCancel(s.group.Context())
 	defer context.AfterFunc(ctx, cancel)()
 	stream, err := openStream(pinCtx, s, pinMethod, node, &key)
 	if err != nil {

@@ -59,7 +59,7 @@ func (s *Service) Probe(ctx context.Context, content core.Content, enough int) [
 		select {
 		case <-ctx.Done():
 			return presence
-		case <-s.ctx.Done():
+		case <-s.group.Context().Done():
 			return presence
 		case answer := <-answers:
 			position := slices.Index(silent, answer.index)
@@ -135,7 +135,7 @@ func (s *Service) sendProbes(node core.NodeID, batch []probeWaiter) {
 	}
 	slices.SortFunc(request.Keys, blob.Key.Compare)
 	request.Keys = slices.Compact(request.Keys)
-	ctx, cancel := context.WithTimeout(s.ctx, progressTimeout)
+	ctx, cancel := context.WithTimeout(s.group.Context(), progressTimeout)
 	defer cancel()
 	response, err := probeMethod.Call(ctx, s.endpoint, node, request)
 	if ctx.Err() != nil {

@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,8 +39,6 @@ var (
 	readBlockMethod = rpc.NewStreamMethod[blockRequest]("content.ReadBlock")
 	uploadMethod    = rpc.NewStreamMethod[uploadRequest]("content.Upload")
 	pinMethod       = rpc.NewStreamMethod[blob.Key]("content.Pin")
-
-	errClosed = fmt.Errorf("%w: the node is shutting down", core.ErrUnavailable)
 )
 
 // Config holds the dependencies of a Service.
@@ -68,16 +65,13 @@ type Service struct {
 	repairLimiter *rate.Limiter
 	sealLatency   latencyEstimator
 	readLatency   latencyEstimator
-
-	ctx    context.Context
-	cancel context.CancelFunc
-	mu     sync.RWMutex // orders tasks.Add before cancel
-	tasks  sync.WaitGroup
+	group         *core.Group // has a member for each use of store
 }
 
 // New returns a Service and registers its handlers on config.Endpoint.
 func New(config Config) *Service {
 	s := &Service{
+		group:         core.NewGroup(),
 		store:         config.Store,
 		endpoint:      config.Endpoint,
 		logger:        config.Logger,
@@ -89,25 +83,19 @@ func New(config Config) *Service {
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize()),
 	}
 	s.placement = &placement{self: s.self, members: config.Members, peers: s.peers}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	handleCall(s, probeMethod, s.serveProbe)
-	handleCall(s, deleteMethod, s.serveDelete)
-	handleCall(s, putMethod, s.servePut)
-	handleCall(s, getBlockMethod, s.serveGetBlock)
+	probeMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveProbe))
+	deleteMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveDelete))
+	putMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.servePut))
+	getBlockMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveGetBlock))
 	handleStream(s, readBlockMethod, s.serveReadBlock)
 	handleStream(s, uploadMethod, s.serveUpload)
 	handleStream(s, pinMethod, s.servePin)
-	s.tasks.Go(func() { s.cache.runExpiry(s.ctx) })
+	s.group.Go(func() { s.cache.runExpiry(s.group.Context()) })
 	return s
 }
 
 // Close aborts all transfers. When it returns, the Service no longer uses Config.Store.
-func (s *Service) Close() {
-	s.mu.Lock()
-	s.cancel()
-	s.mu.Unlock()
-	s.tasks.Wait()
-}
+func (s *Service) Close() { s.group.Close() }
 
 // Delete durably removes blobs from node. It is idempotent.
 func (s *Service) Delete(ctx context.Context, node core.NodeID, keys []blob.Key) error {
@@ -123,32 +111,11 @@ func (s *Service) serveDelete(_ context.Context, request *keysRequest) (*codec.E
 	return &codec.Empty{}, s.store.Delete(request.Keys)
 }
 
-// beginTask reports whether the store may be used. If so, Close waits for a call of s.tasks.Done.
-func (s *Service) beginTask() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.ctx.Err() != nil {
-		return false
-	}
-	s.tasks.Add(1)
-	return true
-}
-
 // bindContext returns a child of ctx that also ends on Close.
 func (s *Service) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(s.ctx, cancel)
+	stop := context.AfterFunc(s.group.Context(), cancel)
 	return ctx, func() { stop(); cancel() }
-}
-
-func handleCall[Request, Response any](s *Service, method rpc.Method[Request, Response], handler func(context.Context, *Request) (*Response, error)) {
-	method.Handle(s.endpoint, func(ctx context.Context, request *Request) (*Response, error) {
-		if !s.beginTask() {
-			return nil, errClosed
-		}
-		defer s.tasks.Done()
-		return handler(ctx, request)
-	})
 }
 
 // serverStream is a stream that is closed by Service.Close, or when idleTimer expires.
@@ -161,12 +128,12 @@ func (s serverStream) extendDeadline() { s.idleTimer.Reset(idleTimeout) }
 
 func handleStream[Request any](s *Service, method rpc.StreamMethod[Request], handler func(context.Context, *Request, serverStream) error) {
 	method.Handle(s.endpoint, func(ctx context.Context, request *Request, stream *rpc.Stream) error {
-		if !s.beginTask() {
-			return errClosed
+		if !s.group.Enter() {
+			return core.ErrStopped
 		}
-		defer s.tasks.Done()
+		defer s.group.Leave()
 		closeStream := func() { _ = stream.Close() }
-		defer context.AfterFunc(s.ctx, closeStream)()
+		defer context.AfterFunc(s.group.Context(), closeStream)()
 		idleTimer := time.AfterFunc(idleTimeout, closeStream)
 		defer idleTimer.Stop()
 		return handler(ctx, request, serverStream{Stream: stream, idleTimer: idleTimer})

@@ -59,18 +59,18 @@ func (s *Service) openSessions(ctx context.Context, count int, expectedSize int6
 
 // openSession returns once node has accepted the upload. The session outlives ctx.
 func (s *Service) openSession(ctx context.Context, node core.NodeID, expectedSize int64) (*session, error) {
-	if !s.beginTask() {
-		return nil, errClosed
+	if !s.group.Enter() {
+		return nil, core.ErrStopped
 	}
 	opened := &session{node: node, queue: make(chan operation, sessionQueueLength)}
-	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
+	opened.ctx, opened.cancel = context.WithCancelCause(s.group.Context())
 	run := s.runRemoteSession
 	if node == s.self {
 		run = s.runLocalSession
 	}
 	s.peers.addLoad(node, 1)
 	go func() {
-		defer s.tasks.Done()
+		defer s.group.Leave()
 		defer s.peers.addLoad(node, -1)
 		opened.cancel(run(opened, expectedSize))
 	}()
