@@ -130,7 +130,7 @@ func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next pl
 	}
 	// The copy may have taken long, or found a source damaged, so verify again.
 	remaining := stored
-	remaining.Replicas = append(next.keep, added)
+	remaining.Replicas = append(slices.Clone(next.keep), added)
 	verified := FindPresent(ctx, r.config.Content, r.config.Members, remaining, len(remaining.Replicas))
 	if len(verified) < max(len(remaining.Replicas), index.MinReplicaCount) {
 		remaining.Replicas = append(slices.Clone(stored.Replicas), added)

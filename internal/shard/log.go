@@ -119,7 +119,7 @@ func (w *logWriter) run() {
 			}
 		}
 		if err := w.persist(writes); err != nil {
-			w.store.fail(fmt.Errorf("write Raft log: %w", err))
+			_ = w.store.fail(fmt.Errorf("write Raft log: %w", err))
 			return
 		}
 	}

@@ -149,7 +149,7 @@ func (r *replica) run() {
 		}
 	}
 	if !errors.Is(err, context.Canceled) {
-		r.store.fail(fmt.Errorf("shard %s: %w", r.id, err))
+		_ = r.store.fail(fmt.Errorf("shard %s: %w", r.id, err))
 	}
 }
 

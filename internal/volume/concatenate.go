@@ -101,7 +101,7 @@ func (p *partsReader) Read(buffer []byte) (count int, err error) {
 			}
 			p.parts = p.parts[1:]
 		}
-		if count, err = p.current.Read(buffer); err == io.EOF {
+		if count, err = p.current.Read(buffer); errors.Is(err, io.EOF) {
 			p.closePart()
 			err = nil
 		}

@@ -1,0 +1,54 @@
+package index
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var claimStart = time.Unix(1000, 0)
+
+func TestFailedRoundsDoubleTheHolders(t *testing.T) {
+	tested := newClaim()
+	var grantCounts []int
+	for round := range 5 {
+		grantCount := 0
+		for waiter := range 100 {
+			if tested.acquire(claimStart.Add(time.Duration(round)*claimTimeout), &claimRequest{Claimant: strconv.Itoa(waiter)}) {
+				grantCount++
+			}
+		}
+		grantCounts = append(grantCounts, grantCount)
+	}
+	require.Equal(t, []int{1, 1, 2, 4, 8}, grantCounts)
+}
+
+func TestOnlyOneBodyTakesOverClaim(t *testing.T) {
+	tested := newClaim()
+	require.True(t, tested.acquire(claimStart, &claimRequest{Claimant: "a"}))
+	require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "a"}))
+	require.True(t, tested.acquire(claimStart, &claimRequest{Claimant: "a", IsReentrant: true}))
+	require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "b", HasBody: true}))
+	require.True(t, tested.acquire(claimStart, &claimRequest{Claimant: "a", HasBody: true}))
+	require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "a", HasBody: true}))
+}
+
+func TestOnlyProgressExtendsClaim(t *testing.T) {
+	for name, test := range map[string]struct {
+		renewal    renewRequest
+		isExtended bool
+	}{
+		"progressing": {renewRequest{ByteCount: ClaimProgressBytes}, true},
+		"trickling":   {renewRequest{ByteCount: ClaimProgressBytes - 1}, false},
+		"abandoned":   {renewRequest{ByteCount: ClaimProgressBytes, IsAbandoned: true}, false},
+	} {
+		// The first renewal alone restores the claim, as after a failover.
+		tested := newClaim()
+		tested.renew(claimStart, &renewRequest{})
+		require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "waiter"}), name)
+		tested.renew(claimStart.Add(claimTimeout/2), &test.renewal)
+		require.Equal(t, !test.isExtended, tested.acquire(claimStart.Add(claimTimeout), &claimRequest{Claimant: "waiter"}), name)
+	}
+}

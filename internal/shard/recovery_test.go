@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Nodes 1 and 2 commit entries that node 3 lacks. Node 2 then forgets them, and must not form a
+// majority with node 3.
+func TestOldDiskDoesNotElectStaleLeader(t *testing.T) {
+	for name, getOldDisk := range map[string]func(c *testCluster) *vfs.MemFS{
+		"shorter log": func(c *testCluster) *vfs.MemFS { return c.copyDisk(2) },
+		"no replica":  func(*testCluster) *vfs.MemFS { return vfs.NewCrashableMem() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(c *testCluster) {
+				c.incrementCounter("a", 2)
+				oldDisk := getOldDisk(c)
+				c.isolateNode(3)
+				c.incrementCounter("a", 5)
+				c.crashNode(1)
+				c.crashNode(2)
+				c.disks[2] = oldDisk
+				c.network.Heal()
+				c.startNode(2)
+				_, err := c.readCounter("a")
+				require.ErrorIs(c, err, core.ErrUnavailable)
+				for _, status := range c.stores[2].ListStatuses() {
+					require.Equal(c, []core.NodeID{1}, status.AwaitedNodes)
+				}
+				c.startNode(1)
+				c.requireCounter("a", 7)
+			})
+		})
+	}
+}
+
+func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		oldDisk := c.copyDisk(2)
+		c.incrementCounter("a", 5)
+		time.Sleep(time.Second)
+		term := c.findLeader("").GetStatus().Term
+		c.crashNode(2)
+		c.disks[2] = oldDisk
+		c.startNode(2)
+		c.waitUntil("node 2 has recovered", func() bool { return !c.stores[2].ListStatuses()[0].IsRecovering })
+		require.Greater(c, c.findLeader("").GetStatus().Term, term)
+		c.moveLeader("", 2)
+		c.requireCounter("a", 5)
+	})
+}
+
+func TestIntactRestartKeepsTerm(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		term := c.findLeader("").GetStatus().Term
+		c.crashNode(2)
+		c.incrementCounter("a", 5)
+		c.startNode(2)
+		c.waitUntil("node 2 has recovered", func() bool { return !c.stores[2].ListStatuses()[0].IsRecovering })
+		require.Equal(c, term, c.findLeader("").GetStatus().Term)
+	})
+}
+
+func TestFiveVotersTolerateDeadNodePlusRestart(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		c.crashNode(5)
+		c.crashNode(2)
+		c.startNode(2)
+		c.waitUntil("node 2 has recovered", func() bool { return !c.stores[2].ListStatuses()[0].IsRecovering })
+		c.crashNode(1)
+		c.requireCounter("a", 1)
+	})
+}
+
+func TestDeclareLostRestoresQuorum(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.incrementCounter("a", 2)
+		c.isolateNode(5)
+		c.incrementCounter("a", 5)
+		time.Sleep(time.Second)
+		lost := []core.NodeID{1, 2, 3}
+		for _, node := range lost {
+			c.crashNode(node)
+		}
+		_, err := c.stores[4].DeclareLost(c.Context(), lost)
+		require.ErrorContains(c, err, "neither reachable nor declared lost")
+		c.network.Heal()
+		for node, expectedCount := range map[core.NodeID]int{4: 1, 5: 0} {
+			restarted, err := c.stores[node].DeclareLost(c.Context(), lost)
+			require.NoError(c, err)
+			require.Len(c, restarted, expectedCount)
+		}
+		c.incrementCounter("a", 1)
+		c.requireCounter("a", 8)
+	})
+}
+
+func TestComputeBounds(t *testing.T) {
+	newSurvey := func(voterCount int, lost []core.NodeID, reporters ...core.NodeID) *survey {
+		collected := &survey{lost: lost, reports: map[core.NodeID]*report{}}
+		for id := 1; id <= voterCount; id++ {
+			collected.descriptor.Replicas = append(collected.descriptor.Replicas, Replica{ID: ReplicaID(id), Node: core.NodeID(id)})
+		}
+		for _, node := range reporters {
+			collected.reports[node] = &report{Term: 7, Last: Position{Term: 7, Index: uint64(node)}}
+		}
+		return collected
+	}
+	for name, test := range map[string]struct {
+		survey   *survey
+		expected bounds
+	}{
+		"all of three":   {newSurvey(3, nil, 2, 3), bounds{true, 7, Position{7, 3}, nil}},
+		"one is silent":  {newSurvey(3, nil, 1, 2), bounds{false, 8, Position{7, 2}, []core.NodeID{3}}},
+		"one is lost":    {newSurvey(3, []core.NodeID{3}, 2), bounds{true, 8, Position{7, 2}, nil}},
+		"three of five":  {newSurvey(5, nil, 2, 3, 4), bounds{true, 8, Position{7, 4}, []core.NodeID{5}}},
+		"two of five":    {newSurvey(5, nil, 2, 3), bounds{false, 8, Position{7, 3}, []core.NodeID{4, 5}}},
+		"the only voter": {newSurvey(1, nil), bounds{isProven: true}},
+	} {
+		require.Equal(t, test.expected, test.survey.computeBounds(1), name)
+	}
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func (c *testCluster) requireIncrement(header Header, expected counter, expectedErr error) {
+	c.Helper()
+	actual, err := c.sendIncrement(header)
+	require.ErrorIs(c, err, expectedErr)
+	require.Equal(c, expected, actual)
+}
+
+func TestRepeatedCommandGetsRecordedResultUntilPruned(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		applied, delayed := c.newHeader("a"), c.newHeader("a")
+		c.requireIncrement(applied, 1, nil)
+		_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "a", Epoch: applied.Epoch}, &core.RefID{})
+		require.NoError(c, err)
+		c.requireIncrement(applied, 1, nil)
+		c.requireIncrement(delayed, 0, core.ErrFenced)
+
+		c.router.endpoint.Epochs().Observe(100)
+		c.incrementCounter("a", 1)
+		time.Sleep(10 * time.Second)
+		c.requireIncrement(applied, 0, core.ErrOutcomeUnknown)
+		c.requireCounter("a", 2)
+	})
+}
+
+func TestExpiringResultOutlivesEpochsAndOneWrongClock(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		header := c.newHeader("a")
+		header.Expires = core.NewTimestamp(time.Now().Add(time.Minute))
+		c.requireIncrement(header, 1, nil)
+
+		c.mu.Lock()
+		c.clockOffsets[1] = 24 * time.Hour
+		c.mu.Unlock()
+		header.Epoch = 100
+		c.router.endpoint.Epochs().Observe(header.Epoch)
+		c.incrementCounter("b", 1)
+		time.Sleep(30 * time.Second)
+		c.requireIncrement(header, 1, nil)
+
+		time.Sleep(time.Minute)
+		c.requireIncrement(header, 0, core.ErrKeyExpired)
+		c.requireCounter("a", 1)
+	})
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func TestAcknowledgedCommandsSurvivePowerLoss(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.incrementCounter("a", 100)
+		for node := range c.disks {
+			c.crashNode(node)
+		}
+		for node := range c.disks {
+			c.startNode(node)
+		}
+		c.requireCounter("a", 100)
+	})
+}
+
+func TestSingleVoterRefusesCommands(t *testing.T) {
+	runCluster(t, 1, 1, func(c *testCluster) {
+		_, err := c.sendIncrement(c.newHeader("a"))
+		require.Error(c, err)
+		c.requireCounter("a", 0)
+	})
+}
+
+func TestIdleShardFailsOverOnDemand(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		leader := c.findLeader("a")
+		term := leader.GetStatus().Term
+		time.Sleep(2 * time.Minute)
+		for _, store := range c.stores {
+			require.True(c, store.listReplicas()[0].isIdle.Load())
+			require.Equal(c, term, store.ListStatuses()[0].Term)
+		}
+		c.network.Pause(leader.GetStatus().Leader.String())
+		start := time.Now()
+		c.incrementCounter("a", 1)
+		require.Less(c, time.Since(start), 5*time.Second, "simulated time")
+		c.requireCounter("a", 2)
+	})
+}
+
+func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		deposed := c.findLeader("a")
+		c.isolateNode(1)
+		require.True(c, deposed.GetStatus().IsLeader)
+		results, err := deposed.replica.execute(c.Context(), []operation{{Code: counterQuery.code, Key: "a"}})
+		require.NoError(c, err)
+		require.Empty(c, results)
+	})
+}
+
+func TestLaggingReplicaCatchesUpBySnapshot(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		lastIndex := c.findLeader("").GetStatus().Applied.Index
+		c.isolateNode(3)
+		c.incrementCounter("a", 200)
+		require.Greater(c, c.findLeader("").replica.view.Load().state.Truncated.Index, lastIndex)
+		// The snapshot must not put node 3 back into a handshake that needs node 2.
+		c.crashNode(2)
+		c.network.Heal()
+		c.incrementCounter("a", 1)
+		c.moveLeader("a", 3)
+		c.requireCounter("a", 201)
+	})
+}
+
+func TestRemovedReplicaDeletesItsRows(t *testing.T) {
+	runCluster(t, 4, 4, func(c *testCluster) {
+		c.incrementCounter("a", 3)
+		c.removeVoter("", 2)
+		c.waitUntil("the replica is removed", func() bool { return len(c.stores[2].ListStatuses()) == 0 })
+		for key := range (&Reader{source: c.stores[2].config.DB, descriptor: &Descriptor{Kind: Namespace}}).scanAll() {
+			require.Fail(c, "row remains", "%q", key)
+		}
+		c.addVoter("", 2)
+		c.moveLeader("", 2)
+		c.requireCounter("a", 3)
+	})
+}
+
+func TestDrainHandsOverLeadership(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(time.Minute)
+		c.stores[1].Drain(c.Context())
+		require.NotEqual(c, core.NodeID(1), c.findLeader("").GetStatus().Leader)
+	})
+}
+
+func TestOutboxRetriesUntilDone(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		id := core.NewID[core.RefID]()
+		_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "a"}, &id)
+		require.NoError(c, err)
+		c.crashNode(1)
+		time.Sleep(time.Minute)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		require.Equal(c, map[[16]byte]int{id: 2}, c.delivered)
+	})
+}
