@@ -155,7 +155,7 @@ func TestLateMergeKeepsRowsOfNewerShard(t *testing.T) {
 		require.NoError(c, c.findLeader("").Split(c.Context(), "t"))
 		c.waitForShardCount(2)
 		close(resume)
-		<-lagging.stopped
+		c.waitUntil("a snapshot replaces the lagging replica", func() bool { return c.stores[3].findReplica(lagging.id) != lagging })
 		require.True(c, lagging.needsSnapshot)
 		c.moveLeader("z", 3)
 		c.requireCounter("z", 2)
