@@ -1,0 +1,123 @@
+// Package gateway is the root handler of the client port. It routes each request to a front end by
+// its path, which it never normalizes, and adds request IDs, metrics and a log of failures.
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Config holds the front ends, of which any may be nil, and the node's probes.
+type Config struct {
+	Native     http.Handler // /v1/files and /v1/batch
+	Admin      http.Handler // the rest of /v1/
+	OCI        http.Handler // /v2/
+	StatusPage http.Handler // /-/ui
+	S3         http.Handler // every path outside /v1/, /v2/ and /-/
+	// CheckReady answers /-/ready. Clients call it while they wait, so it must be cheap.
+	CheckReady func(context.Context) error
+	// Registry receives the request metrics and is served at /-/metrics.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+type gateway struct {
+	Config
+	metrics *requestMetrics
+	probes  map[string]http.Handler
+}
+
+// New returns the root handler.
+func New(config Config) http.Handler {
+	return &gateway{Config: config, metrics: newRequestMetrics(config.Registry), probes: map[string]http.Handler{
+		"/-/healthy": newProbe(func(context.Context) error { return nil }),
+		"/-/ready":   newProbe(config.CheckReady),
+		"/-/metrics": promhttp.HandlerFor(config.Registry, promhttp.HandlerOpts{}),
+	}}
+}
+
+func newProbe(check func(context.Context) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := check(r.Context()); err != nil {
+			w.Header().Set("Retry-After", "1")
+			api.WriteJSON(w, http.StatusServiceUnavailable, api.ErrorBody{Code: "unavailable", Message: err.Error()})
+			return
+		}
+		api.WriteJSON(w, http.StatusOK, map[string]bool{"ok": true})
+	}
+}
+
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(api.RequestIDHeader, strconv.FormatUint(rand.Uint64()|1<<63, 16))
+	frontEnd, handler := g.selectFrontEnd(r.URL.Path)
+	record, start, isAborted := newRecorder(w, r), time.Now(), true
+	g.metrics.inFlight.Inc()
+	defer func() {
+		g.metrics.inFlight.Dec()
+		duration := time.Since(start)
+		record.finishRequest(isAborted)
+		g.metrics.observeRequest(frontEnd, record, duration)
+		if record.err != nil {
+			g.logFailure(frontEnd, record, duration)
+		}
+	}()
+	if handler == nil {
+		api.WriteError(record, fmt.Errorf("%w: route %.80q", core.ErrNotFound, r.URL.Path))
+	} else {
+		handler.ServeHTTP(record, &record.request)
+	}
+	isAborted = false
+}
+
+func (g *gateway) selectFrontEnd(path string) (name string, handler http.Handler) {
+	switch {
+	case isUnder(path, wire.FilesRoute), path == wire.BatchRoute:
+		return "native", g.Native
+	case isUnder(path, "/v1"):
+		return "admin", g.Admin
+	case isUnder(path, "/v2"):
+		return "oci", g.OCI
+	case isUnder(path, "/-/ui"):
+		return "ui", g.StatusPage
+	case isUnder(path, "/-"):
+		return "probe", g.probes[path]
+	}
+	return "s3", g.S3
+}
+
+func isUnder(path, route string) bool {
+	suffix, ok := strings.CutPrefix(path, route)
+	return ok && (suffix == "" || suffix[0] == '/')
+}
+
+// logFailure omits the query, which holds the signature of a presigned URL.
+func (g *gateway) logFailure(frontEnd string, record *recorder, duration time.Duration) {
+	level, r := slog.LevelInfo, &record.request
+	switch status := record.status; {
+	case status >= http.StatusInternalServerError:
+		level = slog.LevelWarn
+	case status == http.StatusNotFound, status == http.StatusPreconditionFailed, status == http.StatusTooManyRequests,
+		status == statusClientClosed, status == http.StatusUnauthorized && r.Header["Authorization"] == nil:
+		level = slog.LevelDebug // Cache misses, backpressure, canceled hedges and login challenges are routine.
+	}
+	if !g.Logger.Enabled(r.Context(), level) {
+		return
+	}
+	g.Logger.Log(r.Context(), level, "request failed",
+		"request_id", record.Header().Get(api.RequestIDHeader), "front_end", frontEnd, "operation", record.operation,
+		"path", r.URL.Path[:min(len(r.URL.Path), core.MaxHiddenPathLength)], "status", record.status,
+		"client", r.RemoteAddr, "duration", duration, "error", record.err)
+}

@@ -1,0 +1,56 @@
+package native
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// storedMetadataPrefix starts the keys of user metadata in core.Attributes.Metadata.
+var storedMetadataPrefix = strings.ToLower(wire.MetadataPrefix)
+
+// buildAttributes accepts only names and values that a read can return unchanged, in headers and in JSON.
+func buildAttributes(contentType string, metadata map[string]string) (core.Attributes, error) {
+	attributes, size := core.Attributes{ContentType: contentType}, len(contentType)
+	if !isHeaderText(contentType) {
+		return attributes, fmt.Errorf("%w: content type %.80q is not a valid header value", core.ErrInvalid, contentType)
+	}
+	if len(metadata) > 0 {
+		attributes.Metadata = make(map[string]string, len(metadata))
+	}
+	for name, value := range metadata {
+		if !httpguts.ValidHeaderFieldName(name) || !isHeaderText(value) {
+			return attributes, fmt.Errorf("%w: metadata %.80q: %.80q is not a valid header", core.ErrInvalid, name, value)
+		}
+		key := storedMetadataPrefix + strings.ToLower(name)
+		attributes.Metadata[key] = value
+		size += len(key) + len(value)
+	}
+	if size > core.MaxAttributesSize {
+		return attributes, fmt.Errorf("%w: content type and metadata have %d bytes, the limit is %d", core.ErrTooLarge, size, core.MaxAttributesSize)
+	}
+	return attributes, nil
+}
+
+func isHeaderText(value string) bool {
+	return httpguts.ValidHeaderFieldValue(value) && utf8.ValidString(value)
+}
+
+// extractUserMetadata is the inverse of buildAttributes. It omits the keys of other front ends.
+func extractUserMetadata(attributes core.Attributes) map[string]string {
+	if len(attributes.Metadata) == 0 {
+		return nil
+	}
+	metadata := map[string]string{}
+	for key, value := range attributes.Metadata {
+		if name, ok := strings.CutPrefix(key, storedMetadataPrefix); ok {
+			metadata[name] = value
+		}
+	}
+	return metadata
+}

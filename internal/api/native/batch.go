@@ -1,0 +1,121 @@
+package native
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+var errBatchTooLarge = fmt.Errorf("%w: a batch holds at most %d operations and %d bytes",
+	core.ErrTooLarge, wire.MaxBatchOperations, wire.MaxBatchBytes)
+
+// batchResult has the status and the body that the operation would get as a request of its own.
+type batchResult struct {
+	Status int `json:"status"`
+	*saveBody
+	*api.ErrorBody
+}
+
+// serveBatch parses the whole request before it applies anything, so that a 4xx changes nothing.
+// The operations then run concurrently, which lets them share log writes and fsyncs.
+func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
+	api.RecordOperation(w, "batch")
+	idempotency, err := parseIdempotency(r.Header)
+	if err != nil {
+		return err
+	}
+	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
+		return fmt.Errorf("%w: a batch takes no If-Match or If-None-Match", core.ErrInvalid)
+	}
+	if r.ContentLength > wire.MaxBatchBytes {
+		return errBatchTooLarge
+	}
+	body := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
+	if _, err := body.ReadFrom(io.LimitReader(api.WrapBody(w, r), wire.MaxBatchBytes+1)); err != nil {
+		return err
+	}
+	requests, err := parseBatch(body.Bytes())
+	if err != nil {
+		return err
+	}
+	results, failures := make([]batchResult, len(requests)), make([]error, len(requests))
+	var group sync.WaitGroup
+	for index, request := range requests {
+		request.idempotency = idempotency
+		group.Go(func() { results[index].saveBody, failures[index] = h.applyWrite(r.Context(), request) })
+	}
+	group.Wait()
+	for index, err := range failures {
+		switch result := &results[index]; {
+		case err != nil:
+			api.RecordError(w, err)
+			class := api.ClassifyError(err)
+			result.Status, result.ErrorBody = class.Status, &api.ErrorBody{Code: class.Code, Message: err.Error()}
+		case result.saveBody == nil:
+			result.Status = http.StatusNoContent
+		default:
+			result.Status = http.StatusCreated
+		}
+	}
+	api.WriteJSON(w, http.StatusOK, map[string][]batchResult{"results": results})
+	return nil
+}
+
+// parseBatch decodes a batch body. White space between operations is ignored.
+func parseBatch(body []byte) ([]*writeRequest, error) {
+	if len(body) > wire.MaxBatchBytes {
+		return nil, errBatchTooLarge
+	}
+	var requests []*writeRequest
+	seenPaths := map[string]bool{}
+	for {
+		if body = bytes.TrimLeft(body, " \t\r\n"); len(body) == 0 {
+			return requests, nil
+		}
+		if len(requests) == wire.MaxBatchOperations {
+			return nil, errBatchTooLarge
+		}
+		request, remainder, err := parseOperation(body)
+		if err == nil && seenPaths[request.Path] {
+			err = fmt.Errorf("path %.80q occurs twice", request.Path)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: operation %d: %w", core.ErrInvalid, len(requests)+1, err)
+		}
+		seenPaths[request.Path] = true
+		requests, body = append(requests, request), remainder
+	}
+}
+
+func parseOperation(body []byte) (request *writeRequest, remainder []byte, err error) {
+	line, remainder, _ := bytes.Cut(body, []byte("\n"))
+	if !utf8.Valid(line) { // The JSON decoder would substitute U+FFFD, and so name another path.
+		return nil, nil, errors.New("line is not valid UTF-8")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	request = &writeRequest{}
+	switch err := decoder.Decode(&request.Operation); {
+	case err != nil:
+		return nil, nil, err
+	case len(bytes.TrimSpace(line[decoder.InputOffset():])) > 0:
+		return nil, nil, errors.New("line has data after its JSON object")
+	case requiredGrants[request.Kind] == 0:
+		return nil, nil, fmt.Errorf("op %.40q is not one of put, link, copy, delete", request.Kind)
+	case request.Kind != wire.Put:
+		return request, remainder, nil
+	case request.Size == nil || *request.Size < 0 || *request.Size > int64(len(remainder)):
+		return nil, nil, fmt.Errorf("put needs a size of at most the %d remaining bytes", len(remainder))
+	}
+	request.body = bytes.NewReader(remainder[:*request.Size])
+	return request, remainder[*request.Size:], nil
+}

@@ -1,0 +1,72 @@
+// Package native serves the file routes of the native HTTP API (docs/http-api.md). It routes by
+// string prefix, because http.ServeMux would normalize paths.
+package native
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// NewHandler returns the handler of /v1/files and /v1/batch.
+func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		token, err := api.Authenticate(r, tokens)
+		if err == nil {
+			err = handler{volume: volume, token: token}.routeRequest(w, r)
+		}
+		if err != nil {
+			api.WriteError(w, err)
+		}
+	})
+}
+
+// handler serves one authenticated request. A method that returns an error has sent nothing.
+type handler struct {
+	volume api.Volume
+	token  *auth.Token
+}
+
+func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
+	if path, ok := strings.CutPrefix(r.URL.Path, wire.FilesRoute+"/"); ok {
+		switch r.Method {
+		case http.MethodGet, http.MethodHead:
+			return h.serveFile(w, r, path)
+		case http.MethodPut, http.MethodDelete:
+			return h.serveWrite(w, r, path)
+		}
+		return rejectMethod(w, r, "GET, HEAD, PUT, DELETE")
+	}
+	switch r.URL.Path {
+	case wire.FilesRoute:
+		if r.Method != http.MethodGet {
+			return rejectMethod(w, r, http.MethodGet)
+		}
+		return h.serveListing(w, r)
+	case wire.BatchRoute:
+		if r.Method != http.MethodPost {
+			return rejectMethod(w, r, http.MethodPost)
+		}
+		return h.serveBatch(w, r)
+	}
+	return fmt.Errorf("%w: route %.80q", core.ErrNotFound, r.URL.Path)
+}
+
+func rejectMethod(w http.ResponseWriter, r *http.Request, allowed string) error {
+	w.Header().Set("Allow", allowed)
+	return fmt.Errorf("%w: %.20q is not one of %s", api.ErrMethodNotAllowed, r.Method, allowed)
+}
+
+// authorizePath validates a user's path and checks that the token has grants on it.
+func (h handler) authorizePath(grants auth.Grant, text string) (core.Path, error) {
+	path, err := core.ParsePath(text)
+	if err != nil {
+		return "", err
+	}
+	return path, h.token.Authorize(grants, path)
+}

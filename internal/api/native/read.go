@@ -1,0 +1,91 @@
+package native
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+type fileBody struct {
+	Path        core.Path         `json:"path"`
+	Size        int64             `json:"size"`
+	SHA256      string            `json:"sha256"`
+	Modified    time.Time         `json:"modified"`
+	ContentType string            `json:"content_type,omitempty"`
+	Metadata    map[string]string `json:"metadata,omitempty"`
+}
+
+func newFileBody(file core.File) fileBody {
+	return fileBody{
+		Path: file.Path, Size: file.Size, SHA256: file.Fingerprint.String(), Modified: file.Modified.Time(),
+		ContentType: file.Attributes.ContentType, Metadata: extractUserMetadata(file.Attributes),
+	}
+}
+
+type listingBody struct {
+	Files    []fileBody  `json:"files"`
+	Prefixes []core.Path `json:"prefixes"`
+	Next     core.Path   `json:"next"`
+}
+
+func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) error {
+	path, err := h.authorizePath(auth.Read, text)
+	if err != nil {
+		return err
+	}
+	return api.ServeFile(w, r, h.volume, path, nil)
+}
+
+func (h handler) serveListing(w http.ResponseWriter, r *http.Request) error {
+	api.RecordOperation(w, "list")
+	request, err := parseListRequest(r.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	if err := h.token.Authorize(auth.Read, request.Prefix); err != nil {
+		return err
+	}
+	listing, err := h.volume.List(r.Context(), request)
+	if err != nil {
+		return err
+	}
+	body := listingBody{
+		Files:    make([]fileBody, len(listing.Files)),
+		Prefixes: append([]core.Path{}, listing.Prefixes...), // An empty list is [], not null.
+		Next:     listing.Next,
+	}
+	for index, file := range listing.Files {
+		body.Files[index] = newFileBody(file)
+	}
+	api.WriteJSON(w, http.StatusOK, body)
+	return nil
+}
+
+func parseListRequest(rawQuery string) (request core.ListRequest, err error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return request, fmt.Errorf("%w: query: %w", core.ErrInvalid, err)
+	}
+	for _, name := range []string{"prefix", "delimiter", "after"} {
+		if _, err := core.ParsePrefix(query.Get(name)); err != nil {
+			return request, fmt.Errorf("parameter %s: %w", name, err)
+		}
+	}
+	request = core.ListRequest{
+		Prefix: core.Path(query.Get("prefix")), Delimiter: query.Get("delimiter"), After: core.Path(query.Get("after")),
+	}
+	if text := query.Get("limit"); text != "" {
+		limit, err := strconv.Atoi(text)
+		if err != nil || limit < 1 {
+			return request, fmt.Errorf("%w: limit %.40q is not a positive integer", core.ErrInvalid, text)
+		}
+		request.Limit = min(limit, core.MaxListLimit)
+	}
+	return request, nil
+}

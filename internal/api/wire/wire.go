@@ -1,0 +1,46 @@
+// Package wire holds the header names, limits and batch framing of the native HTTP API. It has no
+// dependencies, so that the server and the public client can share it.
+package wire
+
+// Routes.
+const (
+	FilesRoute = "/v1/files"
+	BatchRoute = "/v1/batch"
+)
+
+// Header names, in canonical form.
+const (
+	ChecksumHeader   = "X-Checksum-Sha256"
+	DeployHeader     = "X-Checksum-Deploy"
+	SizeHeader       = "X-Content-Size"
+	CopySourceHeader = "X-Copy-Source"
+	KeyHeader        = "Idempotency-Key"
+	KeyExpiresHeader = "Idempotency-Expires"
+	// MetadataPrefix is that of S3, so that both APIs show the same user metadata.
+	MetadataPrefix = "X-Amz-Meta-"
+)
+
+// The limits of one batch request.
+const (
+	MaxBatchOperations = 256
+	MaxBatchBytes      = 4 << 20
+)
+
+// The values of Operation.Kind.
+const (
+	Put    = "put"
+	Link   = "link"
+	Copy   = "copy"
+	Delete = "delete"
+)
+
+// Operation is one JSON line of a batch request. The line of a Put is followed by Size bytes.
+type Operation struct {
+	Kind        string            `json:"op"`
+	Path        string            `json:"path"`
+	Size        *int64            `json:"size,omitempty"`
+	SHA256      string            `json:"sha256,omitempty"`
+	Source      string            `json:"source,omitempty"`
+	ContentType string            `json:"content_type,omitempty"`
+	Metadata    map[string]string `json:"metadata,omitempty"`
+}
