@@ -44,8 +44,8 @@ func parseETags(values []string, acceptsWeak bool) (fingerprints []core.Fingerpr
 	return fingerprints, false
 }
 
-// checkReadConditions evaluates the conditional headers of a read in the order of RFC 9110, 13.2.2.
-func checkReadConditions(header http.Header, file *core.File) error {
+// CheckReadConditions evaluates the conditional headers of a read in the order of RFC 9110, 13.2.2.
+func CheckReadConditions(header http.Header, file *core.File) error {
 	parsed := ParsePrecondition(header)
 	match := core.Precondition{MustExist: parsed.MustExist, Match: parsed.Match}
 	if err := match.Check(file); err != nil {

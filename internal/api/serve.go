@@ -75,7 +75,7 @@ func (f *fileRead) open(r *http.Request, source Volume, path core.Path) (io.Read
 
 func (f *fileRead) selectRange(file core.File) (volume.Range, error) {
 	f.file = file
-	err := checkReadConditions(f.header, &f.file)
+	err := CheckReadConditions(f.header, &f.file)
 	if err != nil {
 		return volume.Range{}, err
 	}

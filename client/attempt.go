@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// request is what all attempts of one HTTP exchange send.
+type request struct {
+	method, route string
+	header        http.Header
+	// The body is data, which nobody may modify afterwards, or else section.
+	data    []byte
+	section *io.SectionReader
+	// write is nil for a request without an idempotency key.
+	write *writeState
+	// isLong means that a healthy node may be silent for long, or that a hedge is expensive.
+	isLong bool
+	// isStreamed leaves the body of a successful response to the caller, who must call cancel.
+	isStreamed bool
+	// checkReply, if not nil, may fail an attempt by the body of its successful response.
+	checkReply func([]byte) error
+}
+
+// attempt is one exchange with one endpoint.
+type attempt struct {
+	endpoint  *endpoint
+	start     time.Time
+	cancel    context.CancelFunc
+	isPending bool
+	upload    uploadBody
+	response  *http.Response
+	data      []byte
+	err       error
+}
+
+func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) error {
+	message, err := http.NewRequestWithContext(ctx, call.method, a.endpoint.url+call.route, bytes.NewReader(call.data))
+	if err != nil {
+		return sourceError{err}
+	}
+	maps.Copy(message.Header, call.header)
+	message.Header["Authorization"] = c.authorization
+	if call.section != nil {
+		message.Body, message.GetBody, message.ContentLength = &a.upload, nil, call.section.Size()
+		message.Header.Set("Expect", "100-continue") // A refusal or a duplicate then costs no upload.
+	}
+	if a.response, err = c.transport.RoundTrip(message); err != nil {
+		if failure := a.upload.failure.Load(); failure != nil {
+			return *failure
+		}
+		return fmt.Errorf("%s: %w", a.endpoint.url, err)
+	}
+	isSuccess := a.response.StatusCode/100 == 2
+	if isSuccess && call.isStreamed {
+		return nil
+	}
+	defer a.response.Body.Close()
+	if a.data, err = io.ReadAll(a.response.Body); err != nil {
+		return fmt.Errorf("%s: %w", a.endpoint.url, err)
+	}
+	if !isSuccess {
+		err = decodeError(a.response, a.data)
+	} else if call.checkReply != nil {
+		err = call.checkReply(a.data)
+	}
+	if errors.Is(err, errKeyExpired) {
+		if date, err := http.ParseTime(a.response.Header.Get("Date")); err == nil {
+			c.clockOffset.Store(int64(time.Until(date)))
+		}
+	}
+	return err
+}
+
+// sourceError is a failure of the caller's input, which no other endpoint would cure.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
+// uploadBody reads a large body for one attempt. After Close it no longer touches the caller's
+// source, even if the transport is still running.
+type uploadBody struct {
+	mutex       sync.Mutex
+	section     *io.SectionReader
+	offset      int64
+	hasProgress atomic.Bool
+	failure     atomic.Pointer[sourceError]
+}
+
+func (b *uploadBody) Read(buffer []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.section == nil {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	count, err := b.section.ReadAt(buffer, b.offset)
+	b.offset += int64(count)
+	b.hasProgress.Store(true)
+	if err != nil && b.offset < b.section.Size() {
+		failure := sourceError{fmt.Errorf("read input at offset %d of %d: %w", b.offset, b.section.Size(), err)}
+		b.failure.Store(&failure)
+		return count, failure
+	}
+	return count, err
+}
+
+func (b *uploadBody) Close() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.section = nil
+	return nil
+}

@@ -1,0 +1,102 @@
+// Package client is the Go client of dedupvol.
+//
+// A Client spreads requests over its endpoints. It retries a failed request, and hedges an
+// unanswered one, on another endpoint; all attempts of a write share an idempotency key, so the
+// write applies at most once. Saves declare their SHA-256, and whole-file reads verify it.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// Config describes a cluster and the credentials for it.
+type Config struct {
+	// Endpoints holds the URLs of one or more nodes, such as "https://node1:9000".
+	Endpoints []string
+	// Token is the bearer token.
+	Token string
+	// TLS, if not nil, replaces the default TLS configuration.
+	TLS *tls.Config
+	// RetryTimeout ends an operation that has made no progress for this long. Zero means one
+	// minute. A long transfer, and a wait for another upload of the same content, are progress.
+	RetryTimeout time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport     *http.Transport
+	authorization []string
+	retryTimeout  time.Duration
+	seeds         []*endpoint
+	// tiers holds the endpoints in groups of decreasing preference.
+	tiers    atomic.Pointer[[][]*endpoint]
+	rotation atomic.Uint64
+	// meanLatency is a moving average over small requests, in nanoseconds.
+	meanLatency atomic.Int64
+	// clockOffset is the cluster's time minus the local time, in nanoseconds.
+	clockOffset atomic.Int64
+	// lacksLinkGrant records that the token may upload but not save by digest.
+	lacksLinkGrant atomic.Bool
+}
+
+// New validates config. It opens no connection.
+func New(config Config) (*Client, error) {
+	seeds, err := parseEndpoints(config.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		authorization: []string{"Bearer " + strings.TrimSpace(config.Token)},
+		retryTimeout:  cmp.Or(config.RetryTimeout, time.Minute),
+		seeds:         seeds,
+		// HTTP/1.1 only: on HTTP/2, small saves would queue behind large ones in one connection.
+		transport: &http.Transport{
+			Proxy:                 http.ProxyFromEnvironment,
+			DialContext:           (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+			TLSClientConfig:       config.TLS,
+			TLSHandshakeTimeout:   10 * time.Second,
+			ExpectContinueTimeout: time.Hour, // The server delays "100 Continue" while it waits on a claim.
+			IdleConnTimeout:       time.Minute,
+			MaxIdleConnsPerHost:   4096,
+			DisableCompression:    true,
+			ReadBufferSize:        32 << 10, // A typical file and its headers take one system call.
+			WriteBufferSize:       32 << 10,
+		},
+	}
+	c.tiers.Store(&[][]*endpoint{seeds})
+	c.rotation.Store(rand.Uint64()) // Short-lived clients must not all start at the first endpoint.
+	return c, validateHeader(http.Header{"Authorization": c.authorization})
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// CallJSON sends input, unless nil, to a route such as "/v1/status", and decodes the response into
+// output, unless nil. A request other than GET is repeated only if it definitely had no effect.
+func (c *Client) CallJSON(ctx context.Context, method, route string, input, output any) (err error) {
+	call := &request{method: method, route: route, header: http.Header{}, isLong: true}
+	if input != nil {
+		call.header.Set("Content-Type", "application/json")
+		if call.data, err = json.Marshal(input); err != nil {
+			return err
+		}
+	}
+	return c.exchangeJSON(ctx, call, output)
+}
+
+func (c *Client) exchangeJSON(ctx context.Context, call *request, output any) error {
+	reply, err := c.sendRequest(ctx, call)
+	if err != nil || output == nil {
+		return err
+	}
+	return json.Unmarshal(reply.data, output)
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const (
+	// quarantinePeriod is how long an endpoint is avoided after a failure.
+	quarantinePeriod = 10 * time.Second
+	probeTimeout     = time.Second
+)
+
+type endpoint struct {
+	url string
+	// quarantineEnd is nil while the endpoint answers.
+	quarantineEnd atomic.Pointer[time.Time]
+	lastReady     atomic.Pointer[time.Time]
+	probes        singleflight.Group
+}
+
+func parseEndpoints(urls []string) ([]*endpoint, error) {
+	var endpoints []*endpoint
+	for index, text := range urls {
+		if text = strings.TrimSpace(text); text == "" {
+			continue
+		}
+		if strings.Contains(text, "@") {
+			return nil, fmt.Errorf("endpoint %d contains credentials; pass them as the token", index+1)
+		}
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
+			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", text)
+		}
+		endpoints = append(endpoints, &endpoint{url: strings.TrimRight(parsed.String(), "/")})
+	}
+	if len(endpoints) == 0 {
+		return nil, errors.New("the list of endpoints is empty")
+	}
+	return endpoints, nil
+}
+
+func (e *endpoint) startQuarantine() { e.quarantineEnd.Store(new(time.Now().Add(quarantinePeriod))) }
+
+// admitRequest lets one trial request per quarantinePeriod through to a quarantined endpoint.
+func (e *endpoint) admitRequest() bool {
+	end := e.quarantineEnd.Load()
+	return end == nil || time.Now().After(*end) && e.quarantineEnd.CompareAndSwap(end, new(time.Now().Add(quarantinePeriod)))
+}
+
+// selectEndpoint returns an endpoint with no pending attempt, or nil. It prefers the fewest earlier
+// attempts, then no quarantine, then the first tier.
+func (c *Client) selectEndpoint(attempts []*attempt) *endpoint {
+	var best *endpoint
+	bestPenalty, rotation := 0, c.rotation.Add(1)
+	for _, tier := range *c.tiers.Load() {
+		for offset := range uint64(len(tier)) {
+			candidate, penalty, isPending := tier[(rotation+offset)%uint64(len(tier))], 0, false
+			for _, earlier := range attempts {
+				if earlier.endpoint == candidate {
+					penalty, isPending = penalty+2, isPending || earlier.isPending
+				}
+			}
+			if isPending {
+				continue
+			}
+			if !candidate.admitRequest() {
+				penalty++
+			}
+			if penalty == 0 {
+				return candidate
+			}
+			if best == nil || penalty < bestPenalty {
+				best, bestPenalty = candidate, penalty
+			}
+		}
+	}
+	return best
+}
+
+// probeEndpoint reports whether target is ready. Concurrent callers share a probe and its result.
+func (c *Client) probeEndpoint(target *endpoint) <-chan singleflight.Result {
+	return target.probes.DoChan("", func() (any, error) {
+		if last := target.lastReady.Load(); last != nil && time.Since(*last) < minHedgeDelay {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		probe := attempt{endpoint: target}
+		err := c.runAttempt(ctx, &request{method: http.MethodGet, route: "/-/ready"}, &probe)
+		if err == nil {
+			target.lastReady.Store(new(time.Now()))
+		}
+		return nil, err
+	})
+}
+
+// DiscoverEndpoints asks the cluster for its nodes. Later requests prefer those in zone, then the
+// other nodes, then Config.Endpoints. A long-running program may call it periodically.
+func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
+	var reply struct{ Endpoints []struct{ URL, Zone string } }
+	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: "/v1/endpoints"}, &reply); err != nil {
+		return fmt.Errorf("discover endpoints: %w", err)
+	}
+	isPlain := func(e *endpoint) bool { return strings.HasPrefix(e.url, "http:") }
+	known := map[string]*endpoint{}
+	for _, existing := range slices.Concat(*c.tiers.Load()...) {
+		known[existing.url] = existing
+	}
+	var local, remote []*endpoint
+	for _, node := range reply.Endpoints {
+		parsed, err := parseEndpoints([]string{node.URL})
+		if err != nil {
+			return fmt.Errorf("discover endpoints: %w", err)
+		}
+		switch discovered := cmp.Or(known[parsed[0].url], parsed[0]); {
+		case isPlain(discovered) && !slices.ContainsFunc(c.seeds, isPlain): // It would expose the token.
+		case node.Zone == zone:
+			local = append(local, discovered)
+		default:
+			remote = append(remote, discovered)
+		}
+	}
+	c.tiers.Store(&[][]*endpoint{local, remote, c.seeds})
+	return nil
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// The errors that callers distinguish with errors.Is.
+var (
+	ErrNotFound = errors.New("not found")
+	// ErrContentMissing means that Link found no such content: send the bytes with Put.
+	ErrContentMissing = errors.New("content is not stored")
+	ErrPrecondition   = errors.New("precondition failed")
+	ErrForbidden      = errors.New("permission denied")
+	ErrHashMismatch   = errors.New("hash mismatch")
+	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+
+	errKeyExpired = errors.New("idempotency key expired")
+)
+
+var errorsByCode = map[string]error{
+	"not_found": ErrNotFound, "content_missing": ErrContentMissing, "precondition_failed": ErrPrecondition,
+	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
+	"key_expired": errKeyExpired,
+}
+
+// codesByStatus classifies the responses to HEAD, which have no body.
+var codesByStatus = map[int]string{
+	http.StatusNotFound: "not_found", http.StatusForbidden: "forbidden", http.StatusUnauthorized: "unauthenticated",
+}
+
+// Error is an error response of the server.
+type Error struct {
+	Status  int    `json:"status"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// RequestID finds the request in the log of the node that answered.
+	RequestID string `json:"-"`
+
+	retryAfter time.Duration
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Unwrap returns the package's error value for Code, if there is one.
+func (e *Error) Unwrap() error { return errorsByCode[e.Code] }
+
+func decodeError(response *http.Response, body []byte) *Error {
+	failure := &Error{}
+	if json.Unmarshal(body, failure) != nil || failure.Code == "" {
+		failure.Message = fmt.Sprintf("%s answered %s", response.Request.URL.Host, response.Status)
+		if response.Request.Method == http.MethodHead {
+			failure.Code = codesByStatus[response.StatusCode]
+		}
+	}
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	failure.Status, failure.RequestID = response.StatusCode, response.Header.Get("X-Request-Id")
+	failure.retryAfter = time.Duration(seconds) * time.Second
+	return failure
+}
+
+// isRetryable reports whether another attempt can succeed after err.
+func isRetryable(err error) bool {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Status == http.StatusTooManyRequests ||
+			failure.Status >= http.StatusInternalServerError && failure.Status != http.StatusInsufficientStorage && failure.Code != "corrupt"
+	}
+	_, isSourceError := errors.AsType[sourceError](err)
+	return !isSourceError && !isTLSMismatch(err)
+}
+
+func isTLSMismatch(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isPlainHTTP := errors.AsType[tls.RecordHeaderError](err)
+	return isUntrusted || isPlainHTTP
+}
+
+// isRefusal reports whether the attempt that failed with err definitely had no effect.
+func isRefusal(err error) bool {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Status < http.StatusInternalServerError || failure.Code == "no_space" || failure.Code == "unavailable"
+	}
+	networkError, ok := errors.AsType[*net.OpError](err)
+	return ok && networkError.Op == "dial" || !isRetryable(err)
+}
+
+// validateHeader finds what the transport would reject on every attempt. It quotes no value,
+// because one may be a secret.
+func validateHeader(header http.Header) error {
+	for name, values := range header {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(values[0]) {
+			return fmt.Errorf("header %q has an invalid character in its name or value", name)
+		}
+	}
+	return nil
+}

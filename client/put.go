@@ -1,0 +1,150 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+)
+
+const (
+	// maxSingleRequestSize is the size up to which sending the bytes costs about as much as the
+	// extra round trip of a digest-first save.
+	maxSingleRequestSize = 128 << 10
+	// maxBufferedSize is the size up to which a body is copied to memory and hedged freely.
+	maxBufferedSize = 1 << 20
+)
+
+// Put saves the rest of source at path. A large body is sent only if the cluster lacks its content.
+// A source with Seek and ReadAt, such as a file, is read twice and must not change meanwhile; any
+// other source of more than 1 MiB is spooled to a temporary file, so that an upload can be retried.
+func (c *Client) Put(ctx context.Context, path string, source io.Reader, options *WriteOptions) (result SaveResult, err error) {
+	var body putBody
+	defer body.removeSpool()
+	if options != nil {
+		body.sha256 = options.SHA256
+	}
+	if err = body.loadSource(ctx, source); err == nil {
+		err = c.runWrite(body.size, func(write *writeState) error {
+			return c.saveBody(ctx, &body, &result, func() *request {
+				call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
+				call.header.Set(wire.ChecksumHeader, body.sha256)
+				call.isLong = body.size > maxBufferedSize
+				return call
+			})
+		})
+	}
+	return result, wrapError("put", path, err)
+}
+
+func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request) error {
+	isLinkForbidden := false
+	if body.size > maxSingleRequestSize && !c.lacksLinkGrant.Load() {
+		link := newRequest()
+		link.header.Set(wire.DeployHeader, "true")
+		link.header.Set(wire.SizeHeader, strconv.FormatInt(body.size, 10))
+		err := c.exchangeJSON(ctx, link, result)
+		if isLinkForbidden = errors.Is(err, ErrForbidden); !isLinkForbidden && !errors.Is(err, ErrContentMissing) {
+			return err
+		}
+	}
+	upload := newRequest()
+	upload.data, upload.section = body.data, body.section
+	err := c.exchangeJSON(ctx, upload, result)
+	if err == nil && isLinkForbidden {
+		c.lacksLinkGrant.Store(true)
+	}
+	return err
+}
+
+// putBody is input that can be read repeatedly: data up to maxBufferedSize, or else section.
+type putBody struct {
+	data    []byte
+	section *io.SectionReader
+	size    int64
+	sha256  string
+	spool   *os.File
+}
+
+func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) {
+	size, section := measureSource(source)
+	hash := sha256.New()
+	source = contextReader{ctx, source}
+	if b.sha256 == "" {
+		source = io.TeeReader(source, hash)
+		defer func() { b.sha256 = hex.EncodeToString(hash.Sum(nil)) }()
+	}
+	if size > maxBufferedSize {
+		b.section, b.size = section, size
+		if b.sha256 == "" {
+			_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(source, size), make([]byte, 256<<10))
+		}
+		return err
+	}
+	// A small size is only a hint: files under /proc, for example, report zero.
+	buffer := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	if b.size, err = buffer.ReadFrom(io.LimitReader(source, maxBufferedSize+1)); err != nil || b.size <= maxBufferedSize {
+		b.data = buffer.Bytes()
+		return err
+	}
+	if b.spool, err = os.CreateTemp("", "dedupvol-put-"); err != nil {
+		return err
+	}
+	_ = os.Remove(b.spool.Name()) // A killed process then leaves nothing. Windows refuses until Close.
+	b.size, err = io.Copy(b.spool, io.MultiReader(buffer, source))
+	b.section = io.NewSectionReader(b.spool, 0, b.size)
+	return err
+}
+
+func (b *putBody) removeSpool() {
+	if b.spool != nil {
+		_ = b.spool.Close()
+		_ = os.Remove(b.spool.Name())
+	}
+}
+
+// measureSource returns the unread part of a source with random access, or else zero and nil.
+func measureSource(source io.Reader) (int64, *io.SectionReader) {
+	file, ok := source.(interface {
+		io.Seeker
+		io.ReaderAt
+	})
+	if !ok {
+		return 0, nil
+	}
+	start, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0, nil
+	}
+	var end int64
+	switch sized := source.(type) {
+	case interface{ Size() int64 }:
+		end = sized.Size()
+	case interface{ Stat() (os.FileInfo, error) }:
+		if info, err := sized.Stat(); err == nil && info.Mode().IsRegular() {
+			end = info.Size()
+		}
+	}
+	size := max(end-start, 0)
+	return size, io.NewSectionReader(file, start, size)
+}
+
+// contextReader lets a cancellation interrupt the hashing or spooling of a large input.
+type contextReader struct {
+	ctx    context.Context
+	source io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, context.Cause(r.ctx)
+	}
+	return r.source.Read(buffer)
+}

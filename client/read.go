@@ -1,0 +1,208 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+)
+
+// maxEmptyResumptions bounds the consecutive responses that fail before their first byte.
+const maxEmptyResumptions = 4
+
+// File describes the content at a path.
+type File struct {
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// SHA256 is in lower-case hexadecimal.
+	SHA256      string            `json:"sha256"`
+	Modified    time.Time         `json:"modified"`
+	ContentType string            `json:"content_type,omitempty"`
+	Metadata    map[string]string `json:"metadata,omitempty"`
+}
+
+// ReadOptions holds the optional parameters of Get. A nil pointer means the zero value.
+type ReadOptions struct {
+	// Offset and Length select a range; a zero Length means the rest of the file. Only the server
+	// can verify a range.
+	Offset, Length int64
+	// IfMatch requires that the path has this SHA-256.
+	IfMatch string
+}
+
+// Stat returns the file at path, or ErrNotFound.
+func (c *Client) Stat(ctx context.Context, path string) (file File, err error) {
+	reply, err := c.sendRequest(ctx, &request{method: http.MethodHead, route: formatFileRoute(path)})
+	if err == nil {
+		file, _, err = decodeFile(path, reply.response)
+	}
+	return file, wrapError("stat", path, err)
+}
+
+// decodeFile returns the file that response describes and the offset at which its body starts.
+func decodeFile(path string, response *http.Response) (file File, offset int64, err error) {
+	header := response.Header
+	file = File{
+		Path: path, Size: response.ContentLength, SHA256: header.Get(wire.ChecksumHeader),
+		ContentType: header.Get("Content-Type"), Metadata: wire.ExtractMetadata(header),
+	}
+	file.Modified, _ = http.ParseTime(header.Get("Last-Modified"))
+	if response.StatusCode == http.StatusPartialContent {
+		_, err = fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/%d", &offset, new(int64), &file.Size)
+	}
+	if err != nil || file.Size < 0 || len(file.SHA256) != 2*sha256.Size {
+		return File{}, 0, fmt.Errorf("the response of %s lacks a valid size or SHA-256", response.Request.URL.Host)
+	}
+	return file, offset, nil
+}
+
+// Reader reads one version of a file. If its node fails, it resumes on another, or fails with
+// ErrPrecondition or ErrNotFound if the path has changed. It is not safe for concurrent use.
+type Reader struct {
+	File
+	client      *Client
+	ctx         context.Context
+	stream      *stream
+	offset, end int64
+	// hash is nil for a range.
+	hash hash.Hash
+	err  error
+}
+
+// Get opens the file at path. If the bytes of a whole file differ from its SHA-256, the last Read
+// returns ErrHashMismatch instead of data. The caller must close the Reader.
+func (c *Client) Get(ctx context.Context, path string, options *ReadOptions) (*Reader, error) {
+	if options == nil {
+		options = &ReadOptions{}
+	}
+	if options.Offset < 0 || options.Length < 0 {
+		return nil, wrapError("get", path, fmt.Errorf("offset %d or length %d is negative", options.Offset, options.Length))
+	}
+	r := &Reader{client: c, ctx: ctx, offset: options.Offset}
+	var err error
+	if r.File, r.stream, err = c.openStream(ctx, path, *options); err != nil {
+		return nil, wrapError("get", path, err)
+	}
+	if r.end = r.Size; options.Length > 0 {
+		r.end = r.offset + min(options.Length, r.Size-r.offset)
+	}
+	if r.end-r.offset == r.Size {
+		r.hash = sha256.New()
+	}
+	return r, nil
+}
+
+func (r *Reader) Read(buffer []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	count, err := r.readResuming(buffer[:min(int64(len(buffer)), r.end-r.offset)])
+	r.offset += int64(count)
+	if r.hash != nil {
+		r.hash.Write(buffer[:count])
+		if r.offset == r.end {
+			if actual := hex.EncodeToString(r.hash.Sum(nil)); actual != r.SHA256 {
+				count, err = 0, fmt.Errorf("%w: received SHA-256 %s, expected %s", ErrHashMismatch, actual, r.SHA256)
+			}
+		}
+	}
+	if r.err = wrapError("get", r.Path, err); err == nil && r.offset == r.end {
+		r.err = io.EOF
+	}
+	return count, r.err
+}
+
+func (r *Reader) readResuming(buffer []byte) (int, error) {
+	for resumptionCount := 0; len(buffer) > 0; resumptionCount++ {
+		count, err := r.stream.Read(buffer)
+		if count > 0 || err == nil {
+			return count, nil // An error recurs on the next call.
+		}
+		r.stream.close()
+		if resumptionCount == maxEmptyResumptions {
+			// The cause is not wrapped, so that no caller takes it for the end of the file.
+			return 0, fmt.Errorf("%d responses failed at offset %d: %s", resumptionCount+1, r.offset, err.Error())
+		}
+		_, resumed, err := r.client.openStream(r.ctx, r.Path, ReadOptions{Offset: r.offset, Length: r.end - r.offset, IfMatch: r.SHA256})
+		if err != nil {
+			return 0, fmt.Errorf("resume at offset %d: %w", r.offset, err)
+		}
+		r.stream = resumed
+	}
+	return 0, nil
+}
+
+// Close releases the connection.
+func (r *Reader) Close() error {
+	r.err = os.ErrClosed
+	r.stream.close()
+	return nil
+}
+
+// stream is one response body. Its watchdog aborts a Read that is blocked on a failed node.
+type stream struct {
+	reply    *attempt
+	watchdog *time.Timer
+	// blockedSince is the start of the current Read, or nil between reads.
+	blockedSince atomic.Pointer[time.Time]
+}
+
+func (c *Client) openStream(ctx context.Context, path string, options ReadOptions) (File, *stream, error) {
+	call := &request{method: http.MethodGet, route: formatFileRoute(path), header: http.Header{}, isStreamed: true}
+	setCondition(call.header, "If-Match", options.IfMatch)
+	if options.Length > 0 {
+		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d", options.Offset, uint64(options.Offset)+uint64(options.Length)-1))
+	} else if options.Offset > 0 {
+		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
+	}
+	reply, err := c.sendRequest(ctx, call)
+	if err != nil {
+		return File{}, nil, err
+	}
+	s := &stream{reply: reply}
+	s.watchdog = time.AfterFunc(stallTimeout, func() { s.checkStall(c) })
+	file, offset, err := decodeFile(path, reply.response)
+	if err == nil && offset != options.Offset {
+		err = fmt.Errorf("the response starts at offset %d, expected %d", offset, options.Offset)
+	}
+	if err != nil {
+		s.close()
+	}
+	return file, s, err
+}
+
+func (s *stream) Read(buffer []byte) (int, error) {
+	s.blockedSince.Store(new(time.Now()))
+	defer s.blockedSince.Store(nil)
+	s.watchdog.Reset(probeTimeout)
+	return s.reply.response.Body.Read(buffer)
+}
+
+func (s *stream) checkStall(c *Client) {
+	since := s.blockedSince.Load()
+	if since == nil {
+		return
+	}
+	switch probe := <-c.probeEndpoint(s.reply.endpoint); {
+	case s.blockedSince.Load() != since:
+	case probe.Err != nil || time.Since(*since) > stallTimeout:
+		s.reply.endpoint.startQuarantine()
+		s.reply.cancel()
+	default:
+		s.watchdog.Reset(probeTimeout)
+	}
+}
+
+func (s *stream) close() {
+	s.watchdog.Stop()
+	_ = s.reply.response.Body.Close()
+	s.reply.cancel()
+}
