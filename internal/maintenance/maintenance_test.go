@@ -1,0 +1,101 @@
+package maintenance_test
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/blob"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/node/nodetest"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+const fileSize = 10_000
+
+func putFile(t *testing.T, n *node.Node, index int) {
+	_, err := n.Volume.Put(t.Context(), volume.PutRequest{
+		Target: volume.Target{Path: core.Path(fmt.Sprint(index))}, Body: bytes.NewReader(bytes.Repeat([]byte{byte(index)}, fileSize)), Size: fileSize,
+	})
+	require.NoError(t, err)
+}
+
+func waitForBlobCount(t *testing.T, cluster *nodetest.Cluster, expected int64) {
+	cluster.WaitUntil(func() error {
+		time.Sleep(5 * time.Second)
+		report, err := cluster.Nodes[1].Fsck.Run(t.Context(), true)
+		if err == nil && (!report.Converged || report.BlobCount != expected) {
+			err = fmt.Errorf("report: %+v", report)
+		}
+		return err
+	})
+}
+
+func TestOldDiskIsReconciledInBothDirections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4)
+		putFile(t, cluster.Nodes[0], 1)
+		waitForBlobCount(t, cluster, 2)
+		time.Sleep(time.Minute)
+		oldDisk := cluster.Disks[0].CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, cluster.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{Path: "1"}))
+		putFile(t, cluster.Nodes[0], 2)
+		putFile(t, cluster.Nodes[0], 3)
+		waitForBlobCount(t, cluster, 4)
+
+		cluster.StopNode(0)
+		cluster.Disks[0] = oldDisk
+		require.NoError(t, cluster.StartNode(0))
+		require.EqualValues(t, 1, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
+		waitForBlobCount(t, cluster, 4)
+	})
+}
+
+// smallDisk reports that each file of a store fills one percent of it.
+type smallDisk struct {
+	vfs.FS
+	store atomic.Pointer[blob.Store]
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{TotalBytes: 100 * fileSize}
+	if store := d.store.Load(); store != nil {
+		infos, err := store.Scan(blob.Key{}, 100)
+		if err != nil {
+			return usage, err
+		}
+		usage.UsedBytes = uint64(len(infos) * fileSize)
+	}
+	usage.AvailBytes = usage.TotalBytes - usage.UsedBytes
+	return usage, nil
+}
+
+func TestFullNodeMovesBlobsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var disks []*smallDisk
+		cluster := nodetest.Start(t, 6, func(config *node.Config) {
+			disks = append(disks, &smallDisk{FS: config.FS})
+			config.FS, config.Blob.SegmentSize = disks[len(disks)-1], 4*fileSize
+		})
+		for index, disk := range disks {
+			disk.store.Store(cluster.Nodes[index].Blobs)
+			defer disk.store.Store(nil)
+		}
+		for index := range 60 {
+			putFile(t, cluster.Nodes[0], index)
+		}
+		require.EqualValues(t, 60, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
+		time.Sleep(5 * time.Minute)
+		waitForBlobCount(t, cluster, 120)
+		for _, n := range cluster.Nodes {
+			require.InDelta(t, 20, n.Blobs.GetUsage().BlobCount, 12, "the mean is 20 percent and the tolerance 10")
+		}
+	})
+}
