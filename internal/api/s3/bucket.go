@@ -1,0 +1,137 @@
+package s3
+
+import (
+	"errors"
+	"maps"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+const (
+	// A bucket exists while it has a marker, at bucketMarkerPrefix + "BUCKET/", or holds a path.
+	bucketMarkerPrefix = statePrefix + "bucket/"
+	maxBucketPageSize  = 10000
+)
+
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]+((\.|-+)[a-z0-9]+)*$`)
+
+// saveMarker saves an empty file, which costs one namespace command and no content.
+func (c *call) saveMarker(target volume.Target) (core.File, error) {
+	result, err := c.Volume.Link(c.ctx, volume.LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
+	return result.File, err
+}
+
+// createBucket succeeds for an existing bucket, as S3 does in us-east-1. It ignores the location.
+func (c *call) createBucket() error {
+	if _, err := netip.ParseAddr(c.bucket); err == nil || len(c.bucket) < 3 || len(c.bucket) > 63 || !bucketNamePattern.MatchString(c.bucket) {
+		return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters", c.bucket)
+	}
+	_, err := c.saveMarker(volume.Target{Path: bucketMarkerPrefix + c.path, Precondition: core.Precondition{MustNotExist: true}})
+	if err != nil && !errors.Is(err, core.ErrPrecondition) {
+		return err
+	}
+	c.writer.Header().Set("Location", "/"+c.bucket)
+	return nil
+}
+
+// deleteBucket removes only the marker, so an object that is saved concurrently keeps the bucket.
+func (c *call) deleteBucket() error {
+	if err := c.token.Authorize(auth.Delete, c.path); err != nil {
+		return err
+	}
+	if hasObjects, err := c.hasObjects(); err != nil {
+		return err
+	} else if hasObjects {
+		return bucketNotEmpty.errorf("bucket %q is not empty", c.bucket)
+	}
+	if err := c.Volume.Delete(c.ctx, volume.DeleteRequest{Path: bucketMarkerPrefix + c.path}); err != nil {
+		return c.translateMarkerError(err)
+	}
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) hasObjects() (bool, error) {
+	listing, err := c.Volume.List(c.ctx, core.ListRequest{Prefix: core.Path(c.bucket + "/"), Limit: 1})
+	return len(listing.Files) > 0, err
+}
+
+// checkBucketExists serves HeadBucket. Other operations call it only after they found nothing.
+func (c *call) checkBucketExists() error {
+	if hasObjects, err := c.hasObjects(); hasObjects || err != nil {
+		return err
+	}
+	_, err := c.Volume.Stat(c.ctx, bucketMarkerPrefix+core.Path(c.bucket+"/"))
+	return c.translateMarkerError(err)
+}
+
+func (c *call) translateMarkerError(err error) error {
+	if errors.Is(err, core.ErrNotFound) {
+		return noSuchBucket.errorf("bucket %q does not exist", c.bucket)
+	}
+	return err
+}
+
+// getBucketLocation reports the default region, also for a bucket that does not exist: minio-go
+// asks before the PutObject that would create it.
+func (c *call) getBucketLocation() error { return c.writeResult("LocationConstraint", "") }
+
+// getBucketVersioning reports that versioning was never enabled. rclone asks before a purge.
+func (c *call) getBucketVersioning() error {
+	if err := c.checkBucketExists(); err != nil {
+		return err
+	}
+	return c.writeResult("VersioningConfiguration", "")
+}
+
+func (c *call) listBuckets() error {
+	limit, err := c.parseCount("max-buckets", maxBucketPageSize, maxBucketPageSize)
+	if err != nil {
+		return err
+	}
+	creationTimes, err := c.findBuckets()
+	if err != nil {
+		return err
+	}
+	type bucketEntry struct{ Name, CreationDate string }
+	var result struct {
+		Buckets           struct{ Bucket []bucketEntry }
+		ContinuationToken xmlText `xml:",omitempty"`
+	}
+	for _, name := range slices.Sorted(maps.Keys(creationTimes)) {
+		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || !c.isVisible(core.Path(name+"/")) {
+			continue
+		}
+		if len(result.Buckets.Bucket) == limit {
+			result.ContinuationToken = xmlText(name)
+			break
+		}
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketEntry{name, formatTime(creationTimes[name])})
+	}
+	return c.writeResult("ListAllMyBucketsResult", result)
+}
+
+// findBuckets maps each bucket to its creation time, which is zero for a bucket without a marker.
+func (c *call) findBuckets() (map[string]core.Timestamp, error) {
+	root, err := c.listAll(core.ListRequest{Delimiter: "/"})
+	if err != nil {
+		return nil, err
+	}
+	markers, err := c.listAll(core.ListRequest{Prefix: bucketMarkerPrefix})
+	creationTimes := map[string]core.Timestamp{}
+	for _, prefix := range root.Prefixes {
+		creationTimes[strings.TrimSuffix(string(prefix), "/")] = 0
+	}
+	for _, marker := range markers.Files {
+		creationTimes[strings.TrimSuffix(string(marker.Path[len(bucketMarkerPrefix):]), "/")] = marker.Modified
+	}
+	delete(creationTimes, "") // Paths that start with "/" are in no bucket.
+	return creationTimes, err
+}

@@ -1,0 +1,101 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+)
+
+// errorCode is an S3 error code and its HTTP status.
+type errorCode struct {
+	status int
+	name   string
+}
+
+var (
+	accessDenied           = errorCode{http.StatusForbidden, "AccessDenied"}
+	authorizationMalformed = errorCode{http.StatusBadRequest, "AuthorizationHeaderMalformed"}
+	badDigest              = errorCode{http.StatusBadRequest, "BadDigest"}
+	bucketNotEmpty         = errorCode{http.StatusConflict, "BucketNotEmpty"}
+	contentHashMismatch    = errorCode{http.StatusBadRequest, "XAmzContentSHA256Mismatch"}
+	entityTooLarge         = errorCode{http.StatusBadRequest, "EntityTooLarge"}
+	entityTooSmall         = errorCode{http.StatusBadRequest, "EntityTooSmall"}
+	incompleteBody         = errorCode{http.StatusBadRequest, "IncompleteBody"}
+	internalError          = errorCode{http.StatusInternalServerError, "InternalError"}
+	invalidArgument        = errorCode{http.StatusBadRequest, "InvalidArgument"}
+	invalidBucketName      = errorCode{http.StatusBadRequest, "InvalidBucketName"}
+	invalidDigest          = errorCode{http.StatusBadRequest, "InvalidDigest"}
+	invalidPart            = errorCode{http.StatusBadRequest, "InvalidPart"}
+	invalidPartNumber      = errorCode{http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber"}
+	invalidPartOrder       = errorCode{http.StatusBadRequest, "InvalidPartOrder"}
+	invalidRequest         = errorCode{http.StatusBadRequest, "InvalidRequest"}
+	keyTooLong             = errorCode{http.StatusBadRequest, "KeyTooLongError"}
+	malformedXML           = errorCode{http.StatusBadRequest, "MalformedXML"}
+	messageTooLong         = errorCode{http.StatusBadRequest, "MaxMessageLengthExceeded"}
+	metadataTooLarge       = errorCode{http.StatusBadRequest, "MetadataTooLarge"}
+	noSuchBucket           = errorCode{http.StatusNotFound, "NoSuchBucket"}
+	noSuchUpload           = errorCode{http.StatusNotFound, "NoSuchUpload"}
+	notImplemented         = errorCode{http.StatusNotImplemented, "NotImplemented"}
+	preconditionFailed     = errorCode{http.StatusPreconditionFailed, "PreconditionFailed"}
+	requestTimeTooSkewed   = errorCode{http.StatusForbidden, "RequestTimeTooSkewed"}
+	serviceUnavailable     = errorCode{http.StatusServiceUnavailable, "ServiceUnavailable"}
+	signatureMismatch      = errorCode{http.StatusForbidden, "SignatureDoesNotMatch"}
+)
+
+// codesByClass translates api.ErrorClass.Code. Any other class is an internalError.
+var codesByClass = map[string]errorCode{
+	"forbidden":             accessDenied,
+	"hash_mismatch":         contentHashMismatch,
+	"incomplete_body":       incompleteBody,
+	"invalid_argument":      invalidArgument,
+	"invalid_path":          {http.StatusBadRequest, "InvalidURI"},
+	"no_space":              {http.StatusInsufficientStorage, "InsufficientStorage"},
+	"not_found":             {http.StatusNotFound, "NoSuchKey"},
+	"outcome_unknown":       serviceUnavailable,
+	"overloaded":            {http.StatusServiceUnavailable, "SlowDown"},
+	"precondition_failed":   preconditionFailed,
+	"range_not_satisfiable": {http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
+	"size_mismatch":         incompleteBody,
+	"too_large":             entityTooLarge,
+	"unauthenticated":       {http.StatusForbidden, "InvalidAccessKeyId"},
+	"unavailable":           serviceUnavailable,
+}
+
+// protocolError is an error that has no class in package core.
+type protocolError struct {
+	code    errorCode
+	message string
+}
+
+func (e *protocolError) Error() string { return e.message }
+
+func (c errorCode) errorf(format string, arguments ...any) error {
+	return &protocolError{code: c, message: fmt.Sprintf(format, arguments...)}
+}
+
+func classifyError(err error) errorCode {
+	if specific, ok := errors.AsType[*protocolError](err); ok {
+		return specific.code
+	}
+	if code, ok := codesByClass[api.ClassifyError(err).Code]; ok {
+		return code
+	}
+	return internalError
+}
+
+type errorResponse struct {
+	XMLName   xml.Name `xml:"Error"`
+	Code      string
+	Message   string
+	RequestID string `xml:"RequestId"`
+}
+
+// prepareError records err for the request log and returns its response.
+func (c *call) prepareError(err error) (status int, body errorResponse) {
+	api.PrepareError(c.writer, err)
+	code := classifyError(err)
+	return code.status, errorResponse{Code: code.name, Message: err.Error(), RequestID: c.writer.Header().Get(api.RequestIDHeader)}
+}

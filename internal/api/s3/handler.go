@@ -1,0 +1,139 @@
+// Package s3 adapts a volume to the path-style S3 API: bucket b and key k are the path "b/k".
+//
+// The handler keeps no state but a cache of signing keys. Bucket markers and multipart uploads are
+// hidden files of the volume, so successive requests may reach different nodes. A request for a
+// feature that is not implemented is refused, never served without that feature.
+package s3
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// statePrefix starts every hidden path of this package.
+const statePrefix = core.HiddenPrefix + "s3/"
+
+// Config holds the dependencies of the handler. All are required.
+type Config struct {
+	Volume api.Volume
+	Tokens auth.TokenSource
+	Logger *slog.Logger
+}
+
+type handler struct {
+	Config
+	verifier *verifier
+}
+
+// NewHandler returns the S3 front end. It must receive request paths that were not cleaned.
+func NewHandler(config Config) http.Handler {
+	return &handler{Config: config, verifier: newVerifier(config.Tokens)}
+}
+
+// call is one request and its response.
+type call struct {
+	*handler
+	identity
+	ctx     context.Context
+	writer  http.ResponseWriter
+	request *http.Request
+	query   url.Values
+	bucket  string
+	key     string
+	// path is "bucket/key", or "bucket/" in a request for a bucket.
+	path core.Path
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
+	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
+	if err := c.serve(); err != nil {
+		status, body := c.prepareError(err)
+		c.startXML(status)
+		c.encodeXML(body)
+	}
+}
+
+// serve returns an error only if no response was sent, as do the operations.
+func (c *call) serve() (err error) {
+	if rawQuery := c.request.URL.RawQuery; rawQuery != "" {
+		if c.query, err = url.ParseQuery(rawQuery); err != nil {
+			return invalidArgument.errorf("query string: %v", err)
+		}
+	}
+	if c.identity, err = c.verifier.authenticate(c.request, c.query, time.Now()); err != nil {
+		return err
+	}
+	c.moveQueryHeaders()
+	if err := c.parseResource(); err != nil {
+		return err
+	}
+	selected, err := c.selectOperation()
+	if err != nil {
+		return err
+	}
+	api.RecordOperation(c.writer, selected.name)
+	if err := c.authorize(selected); err != nil {
+		return err
+	}
+	return selected.serve(c)
+}
+
+// moveQueryHeaders restores the x-amz-* headers that a presigned URL carries as parameters.
+func (c *call) moveQueryHeaders() {
+	for name, values := range c.query {
+		if headerName := http.CanonicalHeaderKey(name); strings.HasPrefix(headerName, amzHeaderPrefix) {
+			c.request.Header[headerName] = values
+			delete(c.query, name)
+		}
+	}
+}
+
+func (c *call) parseResource() (err error) {
+	resource := strings.TrimPrefix(c.request.URL.Path, "/")
+	if resource == "" {
+		return nil
+	}
+	if c.bucket, c.key, _ = strings.Cut(resource, "/"); c.bucket == "" {
+		return invalidBucketName.errorf("the bucket name is empty")
+	}
+	if c.key == "" {
+		resource = c.bucket + "/"
+	}
+	c.path, err = parsePath(resource)
+	return err
+}
+
+func parsePath(text string) (core.Path, error) {
+	path, err := core.ParsePath(text)
+	if len(text) > core.MaxPathLength {
+		return "", keyTooLong.errorf("bucket and key: %v", err)
+	}
+	return path, err
+}
+
+// authorize checks the resource in the URL. An operation checks any other path that it uses.
+func (c *call) authorize(selected *operation) error {
+	if selected.level != objectLevel && c.token.HasGrant(selected.grant) && c.isVisible(c.path) {
+		return nil
+	}
+	return c.token.Authorize(selected.grant, c.path)
+}
+
+// isVisible reports whether the token covers any path that starts with prefix.
+func (c *call) isVisible(prefix core.Path) bool {
+	for _, granted := range c.token.Prefixes {
+		if granted.HasPrefix(prefix) || prefix.HasPrefix(granted) {
+			return true
+		}
+	}
+	return len(c.token.Prefixes) == 0
+}

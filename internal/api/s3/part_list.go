@@ -1,0 +1,153 @@
+package s3
+
+import (
+	"cmp"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// partList is the body of CompleteMultipartUpload.
+type partList struct {
+	Parts []listedPart `xml:"Part"`
+}
+
+type listedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []checksumElement `xml:",any"`
+}
+
+func (p listedPart) getChecksum(algorithm *checksumAlgorithm) string {
+	for _, element := range p.Checksums {
+		if element.XMLName.Local == "Checksum"+algorithm.name {
+			return element.Value
+		}
+	}
+	return ""
+}
+
+func (c *call) readPartList() (list partList, err error) {
+	// The x-amz-checksum-* headers of this request describe the object, not the body.
+	body, err := c.openPayload()
+	if err != nil {
+		return list, err
+	}
+	if err := body.decodeXML(&list); err != nil {
+		return list, err
+	}
+	if count := len(list.Parts); count == 0 || count > maxPartNumber {
+		return list, malformedXML.errorf("the request lists %d parts, expected 1 to %d", count, maxPartNumber)
+	}
+	for index, part := range list.Parts {
+		if index > 0 && part.PartNumber <= list.Parts[index-1].PartNumber {
+			return list, invalidPartOrder.errorf("part %d is listed after part %d", part.PartNumber, list.Parts[index-1].PartNumber)
+		}
+		list.Parts[index].ETag = `"` + strings.Trim(part.ETag, "\" \t\r\n") + `"`
+	}
+	return list, nil
+}
+
+// computeHash identifies the list across retries.
+func (l partList) computeHash() string {
+	listHash := sha256.New()
+	for _, part := range l.Parts {
+		fmt.Fprintf(listHash, "%d %q\n", part.PartNumber, part.ETag)
+	}
+	return hex.EncodeToString(listHash.Sum(nil))
+}
+
+// resolveParts returns the file of each listed part. A file names its content by fingerprint, so a
+// later upload of the same part number cannot change what is concatenated.
+func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
+	stored, err := c.listAll(core.ListRequest{Prefix: open.getPartPrefix()})
+	if err != nil {
+		return nil, err
+	}
+	files, totalSize := make([]core.File, len(list.Parts)), int64(0)
+	for index, part := range list.Parts {
+		storedIndex, exists := slices.BinarySearchFunc(stored.Files, open.getPartPath(part.PartNumber),
+			func(file core.File, path core.Path) int { return cmp.Compare(file.Path, path) })
+		if !exists || formatETag(stored.Files[storedIndex]) != part.ETag {
+			return nil, invalidPart.errorf("the upload has no part %d with the ETag %.80s", part.PartNumber, part.ETag)
+		}
+		file := stored.Files[storedIndex]
+		if file.Size < minPartSize && index < len(files)-1 {
+			return nil, entityTooSmall.errorf("part %d has %d bytes, but only the last part may have fewer than %d", part.PartNumber, file.Size, minPartSize)
+		}
+		files[index], totalSize = file, totalSize+file.Size
+	}
+	if declared := c.request.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != strconv.FormatInt(totalSize, 10) {
+		return nil, invalidRequest.errorf("X-Amz-Mp-Object-Size is %.40q, but the parts have %d bytes", declared, totalSize)
+	}
+	return files, nil
+}
+
+// combineETags returns the multipart ETag of S3, or false unless every part has an MD5.
+func combineETags(parts []core.File) (string, bool) {
+	combined := md5.New()
+	for _, part := range parts {
+		digest, _ := hex.DecodeString(part.Attributes.Metadata[etagKey])
+		if len(digest) != md5.Size {
+			return "", false
+		}
+		combined.Write(digest)
+	}
+	return fmt.Sprintf("%x-%d", combined.Sum(nil), len(parts)), true
+}
+
+// addObjectChecksum derives the object's checksum from those of its parts and compares it with the
+// request's. It stores the checksum in attributes only if that of every part was verified, which
+// is not so for a part whose body was skipped.
+func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list partList, parts []core.File) error {
+	declaredAlgorithm, declared, err := findChecksumHeader(c.request.Header)
+	algorithm := cmp.Or(declaredAlgorithm, open.getAlgorithm())
+	if err != nil || algorithm == nil {
+		return err
+	}
+	digests, isVerified := make([][]byte, len(parts)), true
+	for index, part := range list.Parts {
+		verified, listed := parts[index].Attributes.Metadata[algorithm.metadataKey], part.getChecksum(algorithm)
+		value := cmp.Or(listed, verified)
+		switch {
+		case value == "" && declaredAlgorithm != nil:
+			return invalidRequest.errorf("the object's %s cannot be verified, because part %d has none", algorithm.name, part.PartNumber)
+		case verified != "" && value != verified:
+			return invalidPart.errorf("part %d has the %s %s, not %.100q", part.PartNumber, algorithm.name, verified, listed)
+		case value != "":
+			if digests[index], err = algorithm.decode(value); err != nil {
+				return err
+			}
+		}
+		isVerified = isVerified && verified != ""
+	}
+	checksumType := cmp.Or(open.Attributes.Metadata[uploadChecksumTypeKey], getChecksumType(declared))
+	actual, suffix := combineChecksums(algorithm, checksumType, digests, parts)
+	if declaredAlgorithm != nil && strings.TrimSuffix(declared, suffix) != actual {
+		return badDigest.errorf("declared %s %.100q, but the parts combine to %s", algorithm.name, declared, actual+suffix)
+	}
+	if isVerified {
+		setMetadata(attributes, algorithm.metadataKey, actual+suffix)
+	}
+	return nil
+}
+
+// combineChecksums returns the checksum of an object and, if it is composite, its part count suffix.
+func combineChecksums(algorithm *checksumAlgorithm, checksumType string, digests [][]byte, parts []core.File) (value, suffix string) {
+	if checksumType == fullObjectChecksum && algorithm.polynomial != 0 {
+		var crc []byte
+		for index, digest := range digests {
+			crc = algorithm.combineCRC(crc, digest, parts[index].Size)
+		}
+		return encodeChecksum(crc), ""
+	}
+	combined := algorithm.newHash()
+	combined.Write(slices.Concat(digests...))
+	return encodeChecksum(combined.Sum(nil)), "-" + strconv.Itoa(len(parts))
+}

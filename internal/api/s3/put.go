@@ -1,0 +1,79 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// minSkippedBodySize is the size from which a duplicate is linked by its declared hash. Skipping a
+// body closes an HTTP/1.1 connection, which a small body does not justify.
+const minSkippedBodySize = 64 << 10
+
+func (c *call) putObject() (err error) {
+	target := volume.Target{Path: c.path}
+	if target.Attributes, err = parseAttributes(c.request.Header); err != nil {
+		return err
+	}
+	if target.Precondition, err = c.parsePrecondition(); err != nil {
+		return err
+	}
+	if c.request.Header[copySourceHeader] != nil {
+		return c.copyObject(target)
+	}
+	file, body, err := c.saveBody(target)
+	if err == nil {
+		c.acknowledgeBody(file, body)
+	}
+	return err
+}
+
+// saveBody saves the request body at target, or links stored content that has its declared SHA-256.
+func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
+	body, err := c.openChecksummedPayload()
+	if err != nil {
+		return core.File{}, nil, err
+	}
+	request := volume.PutRequest{Target: target, Body: body, Size: body.size, Fingerprint: body.fingerprint}
+	// A client that computes a trailer fails unless it has sent the whole body, and Content-MD5
+	// must be verified because it becomes the ETag.
+	request.MaySkipBody = c.token.HasGrant(auth.Link) && body.size >= minSkippedBodySize &&
+		body.chunks == nil && c.request.Header["Content-Md5"] == nil
+	if len(body.checksums) > 0 {
+		request.AmendAttributes = body.storeChecksums
+	}
+	result, err := c.Volume.Put(c.ctx, request)
+	if errors.Is(err, core.ErrHashMismatch) && c.request.Header.Get(sha256Algorithm.metadataKey) != "" {
+		err = badDigest.errorf("%v", err)
+	}
+	return result.File, body, err
+}
+
+// acknowledgeBody responds to a successful saveBody, and discards the body if it was skipped.
+// Errors are ignored: the file is saved, and a client may disconnect once it has the response.
+func (c *call) acknowledgeBody(file core.File, body *payload) {
+	header := c.writer.Header()
+	for _, declared := range body.checksums {
+		header.Set(declared.algorithm.metadataKey, encodeChecksum(declared.expected))
+	}
+	header["Etag"] = []string{formatETag(file)}
+	if wasRead := body.err != nil; wasRead || c.request.ProtoMajor > 1 {
+		return // HTTP/2 cancels the rest of a body without closing the connection.
+	}
+	if c.request.Header["Expect"] != nil {
+		// A client that waits for "100 Continue" gets this response instead, and sends nothing.
+		// One that did not wait is still sending: closing the connection now would reset it
+		// before that client has read the response (journal/s3-body-skipping.md).
+		controller := http.NewResponseController(c.writer)
+		_ = controller.EnableFullDuplex()
+		header.Set("Content-Length", "0")
+		header.Set("Connection", "close")
+		c.writer.WriteHeader(http.StatusOK)
+		_ = controller.Flush()
+	}
+	_, _ = io.Copy(io.Discard, body.source)
+}

@@ -1,0 +1,215 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
+)
+
+// A multipart upload consists of these hidden files, all of which expire:
+//
+//	upload/BUCKET/KEY \x01 ID    the marker: an empty file with the object's attributes and the state
+//	data/ID/part/NUMBER          a part
+//	data/ID/whole/LIST_HASH      the concatenation of a list of parts
+//
+// Every change of state is conditional on the marker's File.Ref, so of a concurrent completion and
+// abort exactly one succeeds.
+const (
+	uploadMarkerPrefix = statePrefix + "upload/"
+	uploadDataPrefix   = statePrefix + "data/"
+	// uploadIDSeparator is the lowest byte of any path, so that markers sort by key and then by ID.
+	uploadIDSeparator = "\x01"
+	// An upload ID is a creation time of 12 hexadecimal digits, then 32 random ones.
+	uploadIDLength = 44
+
+	uploadLifetime = 7 * 24 * time.Hour
+	maxPartNumber  = 10000
+	minPartSize    = 5 << 20
+)
+
+// The metadata keys of a marker that are not attributes of the object.
+const (
+	uploadStatePrefix     = "upload-"
+	uploadAlgorithmKey    = uploadStatePrefix + "checksum-algorithm"
+	uploadChecksumTypeKey = uploadStatePrefix + "checksum-type"
+	// Only a committed upload has the hash of its part list, and the values for its response.
+	uploadListHashKey = uploadStatePrefix + "list-hash"
+	uploadETagKey     = uploadStatePrefix + "etag"
+	uploadChecksumKey = uploadStatePrefix + "checksum"
+)
+
+var errNoSuchUpload = noSuchUpload.errorf("uploadId names no open upload of this key: it was completed, was aborted or has expired")
+
+// upload is one version of the marker of a multipart upload.
+type upload struct{ core.File }
+
+func (u upload) getID() string     { return string(u.Path[len(u.Path)-uploadIDLength:]) }
+func (u upload) isCommitted() bool { return u.Attributes.Metadata[uploadListHashKey] != "" }
+
+func (u upload) getDataPrefix() core.Path { return uploadDataPrefix + core.Path(u.getID()) + "/" }
+func (u upload) getPartPrefix() core.Path { return u.getDataPrefix() + "part/" }
+
+func (u upload) getPartPath(number int) core.Path {
+	return u.getPartPrefix() + core.Path(fmt.Sprintf("%05d", number))
+}
+
+func (u upload) getWholePath(listHash string) core.Path {
+	return u.getDataPrefix() + "whole/" + core.Path(listHash)
+}
+
+// getAlgorithm returns nil if the upload was created without a checksum algorithm.
+func (u upload) getAlgorithm() *checksumAlgorithm {
+	algorithm, _ := findAlgorithm(u.Attributes.Metadata[uploadAlgorithmKey])
+	return algorithm
+}
+
+func formatMarkerPath(path core.Path, uploadID string) core.Path {
+	return uploadMarkerPrefix + path + uploadIDSeparator + core.Path(uploadID)
+}
+
+// findUpload returns the upload that the request names. The marker's path includes the authorized
+// path of the object, so an upload ID gives no access by itself.
+func (c *call) findUpload() (upload, error) {
+	id := c.query.Get("uploadId")
+	if len(id) != uploadIDLength || strings.Trim(id, "0123456789abcdef") != "" {
+		return upload{}, errNoSuchUpload
+	}
+	marker, err := c.Volume.Stat(c.ctx, formatMarkerPath(c.path, id))
+	if errors.Is(err, core.ErrNotFound) {
+		err = errNoSuchUpload
+	}
+	return upload{marker}, err
+}
+
+// findOpenUpload returns a committed upload together with errNoSuchUpload.
+func (c *call) findOpenUpload() (upload, error) {
+	found, err := c.findUpload()
+	if found.isCommitted() {
+		err = errNoSuchUpload
+	}
+	return found, err
+}
+
+func (c *call) createUpload() error {
+	attributes, err := parseAttributes(c.request.Header)
+	if err != nil {
+		return err
+	}
+	if err := c.selectUploadChecksum(&attributes); err != nil {
+		return err
+	}
+	now := time.Now()
+	attributes.Expires = core.NewTimestamp(now.Add(uploadLifetime))
+	id := fmt.Sprintf("%012x%x", now.UnixMilli(), core.NewID[[16]byte]())
+	if _, err := c.saveMarker(volume.Target{Path: formatMarkerPath(c.path, id), Attributes: attributes}); err != nil {
+		return err
+	}
+	return c.writeResult("InitiateMultipartUploadResult", uploadName{xmlText(c.bucket), xmlText(c.key), id})
+}
+
+type uploadName struct {
+	Bucket, Key xmlText
+	UploadID    string `xml:"UploadId"`
+}
+
+// selectUploadChecksum records the requested algorithm and type in attributes and in the response.
+func (c *call) selectUploadChecksum(attributes *core.Attributes) error {
+	name := c.request.Header.Get(checksumAlgorithmHeader)
+	if name == "" {
+		return nil
+	}
+	algorithm, err := findAlgorithm(name)
+	if err != nil {
+		return err
+	}
+	checksumType := compositeChecksum
+	if algorithm.name == "CRC64NVME" {
+		checksumType = fullObjectChecksum
+	}
+	checksumType = cmp.Or(strings.ToUpper(c.request.Header.Get(checksumTypeHeader)), checksumType)
+	if checksumType != compositeChecksum && (checksumType != fullObjectChecksum || algorithm.polynomial == 0) {
+		return invalidRequest.errorf("checksum type %.40q is not valid for the algorithm %s", checksumType, algorithm.name)
+	}
+	setMetadata(attributes, uploadAlgorithmKey, algorithm.name)
+	setMetadata(attributes, uploadChecksumTypeKey, checksumType)
+	c.writer.Header().Set(checksumAlgorithmHeader, algorithm.name)
+	c.writer.Header().Set(checksumTypeHeader, checksumType)
+	return nil
+}
+
+// uploadPart serves UploadPart and UploadPartCopy.
+func (c *call) uploadPart() error {
+	number, err := strconv.Atoi(c.query.Get("partNumber"))
+	if err != nil || number < 1 || number > maxPartNumber {
+		return invalidArgument.errorf("partNumber %.20q is not between 1 and %d", c.query.Get("partNumber"), maxPartNumber)
+	}
+	open, err := c.findOpenUpload()
+	if err != nil {
+		return err
+	}
+	target := volume.Target{Path: open.getPartPath(number), Attributes: core.Attributes{Expires: open.Attributes.Expires}}
+	if c.request.Header[copySourceHeader] != nil {
+		result, err := c.copyPart(target, open.getAlgorithm())
+		if err != nil {
+			return err
+		}
+		if err := c.confirmOpen(open); err != nil {
+			return err
+		}
+		return c.writeResult("CopyPartResult", summarizeFile(result.File))
+	}
+	part, body, err := c.saveBody(target)
+	if err != nil {
+		return err
+	}
+	if err := c.confirmOpen(open); err != nil {
+		return err
+	}
+	c.acknowledgeBody(part, body)
+	return nil
+}
+
+// confirmOpen runs after a part was saved. If the upload was aborted meanwhile, it deletes that
+// part, which the abort may have missed.
+func (c *call) confirmOpen(open upload) error {
+	current, err := c.findOpenUpload()
+	if errors.Is(err, errNoSuchUpload) && !current.isCommitted() {
+		c.deleteUploadData(open)
+	}
+	return err
+}
+
+func (c *call) abortUpload() error {
+	for {
+		open, err := c.findOpenUpload()
+		if err != nil {
+			return err
+		}
+		err = c.Volume.Delete(c.ctx, volume.DeleteRequest{Path: open.Path, Precondition: core.Precondition{Ref: open.Ref}})
+		if errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrNotFound) {
+			continue // Another request changed the state.
+		}
+		if err == nil {
+			c.deleteUploadData(open)
+			c.writer.WriteHeader(http.StatusNoContent)
+		}
+		return err
+	}
+}
+
+// deleteUploadData continues if the client disconnects. Files that it fails to delete expire.
+func (c *call) deleteUploadData(finished upload) {
+	detached := *c
+	detached.ctx = context.WithoutCancel(c.ctx)
+	if err := detached.deletePrefix(finished.getDataPrefix()); err != nil {
+		c.Logger.Warn("parts of a finished multipart upload remain until they expire", "path", c.path, "upload_id", finished.getID(), "error", err)
+	}
+}

@@ -1,0 +1,123 @@
+package s3
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+var listUploadsParameters = []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}
+
+type partEntry struct {
+	PartNumber int
+	Size       int64
+	fileSummary
+}
+
+type listPartsResult struct {
+	uploadName
+	StorageClass                                     string
+	ChecksumAlgorithm, ChecksumType                  string `xml:",omitempty"`
+	PartNumberMarker, NextPartNumberMarker, MaxParts int
+	IsTruncated                                      bool
+	Parts                                            []partEntry `xml:"Part"`
+}
+
+func (c *call) listParts() error {
+	open, err := c.findOpenUpload()
+	if err != nil {
+		return err
+	}
+	result := listPartsResult{
+		uploadName:        uploadName{xmlText(c.bucket), xmlText(c.key), open.getID()},
+		StorageClass:      storageClass,
+		ChecksumAlgorithm: open.Attributes.Metadata[uploadAlgorithmKey],
+		ChecksumType:      open.Attributes.Metadata[uploadChecksumTypeKey],
+	}
+	if result.MaxParts, err = c.parseCount("max-parts", core.MaxListLimit, core.MaxListLimit); err != nil {
+		return err
+	}
+	if result.PartNumberMarker, err = c.parseCount("part-number-marker", 0, maxPartNumber); err != nil {
+		return err
+	}
+	prefix := open.getPartPrefix()
+	listing, err := c.listOnePage(core.ListRequest{Prefix: prefix, After: open.getPartPath(result.PartNumberMarker), Limit: result.MaxParts})
+	if err != nil {
+		return err
+	}
+	for _, part := range listing.Files {
+		number, _ := strconv.Atoi(string(part.Path[len(prefix):])) // written by getPartPath
+		result.Parts, result.NextPartNumberMarker = append(result.Parts, partEntry{number, part.Size, summarizeFile(part)}), number
+	}
+	result.IsTruncated = listing.Next != ""
+	return c.writeResult("ListPartsResult", result)
+}
+
+type uploadEntry struct {
+	Key                     xmlText
+	UploadID                string `xml:"UploadId"`
+	Initiated, StorageClass string
+}
+
+type listUploadsResult struct {
+	Bucket, KeyMarker, NextKeyMarker xmlText
+	UploadIDMarker                   string `xml:"UploadIdMarker"`
+	NextUploadIDMarker               string `xml:"NextUploadIdMarker"`
+	MaxUploads                       int
+	listPage
+	Uploads []uploadEntry `xml:"Upload"`
+}
+
+func (c *call) listUploads() error {
+	request, page, err := c.parseListRequest("max-uploads")
+	if err != nil {
+		return err
+	}
+	// Either could match within the separator and upload ID that follow a key.
+	if request.Delimiter != "" && request.Delimiter != "/" || strings.Contains(string(request.Prefix), uploadIDSeparator) {
+		return notImplemented.errorf(`listing uploads with a delimiter other than "/", or with U+0001 in the prefix, is not implemented`)
+	}
+	request.Prefix = uploadMarkerPrefix + request.Prefix
+	keyMarker, idMarker := c.query.Get("key-marker"), c.query.Get("upload-id-marker")
+	if keyMarker != "" {
+		request.After = formatMarkerPath(c.path+core.Path(keyMarker), cmp.Or(idMarker, "~")) // "~" sorts after every ID.
+	}
+	result := listUploadsResult{
+		Bucket: xmlText(c.bucket), KeyMarker: page.encodeKey(keyMarker), UploadIDMarker: idMarker, MaxUploads: request.Limit, listPage: page,
+	}
+	// Committed uploads are omitted, so one page of the response may take several of the volume.
+	for hasMore := true; hasMore && request.Limit > 0; hasMore = result.IsTruncated {
+		listing, err := c.Volume.List(c.ctx, request)
+		if err != nil {
+			return err
+		}
+		result.addMarkers(listing, uploadMarkerPrefix+c.path)
+		request.After, request.Limit = listing.Next, result.MaxUploads-len(result.Uploads)-len(result.CommonPrefixes)
+	}
+	return c.writeResult("ListMultipartUploadsResult", result)
+}
+
+// addMarkers appends a page of markers, whose keys start after bucketPrefix.
+func (r *listUploadsResult) addMarkers(listing core.Listing, bucketPrefix core.Path) {
+	splitPath := func(path core.Path) (key xmlText, uploadID string) {
+		name := strings.TrimPrefix(string(path), string(bucketPrefix))
+		if name == "" || strings.HasSuffix(name, "/") {
+			return r.encodeKey(name), ""
+		}
+		idOffset := len(name) - uploadIDLength
+		return r.encodeKey(name[:idOffset-len(uploadIDSeparator)]), name[idOffset:]
+	}
+	for _, prefix := range listing.Prefixes {
+		key, _ := splitPath(prefix)
+		r.CommonPrefixes = append(r.CommonPrefixes, commonPrefix{key})
+	}
+	for _, marker := range listing.Files {
+		if key, id := splitPath(marker.Path); !(upload{marker}).isCommitted() {
+			r.Uploads = append(r.Uploads, uploadEntry{Key: key, UploadID: id, Initiated: formatTime(marker.Modified), StorageClass: storageClass})
+		}
+	}
+	r.IsTruncated = listing.Next != ""
+	r.NextKeyMarker, r.NextUploadIDMarker = splitPath(listing.Next)
+}

@@ -1,0 +1,111 @@
+package s3
+
+import (
+	"crypto/sha256"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	// maxXMLSize admits a list of 10,000 parts with checksums.
+	maxXMLSize = 4 << 20
+)
+
+// decodeXML reads and verifies the whole body, then decodes it into document.
+func (p *payload) decodeXML(document any) error {
+	errTooLong := messageTooLong.errorf("the XML body exceeds the limit of %d bytes", maxXMLSize)
+	if p.size > maxXMLSize {
+		return errTooLong
+	}
+	data, err := io.ReadAll(io.LimitReader(p, maxXMLSize+1))
+	switch {
+	case err != nil:
+		return err
+	case len(data) > maxXMLSize:
+		return errTooLong
+	case !p.fingerprint.IsZero() && p.fingerprint != sha256.Sum256(data):
+		return contentHashMismatch.errorf("the XML body does not have the declared SHA-256 %s", p.fingerprint)
+	}
+	if err := xml.Unmarshal(data, document); err != nil {
+		return malformedXML.errorf("decode the XML body: %.200v", err)
+	}
+	return nil
+}
+
+// resultDocument encodes content under a root element in the S3 namespace.
+type resultDocument struct {
+	rootName string
+	content  any
+}
+
+func (d resultDocument) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	return encoder.EncodeElement(d.content, xml.StartElement{Name: xml.Name{Space: xmlNamespace, Local: d.rootName}})
+}
+
+// writeResult responds with status 200. It returns nil, for use in an operation's return statement.
+func (c *call) writeResult(rootName string, content any) error {
+	c.startXML(http.StatusOK)
+	c.encodeXML(resultDocument{rootName, content})
+	return nil
+}
+
+func (c *call) startXML(status int) {
+	c.writer.Header().Set("Content-Type", "application/xml")
+	c.writer.WriteHeader(status)
+	_, _ = io.WriteString(c.writer, xml.Header) // encodeXML reports a failed connection.
+}
+
+func (c *call) encodeXML(document any) {
+	if err := xml.NewEncoder(c.writer).Encode(document); err != nil {
+		api.RecordError(c.writer, err)
+	}
+}
+
+// xmlText is a key or a prefix. encoding/xml would replace the characters that XML 1.0 forbids with
+// U+FFFD, and so name a different key. S3 writes character references, and so does xmlText.
+type xmlText string
+
+func (t xmlText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	var escaped strings.Builder
+	escaped.Grow(len(t))
+	for _, character := range t {
+		if character < ' ' || strings.ContainsRune("<>&\ufffe\uffff", character) {
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return encoder.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{escaped.String()}, start)
+}
+
+// checksumElement is an element such as <ChecksumCRC32>.
+type checksumElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
+func newChecksumElement(algorithm *checksumAlgorithm, value string) checksumElement {
+	return checksumElement{XMLName: xml.Name{Local: "Checksum" + algorithm.name}, Value: value}
+}
+
+func listChecksums(attributes core.Attributes) (elements []checksumElement) {
+	for _, algorithm := range checksumAlgorithms {
+		if value, ok := attributes.Metadata[algorithm.metadataKey]; ok {
+			elements = append(elements, newChecksumElement(algorithm, value))
+		}
+	}
+	return elements
+}
+
+func formatTime(timestamp core.Timestamp) string {
+	return timestamp.Time().Format("2006-01-02T15:04:05.000Z")
+}
