@@ -314,8 +314,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -326,10 +326,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Usage")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Requests.Total)
-	o = msgp.AppendInt64(o, z.Requests.Failed)
+	o = msgp.AppendInt64(o, z.RequestCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
 		o, err = z.Replicas[za0001].MarshalMsg(o)
@@ -339,6 +336,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsReclaimSuspended)
+	o = msgp.AppendBool(o, z.IsStopping)
 	return
 }
 
@@ -367,50 +365,24 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.RequestCount, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Requests")
+			err = msgp.WrapError(err, "RequestCount")
 			return
-		}
-		for zb0002 > 0 {
-			z.Requests.Total, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Requests", "Total")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Requests.Failed, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Requests", "Failed")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Replicas")
 			return
 		}
-		if cap(z.Replicas) >= int(zb0003) {
-			z.Replicas = (z.Replicas)[:zb0003]
+		if cap(z.Replicas) >= int(zb0002) {
+			z.Replicas = (z.Replicas)[:zb0002]
 		} else {
-			z.Replicas = make([]ReplicaReport, zb0003)
+			z.Replicas = make([]ReplicaReport, zb0002)
 		}
 		for za0001 := range z.Replicas {
 			bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
@@ -430,6 +402,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsStopping, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStopping")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -444,64 +424,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + z.Usage.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Node.Msgsize() + z.Usage.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z RequestCounts) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Total)
-	o = msgp.AppendInt64(o, z.Failed)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RequestCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Total, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Total")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Failed, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Failed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RequestCounts) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1483,8 +1410,8 @@ func (z *syncRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Responder.Node.MarshalMsg(o)
@@ -1503,6 +1430,7 @@ func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Changes")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasUnrecordedLoss)
 	return
 }
 
@@ -1565,6 +1493,14 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnrecordedLoss, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnrecordedLoss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1579,6 +1515,6 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncResponse) Msgsize() (s int) {
-	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize()
+	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize() + msgp.BoolSize
 	return
 }

@@ -22,8 +22,8 @@ type detector struct {
 	suspectTimeout time.Duration
 	deadTimeout    time.Duration
 	deposed        <-chan struct{}
-	// revived signals a heartbeat from a member that is not recorded as alive.
-	revived chan struct{}
+	// livenessChanged signals a heartbeat that contradicts the recorded liveness.
+	livenessChanged chan struct{}
 
 	mu         sync.Mutex
 	heartbeats map[core.NodeID]heartbeat
@@ -37,10 +37,17 @@ type heartbeat struct {
 	receivedAt time.Time
 }
 
+func (r *Report) getLiveness() core.Liveness {
+	if r.IsStopping {
+		return core.Suspect
+	}
+	return core.Alive
+}
+
 func newDetector(suspectTimeout, deadTimeout time.Duration, deposed <-chan struct{}) *detector {
 	return &detector{
 		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed,
-		revived: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{},
+		livenessChanged: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{},
 	}
 }
 
@@ -90,7 +97,7 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 		case silence >= d.suspectTimeout:
 			updated.Liveness = max(member.Liveness, core.Suspect)
 		case now.Sub(last.receivedAt) < d.suspectTimeout:
-			updated.Liveness = core.Alive
+			updated.Liveness = last.report.getLiveness()
 			usage := &last.report.Usage
 			if low, high := min(usage.FreeBytes, member.FreeBytes), max(usage.FreeBytes, member.FreeBytes); high-low > high/freeSpaceSteps {
 				updated.CapacityBytes, updated.FreeBytes = usage.CapacityBytes, usage.FreeBytes

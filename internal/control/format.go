@@ -11,7 +11,7 @@ import (
 // This file declares everything that the package stores or sends.
 
 //msgp:vartuple record DirectoryEntry RetentionRule cursor changes memberList nodeList roleChange
-//msgp:vartuple Identity syncRequest syncResponse Report Usage RequestCounts ReplicaReport Survey
+//msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
 
 // departure is the reason why a member has the role core.Removed.
 type departure uint8
@@ -100,15 +100,19 @@ type syncRequest struct {
 type syncResponse struct {
 	Responder Identity
 	Changes   changes
+	// HasUnrecordedLoss means that the responder is part of an unfinished forced recovery.
+	HasUnrecordedLoss bool
 }
 
 // Report is a node's description of itself.
 type Report struct {
-	Node               core.NodeID
-	Usage              Usage
-	Requests           RequestCounts
+	Node  core.NodeID
+	Usage Usage
+	// RequestCount is the number of client requests since the node started.
+	RequestCount       int64
 	Replicas           []ReplicaReport
 	IsReclaimSuspended bool
+	IsStopping         bool
 }
 
 // Usage holds the totals of a blob store.
@@ -119,13 +123,6 @@ type Usage struct {
 	CorruptCount  int64
 	CapacityBytes int64
 	FreeBytes     int64
-}
-
-// RequestCounts counts a node's client requests since it started.
-type RequestCounts struct {
-	Total int64
-	// Failed counts the responses with a 5xx status.
-	Failed int64
 }
 
 // ReplicaReport describes one shard replica.

@@ -49,7 +49,7 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 		}
 		select {
 		case <-ticker.C:
-		case <-active.revived:
+		case <-active.livenessChanged:
 		case <-ctx.Done():
 		}
 	}
@@ -67,8 +67,8 @@ func (s *Service) serveHeartbeat(ctx context.Context, request *syncRequest) erro
 	case s.mirror.CheckAdmission(request.Sender.ID) != nil: // the sender finds that out from the changes
 	case needsRegistration(recorded, request.Sender):
 		return s.registerMember(ctx, request.Sender, &request.Report.Usage)
-	case recorded.Liveness != core.Alive:
-		notify(active.revived)
+	case recorded.Liveness != request.Report.getLiveness():
+		notify(active.livenessChanged)
 	}
 	if len(current.readChanges(request.Cursor).Records) > 0 {
 		return nil

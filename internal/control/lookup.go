@@ -123,7 +123,11 @@ func (m *Mirror) DeclareLost(nodes []core.NodeID) error {
 	return m.db.Set([]byte(lostNodesKey), codec.Encode(lost), pebble.Sync)
 }
 
-func (m *Mirror) isReclaimSuspended() bool {
+func (m *Mirror) hasUnrecordedLoss() bool {
 	isUnrecorded := func(node core.NodeID) bool { return m.getRecord(formatMemberName(node)).Departure != declaredLost }
-	return slices.ContainsFunc(m.lostNodes.Load().Nodes, isUnrecorded) || m.getRecord(reclaimSuspendedName).IsSet
+	return slices.ContainsFunc(m.lostNodes.Load().Nodes, isUnrecorded)
+}
+
+func (m *Mirror) isReclaimSuspended() bool {
+	return m.hasUnrecordedLoss() || m.getRecord(reclaimSuspendedName).IsSet
 }

@@ -57,6 +57,7 @@ type Service struct {
 	endpoint          *rpc.Endpoint
 	suspectTimeout    time.Duration
 	heartbeatInterval time.Duration
+	startedAt         time.Time
 
 	// leader is the core.NodeID that answered the last heartbeat, or zero if that failed.
 	leader atomic.Uint64
@@ -65,8 +66,9 @@ type Service struct {
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
 
-	requestCount       atomic.Int64
-	failedRequestCount atomic.Int64
+	peerHasUnrecordedLoss atomic.Bool
+	isStopping            atomic.Bool
+	requestCount          atomic.Int64
 }
 
 // NewService returns a Service and registers its handlers.
@@ -75,7 +77,7 @@ func NewService(config Config) *Service {
 	suspectTimeout := min(config.DeadTimeout, maxSuspectTimeout)
 	s := &Service{
 		config: config, mirror: config.Mirror, endpoint: config.Router.Endpoint(),
-		suspectTimeout: suspectTimeout, heartbeatInterval: suspectTimeout * 3 / 10,
+		suspectTimeout: suspectTimeout, heartbeatInterval: suspectTimeout * 3 / 10, startedAt: time.Now(),
 	}
 	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) { return new(s.getIdentity()), nil })
 	surveyMethod.Handle(s.endpoint, func(ctx context.Context, _ *codec.Empty) (*Survey, error) { return s.pollMembers(ctx), nil })
@@ -108,12 +110,13 @@ func (s *Service) Identify(ctx context.Context, address string) (*Identity, erro
 // member under its current addresses. It does not need the control shard's quorum.
 func (s *Service) CheckMembership() error {
 	recorded, _ := s.mirror.view.Load().findMember(s.config.Self.ID)
+	isControlDown := !s.HasLeader() && time.Since(s.startedAt) > maxSuspectTimeout
 	switch syncedAt := s.syncedAt.Load(); {
 	case s.endpoint.Cluster() == 0:
 		return errNotJoined
 	case syncedAt == nil || time.Since(*syncedAt) > isolationTimeout:
 		return fmt.Errorf("%w: the node reaches no other member", core.ErrUnavailable)
-	case needsRegistration(recorded, s.config.Self) || recorded.Liveness != core.Alive:
+	case needsRegistration(recorded, s.config.Self) || (recorded.Liveness != core.Alive && !isControlDown):
 		return fmt.Errorf("%w: the control shard has not yet recorded the node as alive at %s", core.ErrUnavailable, s.config.Self.Address)
 	}
 	return nil
@@ -132,17 +135,12 @@ func (s *Service) WaitForMembership(ctx context.Context) error {
 func (s *Service) HasLeader() bool { return s.leader.Load() != 0 }
 
 // CountRequest adds one client request to the node's Report.
-func (s *Service) CountRequest(hasFailed bool) {
-	s.requestCount.Add(1)
-	if hasFailed {
-		s.failedRequestCount.Add(1)
-	}
-}
+func (s *Service) CountRequest() { s.requestCount.Add(1) }
 
 // IsReclaimSuspended reports whether nothing may be reclaimed. That holds after a forced recovery,
 // and after every start until the node has had the chance to learn of one.
 func (s *Service) IsReclaimSuspended() bool {
-	return s.syncedAt.Load() == nil || s.mirror.isReclaimSuspended()
+	return s.syncedAt.Load() == nil || s.peerHasUnrecordedLoss.Load() || s.mirror.isReclaimSuspended()
 }
 
 func needsRegistration(recorded, actual core.Member) bool {

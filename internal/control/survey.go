@@ -18,8 +18,10 @@ var (
 
 func (s *Service) buildReport() *Report {
 	usage, statuses := s.config.DescribeNode()
-	requests := RequestCounts{Total: s.requestCount.Load(), Failed: s.failedRequestCount.Load()}
-	report := &Report{Node: s.config.Self.ID, Usage: usage, Requests: requests, IsReclaimSuspended: s.mirror.isReclaimSuspended()}
+	report := &Report{
+		Node: s.config.Self.ID, Usage: usage, RequestCount: s.requestCount.Load(),
+		IsReclaimSuspended: s.mirror.isReclaimSuspended(), IsStopping: s.isStopping.Load(),
+	}
 	for _, status := range statuses {
 		descriptor := &status.Descriptor
 		replica := ReplicaReport{

@@ -23,6 +23,8 @@ const (
 	// peerSampleSize is how many join addresses, and how many members, one round of peer syncs calls.
 	peerSampleSize  = 3
 	warningInterval = 30 * time.Second
+	// maxHeartbeatRate bounds the heartbeats per second of the whole cluster during a burst of changes.
+	maxHeartbeatRate = 5000
 )
 
 var syncMethod = rpc.NewMethod[syncRequest, syncResponse]("control.sync")
@@ -42,6 +44,7 @@ func (s *Service) runHeartbeats(ctx context.Context) {
 				s.leader.Store(uint64(leader))
 				s.mirror.expireAddressHints(maxSuspectTimeout)
 				delay = minRetryDelay
+				core.Sleep(ctx, time.Duration(len(s.mirror.view.Load().members))*time.Second/maxHeartbeatRate)
 			}
 		}
 		s.leader.Store(0)
@@ -63,6 +66,15 @@ func (s *Service) sendHeartbeat(ctx context.Context, leader core.NodeID, maxWait
 		request.Report, request.MaxWait = s.buildReport(), maxWait
 		return syncMethod.Call(ctx, s.endpoint, leader, request)
 	})
+}
+
+// AnnounceStop asks the control leader to mark this node as suspect, so that it gets no new
+// leadership, replicas or clients.
+func (s *Service) AnnounceStop(ctx context.Context) {
+	s.isStopping.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
+	defer cancel()
+	_ = s.sendHeartbeat(ctx, core.NodeID(s.leader.Load()), maxRetryDelay) // the next heartbeat repeats it
 }
 
 // runPeerSyncs exchanges records with a few other nodes while no control leader answers. This is
@@ -113,6 +125,7 @@ func (s *Service) samplePeers(addresses []string) []string {
 
 // syncFrom advances the mirror to that of the node that call reaches.
 func (s *Service) syncFrom(ctx context.Context, call func(*syncRequest) (*syncResponse, error)) error {
+	hasUnrecordedLoss := false
 	err := s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
 		response, err := call(&syncRequest{Sender: s.config.Self, Cursor: since})
 		if err == nil && response.Responder.Cluster != s.endpoint.Cluster() {
@@ -122,9 +135,11 @@ func (s *Service) syncFrom(ctx context.Context, call func(*syncRequest) (*syncRe
 			return changes{}, err
 		}
 		s.mirror.recordAddress(response.Responder.Node, response.Responder.Address)
+		hasUnrecordedLoss = response.HasUnrecordedLoss
 		return response.Changes, nil
 	})
 	if err == nil {
+		s.peerHasUnrecordedLoss.Store(hasUnrecordedLoss)
 		s.syncedAt.Store(new(time.Now()))
 	}
 	return err
@@ -143,5 +158,7 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 	default:
 		s.mirror.recordAddress(request.Sender.ID, request.Sender.Address)
 	}
-	return &syncResponse{Responder: s.getIdentity(), Changes: s.mirror.view.Load().readChanges(request.Cursor)}, nil
+	return &syncResponse{
+		Responder: s.getIdentity(), HasUnrecordedLoss: s.mirror.hasUnrecordedLoss(), Changes: s.mirror.view.Load().readChanges(request.Cursor),
+	}, nil
 }

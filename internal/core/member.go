@@ -12,6 +12,8 @@ const (
 	Dead             // silent for the dead timeout: replace its replicas
 )
 
+func (l Liveness) String() string { return [...]string{"alive", "suspect", "dead"}[l] }
+
 // Role is what the operator intends for a node.
 type Role uint8
 
@@ -21,6 +23,8 @@ const (
 	Draining      // serves its replicas while they move away, and takes no new ones
 	Removed       // gone for good: removed by the operator, or succeeded by an empty disk
 )
+
+func (r Role) String() string { return [...]string{"active", "draining", "removed"}[r] }
 
 // Member is the control shard's record of one node.
 type Member struct {

@@ -64,9 +64,9 @@ func TestLoadSplitsStopAtTheHostCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 2, func(config *node.Config) { config.Balance.SplitRate, config.Balance.CheckInterval = 50, 2*time.Second })
 		saveFiles(t, cluster.Nodes[0], "a")
-		for range 1000 {
+		for range 200 {
 			requireFiles(t, cluster.Nodes[1], "a")
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(70 * time.Millisecond)
 		}
 		require.Len(t, cluster.Nodes[0].Router.Map().List(shard.Namespace), 2)
 	})

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/node/nodetest"
+	"github.com/wutong-build/dedupvol/internal/rpc"
 	"github.com/wutong-build/dedupvol/internal/shard"
 )
 
@@ -66,6 +70,38 @@ func TestEmptyNodeCompletesRecoveryWithoutControl(t *testing.T) {
 	})
 }
 
+func TestRestartedNodeServesWithoutControlQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var blockedShard atomic.Uint64
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Transport = shardBlocker{config.Transport, &blockedShard} })
+		saveFiles(t, cluster.Nodes[0], "a")
+		time.Sleep(10 * time.Second)
+		cluster.Nodes[2].Drain(t.Context())
+		cluster.StopNode(2)
+		controlShard, _ := cluster.Nodes[0].Router.Map().Lookup(shard.Control, "")
+		blockedShard.Store(uint64(controlShard.ID))
+		time.Sleep(time.Minute)
+
+		require.NoError(t, cluster.StartNode(2))
+		cluster.WaitUntilReady()
+		requireFiles(t, cluster.Nodes[2], "a")
+		saveFiles(t, cluster.Nodes[2], "b")
+		require.ErrorIs(t, cluster.Nodes[2].Mirror.Refresh(t.Context()), core.ErrUnavailable)
+	})
+}
+
+// shardBlocker drops the Raft messages of one shard, which it recognizes by the shard's ID.
+type shardBlocker struct {
+	rpc.Transport
+	shard *atomic.Uint64
+}
+
+func (b shardBlocker) Send(address string, message []byte) {
+	if id := shard.ID(b.shard.Load()); id == 0 || !bytes.Contains(message, codec.Encode(&id)) {
+		b.Transport.Send(address, message)
+	}
+}
+
 func TestForcedRecovery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 4)
@@ -84,6 +120,8 @@ func TestForcedRecovery(t *testing.T) {
 		for range lost {
 			cluster.StopNode(slices.IndexFunc(cluster.Nodes, isLost))
 		}
+		_, err = cluster.Nodes[survivorIndex].ForceRecovery(t.Context(), lost[:1])
+		require.ErrorContains(t, err, "declare it lost too")
 		forcedCount, err := cluster.Nodes[survivorIndex].ForceRecovery(t.Context(), lost)
 		require.NoError(t, err)
 		require.Positive(t, forcedCount)

@@ -175,6 +175,7 @@ func (n *Node) ID() core.NodeID { return n.Endpoint.Self() }
 // The node keeps serving until Close.
 func (n *Node) Drain(ctx context.Context) {
 	n.isDraining.Store(true)
+	n.Control.AnnounceStop(ctx)
 	n.Shards.Drain(ctx)
 }
 

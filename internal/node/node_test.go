@@ -169,6 +169,12 @@ func TestDrainHandsOverLeadership(t *testing.T) {
 		for _, status := range cluster.Nodes[0].Shards.ListStatuses() {
 			require.False(t, status.IsLeader)
 		}
-		saveFiles(t, cluster.Nodes[0], "a")
+		// An attempt to hand a shard back would stall its writes for an election timeout.
+		for round := range 30 {
+			start := time.Now()
+			saveFiles(t, cluster.Nodes[0], fmt.Sprint(round))
+			require.Less(t, time.Since(start), 200*time.Millisecond, "simulated time")
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }

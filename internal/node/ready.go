@@ -50,7 +50,8 @@ func (n *Node) checkShards(ctx context.Context, requiredVoters int) error {
 		}
 	}
 	kinds := []shard.Kind{shard.Namespace, shard.Index}
-	if n.Control.HasLeader() {
+	// A control shard without a quorum does not matter, unless it has never had its voters.
+	if known, _ := n.Router.Map().Lookup(shard.Control, ""); n.Control.HasLeader() || known.CountVoters() < requiredVoters {
 		kinds = append(kinds, shard.Control)
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)

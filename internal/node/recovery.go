@@ -29,8 +29,10 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead", core.ErrPrecondition, id, member.Address)
 		}
 	}
-	// A node that is down starts with reclamation suspended, so only the reachable ones matter.
-	survivors, _, _ := n.broadcastLoss(ctx, n.listMembersExcept(lost), &declareLostRequest{Lost: lost}, suspendTimeout)
+	survivors, err := n.suspendReclamation(ctx, lost)
+	if err != nil {
+		return 0, err
+	}
 	for {
 		_, count, err := n.broadcastLoss(ctx, survivors, &declareLostRequest{Lost: lost, RestartsShards: true}, restartTimeout)
 		if restartedCount += count; err != nil {
@@ -41,6 +43,19 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 		}
 		core.Sleep(ctx, time.Second) // the restarted replicas apply their logs, which may contain splits
 	}
+}
+
+// suspendReclamation returns the nodes that have suspended reclamation. Only a member that is
+// recorded as down may be missing: it learns of the suspension from its first sync.
+func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]core.NodeID, error) {
+	members := n.listMembersExcept(lost)
+	suspended, _, _ := n.broadcastLoss(ctx, members, &declareLostRequest{Lost: lost}, suspendTimeout)
+	for _, id := range members {
+		if member, _ := n.Mirror.GetMember(id); member.Liveness == core.Alive && !slices.Contains(suspended, id) {
+			return nil, fmt.Errorf("%w: node %s on host %s does not answer; start it, or declare it lost too", core.ErrPrecondition, id, member.Host)
+		}
+	}
+	return suspended, nil
 }
 
 // ResumeReclamation ends the suspension by ForceRecovery, also if that did not complete.

@@ -23,7 +23,7 @@ func (b *statusBuilder) diagnoseProblems() {
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)
-		if isAlive(&node) && node.Role == roleNames[core.Active] {
+		if isAlive(&node) && node.Role == core.Active.String() {
 			hosts[node.Host] = true
 		}
 	}
@@ -65,7 +65,7 @@ func (b *statusBuilder) diagnoseShards() {
 func (b *statusBuilder) diagnoseNode(node *schema.Node) {
 	name := fmt.Sprintf("node %s on host %s", node.ID, node.Host)
 	switch {
-	case node.Liveness == livenessNames[core.Dead]:
+	case node.Liveness == core.Dead.String():
 		b.addProblem("node_dead", name+" is dead, and other hosts take over its data",
 			fmt.Sprintf("restart it, or run `dedupvol node remove %s` once its data is copied", node.ID))
 	case !isAlive(node):

@@ -87,12 +87,6 @@ func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 	return b
 }
 
-// The values of schema.Node.Liveness and schema.Node.Role.
-var (
-	livenessNames = []string{core.Alive: "alive", core.Suspect: "suspect", core.Dead: "dead"}
-	roleNames     = []string{core.Active: "active", core.Draining: "draining"}
-)
-
 // addMember trusts the survey over the record, which is stale while control has no quorum.
 func (b *statusBuilder) addMember(member core.Member, isSilent bool) {
 	if member.Role == core.Removed {
@@ -104,12 +98,12 @@ func (b *statusBuilder) addMember(member core.Member, isSilent bool) {
 	}
 	b.nodes[member.ID] = &schema.Node{
 		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Address: member.Address, URL: member.Endpoint,
-		Liveness: livenessNames[liveness], Role: roleNames[member.Role],
+		Liveness: liveness.String(), Role: member.Role.String(),
 	}
 }
 
 func isAlive(node *schema.Node) bool {
-	return node != nil && node.Liveness == livenessNames[core.Alive]
+	return node != nil && node.Liveness == core.Alive.String()
 }
 
 func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
@@ -119,8 +113,8 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	}
 	node.PhysicalBytes, node.CapacityBytes, node.FreeBytes = usage.ContentBytes, usage.CapacityBytes, usage.FreeBytes
 	node.BlobCount, node.PendingBlobCount, node.CorruptBlobCount = usage.BlobCount, usage.PendingCount, usage.CorruptCount
-	node.RequestCount, node.FailedRequestCount = report.Requests.Total, report.Requests.Failed
-	if node.Liveness != livenessNames[core.Dead] {
+	node.RequestCount = report.RequestCount
+	if node.Liveness != core.Dead.String() {
 		b.PhysicalBytes += usage.ContentBytes
 		b.CapacityBytes += usage.CapacityBytes
 		b.FreeBytes += usage.FreeBytes

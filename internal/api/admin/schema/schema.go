@@ -39,17 +39,16 @@ type Node struct {
 	// Liveness is "alive", "suspect" or "dead".
 	Liveness string `json:"liveness"`
 	// Role is "active" or "draining".
-	Role               string `json:"role"`
-	PhysicalBytes      int64  `json:"physical_bytes"`
-	CapacityBytes      int64  `json:"capacity_bytes"`
-	FreeBytes          int64  `json:"free_bytes"`
-	BlobCount          int64  `json:"blob_count"`
-	PendingBlobCount   int64  `json:"pending_blob_count"`
-	CorruptBlobCount   int64  `json:"corrupt_blob_count"`
-	ReplicaCount       int    `json:"replica_count"`
-	LeaderCount        int    `json:"leader_count"`
-	RequestCount       int64  `json:"request_count"`
-	FailedRequestCount int64  `json:"failed_request_count"`
+	Role             string `json:"role"`
+	PhysicalBytes    int64  `json:"physical_bytes"`
+	CapacityBytes    int64  `json:"capacity_bytes"`
+	FreeBytes        int64  `json:"free_bytes"`
+	BlobCount        int64  `json:"blob_count"`
+	PendingBlobCount int64  `json:"pending_blob_count"`
+	CorruptBlobCount int64  `json:"corrupt_blob_count"`
+	ReplicaCount     int    `json:"replica_count"`
+	LeaderCount      int    `json:"leader_count"`
+	RequestCount     int64  `json:"request_count"`
 }
 
 // Shard describes one shard. Its members are node IDs.

@@ -1,0 +1,112 @@
+//go:build linux
+
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// openListeners also completes the advertised addresses in config.Node.
+func openListeners(config *Config) (client, peer net.Listener, err error) {
+	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--listen: %w", err)
+	}
+	if !address.IP.IsLoopback() && config.CertificateFile == "" && !config.AllowsPlainHTTP {
+		return nil, nil, fmt.Errorf("--listen %s would accept tokens over unencrypted HTTP; set --tls-cert and --tls-key, or --allow-plain-http", config.ListenAddress)
+	}
+	if client, err = net.Listen("tcp", address.String()); err != nil {
+		return nil, nil, fmt.Errorf("--listen: %w", err)
+	}
+	if peer, err = net.Listen("tcp", config.PeerAddress); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("--peer-listen: %w", err), client.Close())
+	}
+	if err := completeAddresses(config, client.Addr().(*net.TCPAddr), peer.Addr()); err != nil {
+		return nil, nil, errors.Join(err, client.Close(), peer.Close())
+	}
+	return client, peer, nil
+}
+
+func completeAddresses(config *Config, client *net.TCPAddr, peer net.Addr) error {
+	advertised := &config.Node
+	advertised.Address = cmp.Or(advertised.Address, peer.String())
+	host, _, err := net.SplitHostPort(advertised.Address)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("peers cannot dial %q; set --advertise to this node's HOST:PORT", advertised.Address)
+	}
+	for _, address := range advertised.JoinAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--join takes peer addresses as HOST:PORT: %w", err)
+		}
+	}
+	if !client.IP.IsUnspecified() {
+		host = client.IP.String()
+	}
+	derived := url.URL{Scheme: "http", Host: net.JoinHostPort(host, strconv.Itoa(client.Port))}
+	if config.CertificateFile != "" {
+		derived.Scheme = "https"
+	}
+	advertised.Endpoint = cmp.Or(advertised.Endpoint, derived.String())
+	if parsed, err := url.Parse(advertised.Endpoint); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("--advertise-url %q is not an http or https URL", advertised.Endpoint)
+	}
+	return nil
+}
+
+// newPeerDialer dials from the IP address of listener if that is a specific one, so that packet
+// filters see one address for each node.
+func newPeerDialer(listener net.Listener) func(context.Context, string) (net.Conn, error) {
+	var dialer net.Dialer
+	if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: ip}
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+			// Without this option each connection reserves a local port for all destinations.
+			return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+		}
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+}
+
+// limitConnections returns an http.Server.ConnState hook that pauses the accept loop at limit open
+// connections, until ctx ends. A wrapping listener would hide the methods of *net.TCPConn.
+func limitConnections(ctx context.Context, limit int) func(net.Conn, http.ConnState) {
+	slots := make(chan struct{}, limit)
+	return func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			select {
+			case slots <- struct{}{}:
+			case <-ctx.Done():
+			}
+		case http.StateClosed, http.StateHijacked:
+			select {
+			case <-slots:
+			default:
+			}
+		}
+	}
+}
+
+func serveClients(server *http.Server, listener net.Listener) (err error) {
+	if server.TLSConfig != nil {
+		err = server.ServeTLS(listener, "", "")
+	} else {
+		err = server.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+//go:build linux
+
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/node"
+)
+
+type gaugeWriter chan<- prometheus.Metric
+
+func (w gaugeWriter) write(name, help string, value int64, labels prometheus.Labels) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
+}
+
+// newCollector exports the node's gauges and, on the control leader alone, those of the cluster.
+func newCollector(local *node.Node, administration *admin.Handler) prometheus.Collector {
+	return uncheckedCollector(func(metrics gaugeWriter) {
+		metrics.writeNode(local)
+		if status := administration.GetHeartbeatStatus(); status != nil {
+			metrics.writeCluster(status)
+		}
+	})
+}
+
+// uncheckedCollector describes no metrics, because their set depends on the node's role.
+type uncheckedCollector func(gaugeWriter)
+
+func (uncheckedCollector) Describe(chan<- *prometheus.Desc)           {}
+func (c uncheckedCollector) Collect(metrics chan<- prometheus.Metric) { c(metrics) }
+
+func (w gaugeWriter) writeNode(local *node.Node) {
+	usage := local.Blobs.GetUsage()
+	w.write("node_physical_bytes", "Content bytes in the blob store.", usage.ContentBytes, nil)
+	w.write("node_garbage_bytes", "Deleted bytes that await compaction.", usage.GarbageBytes, nil)
+	w.write("node_capacity_bytes", "Size of the data directory's file system.", usage.CapacityBytes, nil)
+	w.write("node_free_bytes", "Space that new blobs may use.", usage.FreeBytes, nil)
+	w.write("node_blobs", "Stored blobs.", usage.BlobCount, nil)
+	w.write("node_pending_blobs", "Blobs that are not yet confirmed.", usage.PendingCount, nil)
+	w.write("node_corrupt_blobs", "Blobs that failed verification.", usage.CorruptCount, nil)
+	w.write("node_uploads", "Large blobs being written.", usage.UploadCount, nil)
+	w.write("node_epoch", "Current epoch.", int64(local.Endpoint.Epochs().Now()), nil)
+	w.write("node_control_reachable", "1 if the control leader answered the last heartbeat.", toGauge(local.Control.HasLeader()), nil)
+	w.write("node_reclamation_suspended", "1 if the node reclaims nothing.", toGauge(local.Control.IsReclaimSuspended()), nil)
+	counts := map[string]int64{"leader": 0, "follower": 0, "recovering": 0}
+	for _, status := range local.Shards.ListStatuses() {
+		switch {
+		case status.IsRecovering:
+			counts["recovering"]++
+		case status.IsLeader:
+			counts["leader"]++
+		default:
+			counts["follower"]++
+		}
+	}
+	w.writeCounts("node_replicas", "Shard replicas on the node.", "state", counts)
+}
+
+func (w gaugeWriter) writeCluster(status *schema.Status) {
+	w.write("cluster_healthy", "1 if the status lists no problem.", toGauge(status.Healthy), nil)
+	w.write("cluster_files", "Paths.", status.FileCount, nil)
+	w.write("cluster_contents", "Distinct contents.", status.ContentCount, nil)
+	w.write("cluster_logical_bytes", "Sum of the sizes of all paths.", status.LogicalBytes, nil)
+	w.write("cluster_distinct_bytes", "Sum of the sizes of all distinct contents.", status.DistinctBytes, nil)
+	w.write("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
+	w.write("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
+	nodes, shards, problems := map[string]int64{"alive": 0, "suspect": 0, "dead": 0}, map[string]int64{}, map[string]int64{}
+	for _, member := range status.Nodes {
+		nodes[member.Liveness]++
+	}
+	for _, shard := range status.Shards {
+		shards[shard.Kind]++
+	}
+	for _, problem := range status.Problems {
+		problems[problem.Code]++
+	}
+	w.writeCounts("cluster_nodes", "Members.", "liveness", nodes)
+	w.writeCounts("cluster_shards", "Shards.", "kind", shards)
+	w.writeCounts("cluster_problems", "Problems that the status lists.", "code", problems)
+}
+
+func (w gaugeWriter) writeCounts(name, help, label string, counts map[string]int64) {
+	for value, count := range counts {
+		w.write(name, help, count, prometheus.Labels{label: value})
+	}
+}
+
+func toGauge(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

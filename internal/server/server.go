@@ -1,0 +1,111 @@
+//go:build linux
+
+// Package server runs one node as a process: it adds the sockets, TLS and the HTTP front ends.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/transport"
+)
+
+const (
+	// handoverTimeout is reached only if no other voter can lead, as when all nodes stop at once.
+	handoverTimeout = 2 * time.Second
+	headerTimeout   = 10 * time.Second
+	idleTimeout     = 2 * time.Minute
+	maxHeaderBytes  = 64 << 10
+)
+
+// Config configures Run.
+type Config struct {
+	// Node lacks its FS, Transport, Clock and OnFatal, and may lack its Address and Endpoint.
+	Node          node.Config
+	ListenAddress string
+	PeerAddress   string
+	Secret        string
+
+	CertificateFile string
+	KeyFile         string
+	// AllowsPlainHTTP permits a ListenAddress other than loopback without a certificate.
+	AllowsPlainHTTP bool
+	MaxConnections  int
+	// ShutdownDelay is how long a stopping node accepts requests after it has failed readiness, and
+	// ShutdownTimeout how long it then waits for those in progress.
+	ShutdownDelay   time.Duration
+	ShutdownTimeout time.Duration
+}
+
+// Run serves until ctx ends, and then stops gracefully. A storage error exits the process.
+func Run(ctx context.Context, config Config) (err error) {
+	logger := config.Node.Logger
+	tlsConfig, err := newTLSConfig(&config)
+	if err != nil {
+		return err
+	}
+	clientListener, peerListener, err := openListeners(&config)
+	if err != nil {
+		return err
+	}
+	defer clientListener.Close()
+	defer peerListener.Close()
+	peers, err := transport.New(transport.Config{Secret: config.Secret, Logger: logger, Dial: newPeerDialer(peerListener)})
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+
+	config.Node.FS, config.Node.Transport, config.Node.Clock = vfs.Default, peers, time.Now
+	config.Node.OnFatal = func(err error) {
+		logger.Error("fatal storage error", "error", err)
+		os.Exit(1)
+	}
+	local, err := node.Open(config.Node)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, local.Close()) }()
+	// The directory holds tokens and content, and may have existed with a wider mode.
+	if err := os.Chmod(config.Node.Directory, 0o700); err != nil {
+		return fmt.Errorf("restrict the data directory to its owner: %w", err)
+	}
+
+	tasks, stopping := errgroup.WithContext(ctx)
+	httpServer := &http.Server{
+		Handler: newHandler(stopping, tasks, local, logger), TLSConfig: tlsConfig, ConnState: limitConnections(stopping, config.MaxConnections),
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	tasks.Go(func() error { return peers.Serve(peerListener, local.Endpoint) })
+	tasks.Go(func() error { return serveClients(httpServer, clientListener) })
+	tasks.Go(func() error { return local.WaitForExpulsion(stopping) })
+	logger.Info("started", "node", local.ID(), "host", config.Node.Host, "url", config.Node.Endpoint, "peer_address", config.Node.Address)
+
+	<-stopping.Done()
+	logger.Info("stopping", "cause", context.Cause(stopping))
+	return errors.Join(stopGracefully(&config, local, httpServer), peers.Close(), tasks.Wait())
+}
+
+func stopGracefully(config *Config, local *node.Node, httpServer *http.Server) error {
+	start := time.Now()
+	handover, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	local.Drain(handover)
+	time.Sleep(config.ShutdownDelay - time.Since(start))
+	requests, cancel := context.WithTimeout(context.Background(), config.ShutdownTimeout)
+	defer cancel()
+	if httpServer.Shutdown(requests) != nil {
+		config.Node.Logger.Warn("aborting the requests in progress", "shutdown_timeout", config.ShutdownTimeout)
+	}
+	return httpServer.Close()
+}
