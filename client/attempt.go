@@ -18,8 +18,9 @@ type request struct {
 	method, route string
 	header        http.Header
 	// The body is data, which nobody may modify afterwards, or else section.
-	data    []byte
-	section *io.SectionReader
+	data       []byte
+	section    *io.SectionReader
+	onProgress func(int64)
 	// write is nil for a request without an idempotency key.
 	write *writeState
 	// isLong means that a healthy node may be silent for long, or that a hedge is expensive.
@@ -91,6 +92,7 @@ type uploadBody struct {
 	mutex       sync.Mutex
 	section     *io.SectionReader
 	offset      int64
+	onProgress  func(int64)
 	hasProgress atomic.Bool
 	failure     atomic.Pointer[sourceError]
 }
@@ -104,6 +106,9 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	count, err := b.section.ReadAt(buffer, b.offset)
 	b.offset += int64(count)
 	b.hasProgress.Store(true)
+	if b.onProgress != nil {
+		b.onProgress(b.offset)
+	}
 	if err != nil && b.offset < b.section.Size() {
 		failure := sourceError{fmt.Errorf("read input at offset %d of %d: %w", b.offset, b.section.Size(), err)}
 		b.failure.Store(&failure)

@@ -74,7 +74,7 @@ func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, e
 	results := make([]BatchResult, len(batch.operations))
 	err := batch.err
 	if err == nil && len(results) > 0 {
-		err = c.runWrite(int64(len(batch.body)), func(write *writeState) error { return c.sendBatch(ctx, write, batch, results) })
+		err = c.runWrite(wire.Put, int64(len(batch.body)), func(write *writeState) error { return c.sendBatch(ctx, write, batch, results) })
 	}
 	var firstError error
 	for index, operation := range batch.operations {
@@ -94,7 +94,7 @@ func (c *Client) sendBatch(ctx context.Context, write *writeState, batch *Batch,
 	}
 	for index, result := range reply.Results {
 		if results[index].SaveResult = result.SaveResult; result.Code != "" {
-			results[index].Err = write.qualifyError(&result.Error)
+			results[index].Err = write.qualifyError(batch.operations[index].Kind, &result.Error)
 		}
 	}
 	return nil

@@ -99,7 +99,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	a := &attempt{endpoint: target, start: time.Now(), cancel: cancel, isPending: true, upload: uploadBody{section: e.call.section}}
+	a := &attempt{endpoint: target, start: time.Now(), cancel: cancel, isPending: true, upload: uploadBody{section: e.call.section, onProgress: e.call.onProgress}}
 	e.attempts, e.lastActivity = append(e.attempts, a), a.start
 	e.pendingCount++
 	go func() {

@@ -29,10 +29,10 @@ func (c *Client) Put(ctx context.Context, path string, source io.Reader, options
 	var body putBody
 	defer body.removeSpool()
 	if options != nil {
-		body.sha256 = options.SHA256
+		body.sha256, body.onProgress = options.SHA256, options.OnProgress
 	}
 	if err = body.loadSource(ctx, source); err == nil {
-		err = c.runWrite(body.size, func(write *writeState) error {
+		err = c.runWrite(wire.Put, body.size, func(write *writeState) error {
 			return c.saveBody(ctx, &body, &result, func() *request {
 				call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
 				call.header.Set(wire.ChecksumHeader, body.sha256)
@@ -56,7 +56,7 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 		}
 	}
 	upload := newRequest()
-	upload.data, upload.section = body.data, body.section
+	upload.data, upload.section, upload.onProgress = body.data, body.section, body.onProgress
 	err := c.exchangeJSON(ctx, upload, result)
 	if err == nil && isLinkForbidden {
 		c.lacksLinkGrant.Store(true)
@@ -66,11 +66,12 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 
 // putBody is input that can be read repeatedly: data up to maxBufferedSize, or else section.
 type putBody struct {
-	data    []byte
-	section *io.SectionReader
-	size    int64
-	sha256  string
-	spool   *os.File
+	data       []byte
+	section    *io.SectionReader
+	size       int64
+	sha256     string
+	spool      *os.File
+	onProgress func(int64)
 }
 
 func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) {

@@ -23,8 +23,8 @@ type File struct {
 	Path string `json:"path"`
 	Size int64  `json:"size"`
 	// SHA256 is in lower-case hexadecimal.
-	SHA256      string            `json:"sha256"`
-	Modified    time.Time         `json:"modified"`
+	SHA256      string            `json:"sha256,omitempty"`
+	Modified    time.Time         `json:"modified,omitzero"`
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
 }

@@ -34,6 +34,9 @@ type WriteOptions struct {
 	IfNoneMatch string
 	// SHA256, if known, spares Put a pass over its input. The server verifies it.
 	SHA256 string
+	// OnProgress, if not nil, receives the offset that an upload of more than 1 MiB has reached.
+	// Calls may be concurrent, and a retry starts again at zero.
+	OnProgress func(offset int64)
 }
 
 // SaveResult describes a file that is durable on two hosts.
@@ -46,7 +49,7 @@ type SaveResult struct {
 // Link saves stored content at path by its hexadecimal SHA-256, waiting for an upload of it that is
 // in progress. After ErrContentMissing, other savers briefly wait for the caller's Put.
 func (c *Client) Link(ctx context.Context, path, sha256 string, options *WriteOptions) (result SaveResult, err error) {
-	err = c.runWrite(0, func(write *writeState) error {
+	err = c.runWrite(wire.Link, 0, func(write *writeState) error {
 		call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
 		call.header.Set(wire.ChecksumHeader, sha256)
 		call.header.Set(wire.DeployHeader, "true")
@@ -59,7 +62,7 @@ func (c *Client) Link(ctx context.Context, path, sha256 string, options *WriteOp
 // Copy saves the content of source at path and moves no bytes. The content type and the metadata
 // are those of source, each unless options sets it.
 func (c *Client) Copy(ctx context.Context, source, path string, options *WriteOptions) (result SaveResult, err error) {
-	err = c.runWrite(0, func(write *writeState) error {
+	err = c.runWrite(wire.Copy, 0, func(write *writeState) error {
 		call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
 		call.header.Set(wire.CopySourceHeader, url.PathEscape(source))
 		return c.exchangeJSON(ctx, call, &result)
@@ -69,7 +72,7 @@ func (c *Client) Copy(ctx context.Context, source, path string, options *WriteOp
 
 // Delete removes path, or returns ErrNotFound.
 func (c *Client) Delete(ctx context.Context, path string, options *WriteOptions) error {
-	return wrapError("delete", path, c.runWrite(0, func(write *writeState) error {
+	return wrapError("delete", path, c.runWrite(wire.Delete, 0, func(write *writeState) error {
 		return c.exchangeJSON(ctx, write.newRequest(http.MethodDelete, formatFileRoute(path), options), nil)
 	}))
 }
@@ -83,12 +86,12 @@ type writeState struct {
 
 // runWrite calls send with a new idempotency key. If the cluster refuses the key's expiry, because
 // of clock skew or a long wait, and no attempt can have applied, it starts again with another key.
-func (c *Client) runWrite(size int64, send func(*writeState) error) error {
+func (c *Client) runWrite(kind string, size int64, send func(*writeState) error) error {
 	lifetime := max(minKeyLifetime, 2*c.retryTimeout) + time.Duration(size/minUploadRate)*time.Second
 	for keyCount := 1; ; keyCount++ {
 		expires := time.Now().Add(time.Duration(c.clockOffset.Load()) + min(lifetime, maxKeyLifetime))
 		write := &writeState{key: rand.Text(), expires: strconv.FormatInt(expires.Unix(), 10)}
-		err := write.qualifyError(send(write))
+		err := write.qualifyError(kind, send(write))
 		if !errors.Is(err, errKeyExpired) || write.mayHaveApplied || keyCount == maxKeyCount {
 			return err
 		}
@@ -98,8 +101,8 @@ func (c *Client) runWrite(size int64, send func(*writeState) error) error {
 
 // qualifyError marks err as an unknown outcome if another attempt may have applied, unless err is
 // the result that the namespace recorded for all attempts.
-func (w *writeState) qualifyError(err error) error {
-	if err == nil || !w.mayHaveApplied || errors.Is(err, ErrPrecondition) || errors.Is(err, ErrNotFound) {
+func (w *writeState) qualifyError(kind string, err error) error {
+	if err == nil || !w.mayHaveApplied || errors.Is(err, ErrPrecondition) || kind == wire.Delete && errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return markOutcomeUnknown(err)

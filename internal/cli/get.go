@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/client"
+)
+
+const maxSymlinkSize = 4096
+
+func newGetCommand() *cli.Command {
+	return &cli.Command{
+		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
+		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
+		Flags:       newTransferFlags("read everything under PATH/ into the directory LOCAL"),
+		Before:      requireArguments, Action: withClient(runGet),
+	}
+}
+
+func runGet(ctx context.Context, command *cli.Command, remote *client.Client) error {
+	source, local := command.Args().Get(0), command.Args().Get(1)
+	if local == "-" {
+		if command.Bool("recursive") {
+			return errors.New("-r needs a directory, not standard output")
+		}
+		reader, err := remote.Get(ctx, source, nil)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		return copyContent(command.Root().Writer, reader, &progress{})
+	}
+	return reportProgress(command, "read", func(counters *progress) error {
+		if command.Bool("recursive") {
+			return getTree(ctx, command, transferWorker{remote: remote, progress: counters}, formatDirectoryPrefix(source), local)
+		}
+		reader, err := remote.Get(ctx, source, nil)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		counters.expectedBytes.Add(reader.Size)
+		return writeLocalFile(local, reader, counters)
+	})
+}
+
+// writeLocalFile interprets local as cp does: it may be a directory, a symbolic link or a device.
+func writeLocalFile(local string, reader *client.Reader, counters *progress) error {
+	info, statErr := os.Stat(local)
+	if statErr == nil && !info.IsDir() && !info.Mode().IsRegular() {
+		device, err := os.OpenFile(local, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(copyContent(device, reader, counters), device.Close())
+	}
+	if resolved, err := filepath.EvalSymlinks(local); err == nil {
+		local = resolved
+	}
+	directory, name := filepath.Split(local)
+	if statErr == nil && info.IsDir() {
+		directory, name = local, path.Base(reader.Path)
+	}
+	root, err := os.OpenRoot(cmp.Or(directory, "."))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return writeRegularFile(root, name, reader, counters)
+}
+
+// getTree writes only through an os.Root, so no stored path or symbolic link leads outside
+// directory. It creates symbolic links last, so that none redirects a file of the same tree.
+func getTree(ctx context.Context, command *cli.Command, worker transferWorker, prefix, directory string) error {
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	tree := treeWriter{root: root, prefix: prefix, symlinks: map[string]string{}}
+	if err := runTransfers(ctx, command, worker, worker.progress.expectFiles(listTree(ctx, worker.remote, prefix)), tree.writeEntry); err != nil {
+		return err
+	}
+	for name, target := range tree.symlinks {
+		if err := replaceAtomically(root, name, func(temporary string) error { return root.Symlink(target, temporary) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type treeWriter struct {
+	root   *os.Root
+	prefix string
+	mutex  sync.Mutex
+	// symlinks maps local names to targets.
+	symlinks map[string]string
+}
+
+func (t *treeWriter) writeEntry(ctx context.Context, worker *transferWorker, file client.File) error {
+	relativePath := strings.TrimPrefix(file.Path, t.prefix)
+	isDirectoryMarker := file.Size == 0 && strings.HasSuffix(file.Path, "/") // S3 tools create these.
+	if isDirectoryMarker {
+		relativePath = cmp.Or(strings.TrimSuffix(relativePath, "/"), ".")
+	}
+	name, err := filepath.Localize(relativePath)
+	switch {
+	case err != nil:
+		return fmt.Errorf("get %q: %q is not a valid name inside the target directory", file.Path, relativePath)
+	case isDirectoryMarker:
+		return t.root.MkdirAll(name, 0o777)
+	}
+	if err := t.root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	}
+	reader, err := worker.remote.Get(ctx, file.Path, nil)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if reader.Metadata[fileTypeKey] != symlinkType || reader.Size > maxSymlinkSize {
+		return writeRegularFile(t.root, name, reader, worker.progress)
+	}
+	var target strings.Builder
+	err = copyContent(&target, reader, worker.progress)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.symlinks[name] = target.String()
+	return err
+}
+
+func writeRegularFile(root *os.Root, name string, reader *client.Reader, counters *progress) error {
+	mode := fs.FileMode(0o666)
+	if existing, err := root.Lstat(name); err == nil {
+		mode &= existing.Mode() // A private file stays private.
+	}
+	if reader.Metadata[fileTypeKey] == executableType {
+		mode |= mode & 0o444 >> 2
+	}
+	return replaceAtomically(root, name, func(temporary string) error {
+		file, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+		if err != nil {
+			return err
+		}
+		if err = copyContent(file, reader, counters); err == nil {
+			err = file.Sync() // Otherwise a power loss could leave a partial file under the final name.
+		}
+		return errors.Join(err, file.Close())
+	})
+}
+
+// replaceAtomically renames what create makes to name, or else removes it.
+func replaceAtomically(root *os.Root, name string, create func(temporary string) error) error {
+	temporary := filepath.Join(filepath.Dir(name), ".dedupvol-"+rand.Text())
+	err := create(temporary)
+	if err == nil {
+		err = root.Rename(temporary, name)
+	}
+	if err != nil {
+		_ = root.Remove(temporary)
+	}
+	return err
+}
+
+func copyContent(destination io.Writer, reader *client.Reader, counters *progress) error {
+	_, err := io.CopyBuffer(io.MultiWriter(destination, counters), reader, make([]byte, min(reader.Size+1, 256<<10)))
+	counters.fileCount.Add(1)
+	return err
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/schollz/progressbar/v3"
+	"github.com/urfave/cli/v3"
+	"golang.org/x/term"
+
+	"github.com/wutong-build/dedupvol/client"
+)
+
+// progress counts the work of one command. expectedBytes grows while the files are enumerated.
+type progress struct {
+	fileCount, byteCount, deduplicatedBytes, expectedBytes atomic.Int64
+}
+
+// reportProgress runs work with a progress bar if standard error is a terminal. After a recursive
+// command, or on a terminal, it prints a summary that starts with verb.
+func reportProgress(command *cli.Command, verb string, work func(*progress) error) error {
+	var counters progress
+	output, start := command.Root().ErrWriter, time.Now()
+	file, isFile := output.(*os.File)
+	isTerminal := isFile && term.IsTerminal(int(file.Fd()))
+	if command.Bool("quiet") || !isTerminal && !command.Bool("recursive") {
+		return work(&counters)
+	}
+	var renderer sync.WaitGroup
+	done := make(chan struct{})
+	if isTerminal {
+		renderer.Go(func() { counters.renderBar(output, done) })
+	}
+	err := work(&counters)
+	close(done)
+	renderer.Wait()
+	if err != nil {
+		return err
+	}
+	summary := verb + " " + counters.formatFileCount()
+	if byteCount := counters.byteCount.Load(); byteCount > 0 {
+		summary += ", " + formatSize(byteCount)
+	}
+	if byteCount := counters.deduplicatedBytes.Load(); byteCount > 0 {
+		summary += " (" + formatSize(byteCount) + " already stored)"
+	}
+	_, err = fmt.Fprintf(output, "%s in %s\n", summary, time.Since(start).Round(time.Millisecond))
+	return err
+}
+
+func (p *progress) renderBar(output io.Writer, done <-chan struct{}) {
+	bar := progressbar.NewOptions64(1, progressbar.OptionSetWriter(output), progressbar.OptionShowBytes(true),
+		progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(), progressbar.OptionSetWidth(20), progressbar.OptionSetPredictTime(false))
+	for ticks := time.Tick(100 * time.Millisecond); ; {
+		select {
+		case <-done:
+			_ = bar.Clear()
+			return
+		case <-ticks:
+			byteCount := p.byteCount.Load()
+			bar.ChangeMax64(max(p.expectedBytes.Load(), byteCount) + 1) // A bar that reaches its maximum stops.
+			bar.Describe(p.formatFileCount())
+			_ = bar.Set64(byteCount)
+		}
+	}
+}
+
+func (p *progress) formatFileCount() string {
+	return english.Plural(int(p.fileCount.Load()), "file", "")
+}
+
+// addSave counts a finished write, of which countedBytes were counted during its upload.
+func (p *progress) addSave(result client.SaveResult, countedBytes int64) {
+	p.fileCount.Add(1)
+	p.byteCount.Add(result.Size - countedBytes)
+	if result.Deduplicated {
+		p.deduplicatedBytes.Add(result.Size)
+	}
+}
+
+// Write counts downloaded bytes.
+func (p *progress) Write(data []byte) (int, error) {
+	p.byteCount.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// expectFiles adds the size of each of files to the total as it passes.
+func (p *progress) expectFiles(files iter.Seq2[client.File, error]) iter.Seq2[client.File, error] {
+	return func(yield func(client.File, error) bool) {
+		files(func(file client.File, err error) bool {
+			p.expectedBytes.Add(file.Size)
+			return yield(file, err)
+		})
+	}
+}

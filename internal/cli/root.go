@@ -1,0 +1,87 @@
+// Package cli implements the dedupvol command, one file per subcommand.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"github.com/urfave/cli/v3"
+)
+
+// Main runs the command line of this process and returns its exit status.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if err := newRootCommand().Run(ctx, os.Args); err != nil {
+		for line := range strings.SplitSeq(err.Error(), "\n") {
+			fmt.Fprintln(os.Stderr, "dedupvol:", quoteUnprintable(line))
+		}
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cli.Command {
+	root := &cli.Command{
+		Name: "dedupvol", Usage: "a distributed, deduplicating file volume", Version: getVersion(),
+		EnableShellCompletion: true, Suggest: true,
+		Flags: newConnectionFlags(),
+		Commands: slices.Concat(
+			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
+			[]*cli.Command{newVersionCommand()},
+		),
+		ExitErrHandler: func(context.Context, *cli.Command, error) {}, // Main prints the error and exits.
+	}
+	_ = root.Walk(func(command *cli.Command) error {
+		command.HideHelpCommand = len(command.Commands) == 0 // "help" is a valid path.
+		command.OnUsageError = func(_ context.Context, command *cli.Command, err error, _ bool) error {
+			return fmt.Errorf("%w; see %s --help", err, command.FullName())
+		}
+		return nil
+	})
+	return root
+}
+
+func getVersion() string {
+	version := "unknown"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		version = info.Main.Version
+	}
+	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
+func newVersionCommand() *cli.Command {
+	return &cli.Command{Name: "version", Usage: "print the version", Action: func(_ context.Context, command *cli.Command) error {
+		cli.ShowVersion(command.Root())
+		return nil
+	}}
+}
+
+// requireArguments checks the argument count against ArgsUsage, in which "[NAME]" is optional and
+// "NAME..." repeats.
+func requireArguments(ctx context.Context, command *cli.Command) (context.Context, error) {
+	usage, count := command.ArgsUsage, command.NArg()
+	maximum := len(strings.Fields(usage))
+	if count < maximum-strings.Count(usage, "[") || count > maximum && !strings.Contains(usage, "...") {
+		return ctx, fmt.Errorf("wrong argument count %d; usage: %s [options] %s", count, command.FullName(), usage)
+	}
+	return ctx, nil
+}
+
+// quoteUnprintable returns text as a Go string literal if a terminal would interpret any of it.
+func quoteUnprintable(text string) string {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsGraphic(r) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
