@@ -38,6 +38,8 @@ func newRootCommand() *cli.Command {
 		Flags: newConnectionFlags(),
 		Commands: slices.Concat(
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
+			newAdminCommands(),
+			newServerCommands(),
 			[]*cli.Command{newVersionCommand()},
 		),
 		ExitErrHandler: func(context.Context, *cli.Command, error) {}, // Main prints the error and exits.

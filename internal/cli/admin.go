@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"text/tabwriter"
+
+	"github.com/urfave/cli/v3"
+)
+
+func newAdminCommands() []*cli.Command {
+	return []*cli.Command{newStatusCommand(), newFsckCommand(), newNodeCommand(), newRecoverCommand(), newTokenCommand(), newRetentionCommand()}
+}
+
+// printResponse sends a request, and prints the response as JSON or else with printText, whose
+// tabs separate columns.
+func printResponse[Response any](ctx context.Context, command *cli.Command, method, target string, request any, response *Response, printText func(io.Writer, *Response)) error {
+	var body json.RawMessage
+	if err := callAPI(ctx, command, method, target, request, &body); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(body, response); err != nil {
+		return err
+	}
+	if command.Bool("json") {
+		encoder := json.NewEncoder(command.Root().Writer)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(body)
+	}
+	table := tabwriter.NewWriter(command.Root().Writer, 0, 0, 2, ' ', 0)
+	printText(table, response)
+	return table.Flush()
+}
+
+// newListingCommand returns an "ls" command that prints the response to a GET of target.
+func newListingCommand[Response any](usage, target string, printText func(io.Writer, *Response)) *cli.Command {
+	return &cli.Command{
+		Name: "ls", Usage: usage, Flags: []cli.Flag{newJSONFlag()},
+		Action: func(ctx context.Context, command *cli.Command) error {
+			return printResponse(ctx, command, http.MethodGet, target, nil, new(Response), printText)
+		},
+	}
+}

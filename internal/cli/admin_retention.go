@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+)
+
+func newRetentionCommand() *cli.Command {
+	return &cli.Command{Name: "retention", Usage: "expire files by prefix and age", Commands: []*cli.Command{
+		{
+			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d", ArgsUsage: "PREFIX AGE",
+			Description: "Only the rule with the longest matching prefix applies to a path.",
+			Flags:       []cli.Flag{&cli.BoolFlag{Name: "dry-run", Usage: "show what the rule would delete now, and set nothing"}, newJSONFlag()},
+			Before:      requireArguments, Action: setRetentionRule,
+		},
+		newListingCommand("list the rules", "/v1/retention", func(w io.Writer, list *schema.RuleList) {
+			fmt.Fprintln(w, "PREFIX\tAGE")
+			for _, rule := range list.Rules {
+				fmt.Fprintf(w, "%q\t%s\n", rule.Prefix, rule.MaxAge)
+			}
+		}),
+		{
+			Name: "rm", Usage: "remove the rule for a prefix", ArgsUsage: "PREFIX", Before: requireArguments,
+			Action: func(ctx context.Context, command *cli.Command) error {
+				return callAPI(ctx, command, http.MethodDelete, "/v1/retention?prefix="+url.QueryEscape(command.Args().First()), nil, nil)
+			},
+		},
+	}}
+}
+
+func setRetentionRule(ctx context.Context, command *cli.Command) error {
+	query := url.Values{"prefix": {command.Args().Get(0)}, "max_age": {command.Args().Get(1)}}.Encode()
+	if !command.Bool("dry-run") {
+		return callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)
+	}
+	return printResponse(ctx, command, http.MethodGet, "/v1/retention/preview?"+query, nil, new(schema.RulePreview), func(w io.Writer, preview *schema.RulePreview) {
+		fmt.Fprintf(w, "The rule would now delete %s of %s in all.\n", english.Plural(int(preview.FileCount), "file", ""), formatSize(preview.LogicalBytes))
+		for _, path := range preview.Examples {
+			fmt.Fprintf(w, "  %q\n", path)
+		}
+		if remaining := preview.FileCount - int64(len(preview.Examples)); remaining > 0 {
+			fmt.Fprintf(w, "  and %d more\n", remaining)
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+)
+
+func newStatusCommand() *cli.Command {
+	return &cli.Command{
+		Name: "status", Usage: "show the cluster's health and savings", Flags: []cli.Flag{newJSONFlag()},
+		Action: func(ctx context.Context, command *cli.Command) error {
+			return printResponse(ctx, command, http.MethodGet, "/v1/status", nil, new(schema.Status), printStatus)
+		},
+	}
+}
+
+func printStatus(w io.Writer, status *schema.Status) {
+	health := map[bool]string{true: "healthy", false: "NOT healthy"}[status.Healthy]
+	fmt.Fprintf(w, "Cluster\t%s, %s, %d nodes, %d shards\n", status.ClusterID, health, len(status.Nodes), len(status.Shards))
+	fmt.Fprintf(w, "Files\t%s (%s distinct)\n", humanize.Comma(status.FileCount), humanize.Comma(status.ContentCount))
+	fmt.Fprintf(w, "Logical\t%s\nDistinct\t%s", formatSize(status.LogicalBytes), formatSize(status.DistinctBytes))
+	if status.LogicalBytes > status.DistinctBytes && status.DistinctBytes > 0 {
+		fmt.Fprintf(w, " (deduplicated %.2fx)", float64(status.LogicalBytes)/float64(status.DistinctBytes))
+	}
+	fmt.Fprintf(w, "\nPhysical\t%s, replicas included\nFree\t%s\n", formatSize(status.PhysicalBytes), formatSize(status.FreeBytes))
+	for _, problem := range status.Problems {
+		fmt.Fprintf(w, "\nProblem\t%s\nAction\t%s\n", problem.Message, problem.Action)
+	}
+}
+
+// fsckReport is the part of fsck.Report that the text output shows.
+type fsckReport struct {
+	Converged  bool  `json:"converged"`
+	LinkCount  int64 `json:"link_count"`
+	RefCount   int64 `json:"ref_count"`
+	EntryCount int64 `json:"entry_count"`
+	BlobCount  int64 `json:"blob_count"`
+	Problems   map[string]struct {
+		Count    int64    `json:"count"`
+		Examples []string `json:"examples"`
+	} `json:"problems"`
+}
+
+func newFsckCommand() *cli.Command {
+	return &cli.Command{
+		Name: "fsck", Usage: "audit links, refs, entries and blobs; exit 0 only if they have converged",
+		Flags: []cli.Flag{newJSONFlag(), &cli.BoolFlag{Name: "verify", Usage: "also reread and hash every stored byte"}},
+		Action: func(ctx context.Context, command *cli.Command) error {
+			var report fsckReport
+			err := printResponse(ctx, command, http.MethodGet, fmt.Sprint("/v1/fsck?verify=", command.Bool("verify")), nil, &report, printFsckReport)
+			if err == nil && !report.Converged {
+				return errors.New("the cluster has not converged; pending, queued and unreclaimed items clear by themselves")
+			}
+			return err
+		},
+	}
+}
+
+func printFsckReport(w io.Writer, report *fsckReport) {
+	fmt.Fprintf(w, "Links\t%d\nRefs\t%d\nEntries\t%d\nBlobs\t%d\nConverged\t%t\n", report.LinkCount, report.RefCount, report.EntryCount, report.BlobCount, report.Converged)
+	for _, name := range slices.Sorted(maps.Keys(report.Problems)) {
+		fmt.Fprintf(w, "\n%s: %d\n", name, report.Problems[name].Count)
+		for _, example := range report.Problems[name].Examples {
+			fmt.Fprintf(w, "  %s\n", example)
+		}
+	}
+}

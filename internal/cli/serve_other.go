@@ -1,0 +1,8 @@
+//go:build !linux
+
+package cli
+
+import "github.com/urfave/cli/v3"
+
+// newServerCommands returns no commands, because nodes run only on Linux.
+func newServerCommands() []*cli.Command { return nil }
