@@ -1,0 +1,95 @@
+package s3_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+)
+
+func TestCredentials(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", nil)
+	f.useToken(auth.Token{ID: f.token.ID, Secret: "wrong"}).requireRefusal("SignatureDoesNotMatch", http.MethodGet, "/artifacts/key", "")
+	f.useToken(auth.NewToken("unknown", auth.AllGrants)).requireRefusal("InvalidAccessKeyId", http.MethodGet, "/artifacts/key", "")
+	status, _ := f.sendRequest(f.newRequest(http.MethodGet, f.server.URL+"/artifacts/key", ""))
+	require.Equal(t, http.StatusForbidden, status)
+}
+
+func TestPresignedURLs(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("private", []byte("private"))
+	presigner := sdk.NewPresignClient(f.client)
+	for _, key := range specialKeys {
+		put, err := presigner.PresignPutObject(t.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: &key})
+		require.NoError(t, err)
+		status, body := f.sendRequest(f.newRequest(http.MethodPut, put.URL, key))
+		require.Equal(t, http.StatusOK, status, body)
+		for _, altered := range []*http.Request{
+			f.newRequest(http.MethodDelete, put.URL, ""),
+			f.newRequest(http.MethodPut, strings.Replace(put.URL, bucket, "other", 1), ""),
+			f.newRequest(http.MethodPut, put.URL+"&x-amz-copy-source=artifacts/private", ""),
+			f.newRequest(http.MethodPut, put.URL, "", "X-Amz-Copy-Source", "artifacts/private"),
+		} {
+			status, body = f.sendRequest(altered)
+			require.Equal(t, http.StatusForbidden, status, body)
+		}
+		get, err := presigner.PresignGetObject(t.Context(), &sdk.GetObjectInput{Bucket: new(bucket), Key: &key})
+		require.NoError(t, err)
+		_, body = f.sendRequest(f.newRequest(http.MethodGet, get.URL, ""))
+		require.Equal(t, key, body)
+	}
+}
+
+func TestEveryOperationChecksGrantAndPrefix(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", nil)
+	uploadResource := "/artifacts/key?uploadId=" + *f.createUpload("key", "", "").UploadId
+	otherPrefix := f.useToken(f.cluster.CreateToken(auth.AllGrants, "other/"))
+	for grant, requests := range map[auth.Grant][]string{
+		auth.Read:   {"GET /artifacts/key", "HEAD /artifacts/key", "GET /artifacts/key?tagging", "GET /artifacts", "GET /artifacts?uploads"},
+		auth.Delete: {"DELETE /artifacts/key", "DELETE /artifacts", "POST /artifacts?delete"},
+		auth.Write: {
+			"PUT /artifacts/key", "PUT /artifacts", "POST /artifacts/key?uploads", "PUT " + uploadResource + "&partNumber=1",
+			"GET " + uploadResource, "POST " + uploadResource, "DELETE " + uploadResource,
+		},
+	} {
+		for _, restricted := range []*fixture{otherPrefix, f.useToken(f.cluster.CreateToken(auth.AllGrants &^ grant))} {
+			for _, request := range requests {
+				method, resource, _ := strings.Cut(request, " ")
+				status, _ := restricted.sendSigned(method, resource, "")
+				require.Equal(t, http.StatusForbidden, status, request)
+			}
+		}
+	}
+	require.Empty(t, otherPrefix.listBuckets())
+}
+
+func TestPrefixWithinBucket(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("private", []byte("private"))
+	team := f.useToken(f.cluster.CreateToken(auth.Read|auth.Write|auth.Delete, "artifacts/team/"))
+	team.putObject("team/key", nil)
+	require.Equal(t, []string{bucket}, team.listBuckets())
+	require.Equal(t, []string{"team/key"}, team.listKeys(sdk.ListObjectsV2Input{Prefix: new("team/")}))
+	team.requireRefusal("AccessDenied", http.MethodGet, "/artifacts?prefix=tea", "")
+	team.requireRefusal("AccessDenied", http.MethodGet, "/artifacts?uploads", "")
+	team.requireRefusal("AccessDenied", http.MethodDelete, "/artifacts", "")
+	for _, query := range []string{"", "?partNumber=1&uploadId=" + *team.createUpload("team/copy", "", "").UploadId} {
+		team.requireRefusal("AccessDenied", http.MethodPut, "/artifacts/team/copy"+query, "", "X-Amz-Copy-Source", "artifacts/private")
+	}
+	team.requireRefusal("NoSuchUpload", http.MethodGet, "/artifacts/team/key?uploadId="+*f.createUpload("private", "", "").UploadId, "")
+
+	output, err := team.client.DeleteObjects(t.Context(), &sdk.DeleteObjectsInput{
+		Bucket: new(bucket), Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("team/key")}, {Key: new("private")}}},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"team/key", "private", "AccessDenied"}, []string{*output.Deleted[0].Key, *output.Errors[0].Key, *output.Errors[0].Code})
+	f.requireAbsent("team/key")
+	f.requireObject("private", []byte("private"))
+}
