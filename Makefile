@@ -25,3 +25,12 @@ $(GOLANGCI_LINT):
 .PHONY: model
 model:
 	model/check
+
+.PHONY: demo
+demo: build
+	scripts/demo.sh
+
+# Example: make compare SYSTEMS='native minio-single' WORKLOADS="small-new 'mixed --rate 300'"
+.PHONY: compare
+compare: build
+	scripts/compare.sh $(WORKLOADS)

@@ -40,7 +40,7 @@ func newRootCommand() *cli.Command {
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
 			newAdminCommands(),
 			newServerCommands(),
-			[]*cli.Command{newVersionCommand()},
+			[]*cli.Command{newBenchCommand(), newVersionCommand()},
 		),
 		ExitErrHandler: func(context.Context, *cli.Command, error) {}, // Main prints the error and exits.
 	}

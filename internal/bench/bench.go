@@ -1,0 +1,100 @@
+// Package bench measures a store, through the native API or S3, and checks every answer.
+//
+// The seed fixes the sequence of operations, their sizes and their schedule. Bytes and paths are
+// unique to each run, so that "new" content is new on a store that ran the same seed before.
+package bench
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Parameters scale a workload. A zero field takes the workload's default.
+type Parameters struct {
+	Clients  int           `json:"clients,omitempty"`
+	Count    int           `json:"count,omitempty"`
+	Size     int64         `json:"size,omitempty"`
+	Duration time.Duration `json:"duration_ns,omitempty"`
+	// Rate is the mean number of saves per second of an open loop.
+	Rate float64 `json:"rate,omitempty"`
+	// BulkRate adds this many bytes per second of large new uploads to an open loop.
+	BulkRate int64  `json:"bulk_rate,omitempty"`
+	Seed     uint64 `json:"seed"`
+	// KeepsFiles leaves the saved files in the store.
+	KeepsFiles bool `json:"-"`
+}
+
+// run is the state of one execution of a workload.
+type run struct {
+	Parameters
+	store     Store
+	prefix    string
+	generator generator
+	// random and lastID belong to the goroutine that generates operations.
+	random *rand.Rand
+	lastID uint64
+	// stored holds the acknowledged files that no operation is using.
+	stored fileQueue
+	// deleted holds a sample of the files whose deletion was acknowledged.
+	deleted fileQueue
+	report  Report
+}
+
+// Run executes the named workload, then reads back and deletes what it saved. A failed request of
+// a timed phase is counted in the report. A wrong answer, or any other failure, is an error.
+func Run(ctx context.Context, store Store, name string, parameters Parameters) (*Report, error) {
+	index := slices.IndexFunc(Workloads, func(workload Workload) bool { return workload.Name == name })
+	if index < 0 {
+		return nil, fmt.Errorf("unknown workload %q", name)
+	}
+	defaults := Workloads[index].defaults
+	parameters.Clients = cmp.Or(parameters.Clients, defaults.Clients)
+	parameters.Count = cmp.Or(parameters.Count, defaults.Count)
+	parameters.Size = cmp.Or(parameters.Size, defaults.Size)
+	parameters.Duration = cmp.Or(parameters.Duration, defaults.Duration)
+	parameters.Rate = cmp.Or(parameters.Rate, defaults.Rate)
+	r := &run{
+		Parameters: parameters, store: store, generator: newGenerator(), random: rand.New(rand.NewPCG(parameters.Seed, 0)),
+		prefix: name + "-" + strings.ToLower(cryptorand.Text()[:10]) + "/",
+		report: Report{Workload: name, Parameters: parameters},
+	}
+	err := Workloads[index].execute(ctx, r)
+	if err == nil {
+		err = r.verifyFiles(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, r.prefix, err)
+	}
+	return &r.report, nil
+}
+
+func (r *run) verifyFiles(ctx context.Context) error {
+	if err := r.runUntimed(ctx, checkAbsent, r.deleted.files); err != nil {
+		return err
+	}
+	if err := r.runUntimed(ctx, read, r.stored.files); err != nil || r.KeepsFiles {
+		return err
+	}
+	return r.runUntimed(ctx, remove, r.stored.files)
+}
+
+// newFile returns an unused path with new content.
+func (r *run) newFile(size int64) file {
+	r.lastID++
+	return file{pathID: r.lastID, contentID: r.lastID, size: size}
+}
+
+// newDuplicate returns an unused path with the content of original.
+func (r *run) newDuplicate(original file) file {
+	original.pathID = r.newFile(0).pathID
+	return original
+}
+
+// formatPath preserves the order of path IDs.
+func (r *run) formatPath(f file) string { return fmt.Sprintf("%s%010d", r.prefix, f.pathID) }

@@ -1,0 +1,124 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"text/tabwriter"
+	"time"
+)
+
+// Latency prints in milliseconds.
+type Latency time.Duration
+
+// infiniteLatency is the latency of a failed request.
+const infiniteLatency Latency = math.MaxInt64
+
+func (l Latency) String() string {
+	if l == infiniteLatency {
+		return "inf"
+	}
+	return strconv.FormatFloat(float64(l)/float64(time.Millisecond), 'f', 2, 64)
+}
+
+// MarshalJSON returns a number of milliseconds, or the string "inf".
+func (l Latency) MarshalJSON() ([]byte, error) {
+	if l == infiniteLatency {
+		return []byte(`"inf"`), nil
+	}
+	return []byte(l.String()), nil
+}
+
+// Row summarizes one class of requests. Rates count successes over the whole phase.
+type Row struct {
+	Class              string  `json:"class"`
+	Count              int     `json:"count"`
+	FailureCount       int     `json:"failures"`
+	FirstFailure       string  `json:"first_failure,omitempty"`
+	Seconds            float64 `json:"seconds"`
+	RequestsPerSecond  float64 `json:"requests_per_second"`
+	MegabytesPerSecond float64 `json:"megabytes_per_second"`
+	P50                Latency `json:"p50_ms"`
+	P99                Latency `json:"p99_ms"`
+	Max                Latency `json:"max_ms"`
+}
+
+// Report is the result of one run.
+type Report struct {
+	Workload   string     `json:"workload"`
+	Parameters Parameters `json:"parameters"`
+	Rows       []Row      `json:"rows"`
+	// StartLagP99 is how late an open loop started its requests. The latencies include it.
+	StartLagP99 Latency `json:"start_lag_p99_ms,omitempty"`
+	// UploadCount is the number of a storm's agents that sent bytes.
+	UploadCount int `json:"upload_count,omitempty"`
+}
+
+// WriteText prints the report as a table.
+func (r *Report) WriteText(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\tcount\tfailures\tseconds\trequests/s\tMB/s\tp50 ms\tp99 ms\tmax ms\n", r.Workload)
+	for _, row := range r.Rows {
+		fmt.Fprintf(table, "  %s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%s\t%s\t%s\n", row.Class, row.Count, row.FailureCount,
+			row.Seconds, row.RequestsPerSecond, row.MegabytesPerSecond, row.P50, row.P99, row.Max)
+	}
+	if r.UploadCount > 0 {
+		fmt.Fprintf(table, "  uploads: %d\n", r.UploadCount)
+	}
+	if r.StartLagP99 > 0 {
+		fmt.Fprintf(table, "  start lag p99: %s ms\n", r.StartLagP99)
+	}
+	return table.Flush()
+}
+
+// recorder keeps every latency, so percentiles are exact.
+type recorder struct {
+	mutex   sync.Mutex
+	classes map[string]*samples
+}
+
+type samples struct {
+	row       Row
+	latencies []Latency
+	byteCount int64
+}
+
+func (r *recorder) recordSample(class string, latency time.Duration, size int64, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.classes == nil {
+		r.classes = map[string]*samples{}
+	}
+	s := r.classes[class]
+	if s == nil {
+		s = &samples{}
+		r.classes[class] = s
+	}
+	if err == nil {
+		s.latencies, s.byteCount = append(s.latencies, Latency(latency)), s.byteCount+size
+		return
+	}
+	s.latencies = append(s.latencies, infiniteLatency)
+	if s.row.FailureCount++; s.row.FailureCount == 1 {
+		s.row.FirstFailure = err.Error()
+	}
+}
+
+func (r *recorder) summarizeSamples(elapsed time.Duration) (rows []Row) {
+	for _, class := range slices.Sorted(maps.Keys(r.classes)) {
+		s := r.classes[class]
+		slices.Sort(s.latencies)
+		getPercentile := func(percent int) Latency { return s.latencies[(len(s.latencies)*percent+99)/100-1] }
+		row := s.row
+		row.Class, row.Count, row.Seconds = class, len(s.latencies), elapsed.Seconds()
+		row.RequestsPerSecond = float64(row.Count-row.FailureCount) / row.Seconds
+		row.MegabytesPerSecond = float64(s.byteCount) / 1e6 / row.Seconds
+		row.P50, row.P99, row.Max = getPercentile(50), getPercentile(99), getPercentile(100)
+		rows = append(rows, row)
+	}
+	return rows
+}

@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/client"
+)
+
+const (
+	tinySize = 1 << 10
+	// maxUnobservedSize is the size up to which the client does not report an upload.
+	maxUnobservedSize = 1 << 20
+	baselineDuration  = 5 * time.Second
+)
+
+// knownContent saves duplicates of one file whose hash the agents already have.
+type knownContent struct {
+	store    nativeStore
+	original file
+	sha256   string
+	saved    fileQueue
+	// uploadCount counts the saves that sent bytes.
+	uploadCount atomic.Int64
+}
+
+func (r *run) newKnownContent(size int64) (*knownContent, error) {
+	store, ok := r.store.(nativeStore)
+	if !ok {
+		return nil, errors.New("a save by hash needs the native API")
+	}
+	original := r.newFile(size)
+	return &knownContent{store: store, original: original, sha256: r.generator.hashContent(original)}, nil
+}
+
+func (k *knownContent) saveDuplicate(ctx context.Context, r *run, f file) error {
+	countUpload := sync.OnceFunc(func() { k.uploadCount.Add(1) })
+	options := client.WriteOptions{SHA256: k.sha256, OnProgress: func(int64) { countUpload() }}
+	err := k.store.putWithOptions(ctx, r.formatPath(f), r.generator.openContent(f), &options)
+	if err == nil {
+		k.saved.pushFile(f)
+	}
+	return err
+}
+
+// verifyDuplicates checks the hash at every path. Only one of them is later read in full.
+func (k *knownContent) verifyDuplicates(ctx context.Context, r *run) error {
+	if f, ok := k.saved.popFile(); ok {
+		r.stored.pushFile(f)
+	}
+	return r.runUntimed(ctx, func(ctx context.Context, r *run, f file) error {
+		stored, err := k.store.client.Stat(ctx, k.store.prefix+r.formatPath(f))
+		if err == nil && stored.SHA256 != k.sha256 {
+			err = fmt.Errorf("%w: SHA-256 is %s, expected %s", ErrWrongAnswer, stored.SHA256, k.sha256)
+		}
+		if err != nil || r.KeepsFiles {
+			return err
+		}
+		return remove(ctx, r, f)
+	}, k.saved.files)
+}
+
+func runKnownHash(ctx context.Context, r *run) error {
+	for index, size := range []int64{tinySize, r.Size} {
+		known, err := r.newKnownContent(size)
+		if err != nil {
+			return err
+		}
+		if err := known.saveDuplicate(ctx, r, known.original); err != nil {
+			return err
+		}
+		err = r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
+			return operation{class: []string{"save-small", "save-large"}[index], action: known.saveDuplicate, file: r.newDuplicate(known.original)}
+		}))
+		if err := cmp.Or(err, known.verifyDuplicates(ctx, r)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runStorm also reports "storm-wait": how long each agent waited after the first acknowledgement,
+// or after its own start if that was later.
+func runStorm(ctx context.Context, r *run) error {
+	if r.Size <= maxUnobservedSize {
+		return fmt.Errorf("size %d is too small to count uploads; it must exceed %d", r.Size, maxUnobservedSize)
+	}
+	known, err := r.newKnownContent(r.Size)
+	if err != nil {
+		return err
+	}
+	if err := r.runOpenLoop(ctx, slices.Values(r.scheduleNeighbors("other-before", known.sha256, min(r.Duration, baselineDuration)))); err != nil {
+		return err
+	}
+	var (
+		waits    recorder
+		firstEnd atomic.Pointer[time.Time]
+	)
+	saveLayer := func(ctx context.Context, r *run, f file) error {
+		start := time.Now()
+		err := known.saveDuplicate(ctx, r, f)
+		wait := time.Since(start)
+		if err == nil {
+			firstEnd.CompareAndSwap(nil, new(time.Now()))
+			wait = min(wait, time.Since(*firstEnd.Load()))
+		}
+		waits.recordSample("storm-wait", wait, 0, err)
+		return err
+	}
+	operations := r.scheduleNeighbors("other-during", known.sha256, r.Duration)
+	for range r.Clients {
+		offset := time.Duration(r.random.Int64N(int64(r.Duration)))
+		operations = append(operations, operation{class: "storm", action: saveLayer, file: r.newDuplicate(known.original), offset: offset})
+	}
+	slices.SortFunc(operations, func(a, b operation) int { return cmp.Compare(a.offset, b.offset) })
+	start := time.Now()
+	if err := r.runOpenLoop(ctx, slices.Values(operations)); err != nil {
+		return err
+	}
+	r.report.Rows = append(r.report.Rows, waits.summarizeSamples(time.Since(start))...)
+	r.report.UploadCount = int(known.uploadCount.Load())
+	return known.verifyDuplicates(ctx, r)
+}
+
+// scheduleNeighbors returns saves of new files whose hash has the first byte of sha256, and so
+// belongs to the same index shard unless the index has more than 256.
+func (r *run) scheduleNeighbors(class, sha256 string, duration time.Duration) (operations []operation) {
+	for offset := time.Duration(0); offset < duration; {
+		if f := r.newFile(tinySize); r.generator.hashContent(f)[:2] == sha256[:2] {
+			operations = append(operations, operation{class: class, action: enqueueAfter(save, &r.stored), file: f, offset: offset})
+			offset += time.Duration(float64(time.Second)/r.Rate) + 1
+		}
+	}
+	return operations
+}

@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	smallSize = 16 << 10
+	largeSize = 32 << 20
+	hugeSize  = 4 << 30
+
+	duplicateFraction = 0.7
+	zipfExponent      = 1.1
+	maxPoolSize       = 10_000
+	timedPageCount    = 50
+)
+
+// Workload is a named load pattern.
+type Workload struct {
+	Name, Description string
+	defaults          Parameters
+	execute           func(context.Context, *run) error
+}
+
+// Workloads lists what Run accepts.
+var Workloads = []Workload{
+	{"small-new", "new 16 KiB files, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: smallSize}, runNewSaves},
+	{"small-duplicate", "16 KiB files, 70% duplicates, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: smallSize}, runDuplicateSaves},
+	{"large-new", "new 32 MiB files, 8 clients", Parameters{Clients: 8, Count: 96, Size: largeSize}, runNewSaves},
+	{"large-duplicate", "32 MiB files, 70% duplicates, 8 clients", Parameters{Clients: 8, Count: 96, Size: largeSize}, runDuplicateSaves},
+	{"serial", "new and duplicate 16 KiB files, one client", Parameters{Clients: 1, Count: 1000, Size: smallSize}, runDuplicateSaves},
+	{"stream-save", "one new 4 GiB file", Parameters{Clients: 1, Count: 1, Size: hugeSize}, runNewSaves},
+	{"stream-read", "one read of 4 GiB", Parameters{Clients: 1, Count: 1, Size: hugeSize}, runReads},
+	{"known-hash", "duplicates of 1 KiB and of 4 GiB with a known hash (native only)", Parameters{Clients: 1, Count: 200, Size: hugeSize}, runKnownHash},
+	{"read", "Zipf reads of 16 KiB files, 64 clients", Parameters{Clients: 64, Count: 100_000, Size: smallSize}, runReads},
+	{"list", "pages of 1,000 out of 10,000 paths, before and after 90% are deleted", Parameters{Clients: 1, Count: 10_000}, runListing},
+	{"mixed", "open loop: log-normal sizes, duplicates, reads, deletes, bursts", Parameters{Rate: 500, Duration: 30 * time.Second, Size: 256 << 20}, runMixed},
+	{"mixed-capacity", "the requests of mixed in a closed loop, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: 256 << 20}, runMixedCapacity},
+	{"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second", Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize}, runPeak},
+	{"storm", "5,000 agents save one new 256 MiB file within a minute (native only)", Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100}, runStorm},
+}
+
+// saveNewFiles saves count new files, untimed.
+func (r *run) saveNewFiles(ctx context.Context, count int, chooseSize func() int64) ([]file, error) {
+	files := make([]file, count)
+	for index := range files {
+		files[index] = r.newFile(chooseSize())
+	}
+	return files, r.runUntimed(ctx, save, files)
+}
+
+// withPool saves one file per 20 requests, and calls execute with a function that draws from them
+// with Zipf popularity.
+func (r *run) withPool(ctx context.Context, requestCount int, chooseSize func() int64, execute func(drawFile func() file) error) error {
+	pool, err := r.saveNewFiles(ctx, min(requestCount/20+1, maxPoolSize), chooseSize)
+	if err != nil {
+		return err
+	}
+	zipf := rand.NewZipf(r.random, zipfExponent, 1, uint64(len(pool)-1))
+	err = execute(func() file { return pool[zipf.Uint64()] })
+	r.stored.files = append(r.stored.files, pool...)
+	return err
+}
+
+func (r *run) getFixedSize() int64 { return r.Size }
+
+func runNewSaves(ctx context.Context, r *run) error {
+	return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
+		return operation{class: "save-new", action: enqueueAfter(save, &r.stored), file: r.newFile(r.Size)}
+	}))
+}
+
+// chooseSave returns the save of a duplicate or of new content. The saved file goes to queue.
+func (r *run) chooseSave(drawFile func() file, chooseSize func() int64, queue *fileQueue) operation {
+	if r.random.Float64() < duplicateFraction {
+		return operation{class: "save-duplicate", total: "save", action: enqueueAfter(save, queue), file: r.newDuplicate(drawFile())}
+	}
+	return operation{class: "save-new", total: "save", action: enqueueAfter(save, queue), file: r.newFile(chooseSize())}
+}
+
+func runDuplicateSaves(ctx context.Context, r *run) error {
+	return r.withPool(ctx, r.Count, r.getFixedSize, func(drawFile func() file) error {
+		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
+			return r.chooseSave(drawFile, r.getFixedSize, &r.stored)
+		}))
+	})
+}
+
+func runReads(ctx context.Context, r *run) error {
+	return r.withPool(ctx, r.Count, r.getFixedSize, func(drawFile func() file) error {
+		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
+			return operation{class: "read", action: read, file: drawFile()}
+		}))
+	})
+}
+
+func runListing(ctx context.Context, r *run) error {
+	files, err := r.saveNewFiles(ctx, r.Count, r.getFixedSize)
+	if err != nil {
+		return err
+	}
+	// The path IDs are 1 to Count, so the page after ID n starts at files[n].
+	deletedCount := 0
+	list := func(ctx context.Context, r *run, after file) error {
+		paths, err := r.store.listPage(ctx, r.prefix, r.formatPath(after))
+		expected := files[max(int(after.pathID), deletedCount):]
+		expected = expected[:min(len(expected), pageSize)]
+		if err == nil && !slices.EqualFunc(paths, expected, func(path string, f file) bool { return path == r.formatPath(f) }) {
+			return fmt.Errorf("%w: the %d paths of the page differ from the %d expected", ErrWrongAnswer, len(paths), len(expected))
+		}
+		return err
+	}
+	if err := r.runClosedLoop(ctx, r.Clients, generateOperations(timedPageCount, func(int) operation {
+		return operation{class: "list", action: list, file: file{pathID: r.random.Uint64N(uint64(max(r.Count-pageSize, 1)))}}
+	})); err != nil {
+		return err
+	}
+	deletedCount = r.Count * 9 / 10
+	r.stored.files = files[deletedCount:]
+	if err := r.runUntimed(ctx, remove, files[:deletedCount]); err != nil {
+		return err
+	}
+	return r.runClosedLoop(ctx, r.Clients, generateOperations(timedPageCount, func(int) operation {
+		return operation{class: "list-after-delete", action: list} // It starts before all deleted paths.
+	}))
+}
