@@ -15,6 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
 
@@ -39,6 +40,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 	return gateway.New(gateway.Config{
 		Native:     countRequests(native.NewHandler(local.Volume, local.Mirror)),
 		OCI:        countRequests(registry),
+		S3:         countRequests(s3.NewHandler(s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger})),
 		Admin:      administration,
 		CheckReady: local.CheckReady,
 		Registry:   metrics,
