@@ -52,11 +52,11 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	c, unlock, err := lockCluster(config.Directory)
+	c, lock, err := lockCluster(config.Directory)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
+	defer lock.Close()
 	if err := c.applyConfig(config); err != nil {
 		return nil, err
 	}
@@ -143,11 +143,11 @@ func (c *Cluster) initialize(ctx context.Context) error {
 
 // Down stops all nodes of the cluster in directory and keeps their data.
 func Down(ctx context.Context, directory string) error {
-	c, unlock, err := lockCluster(directory)
+	c, lock, err := lockCluster(directory)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer lock.Close()
 	if c.NodeCount == 0 {
 		return fmt.Errorf("%s holds no cluster", c.directory)
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -43,7 +44,7 @@ type Cluster struct {
 }
 
 // lockCluster waits for other commands on directory, and loads its cluster, which may be empty.
-func lockCluster(directory string) (c *Cluster, unlock func() error, err error) {
+func lockCluster(directory string) (c *Cluster, _ io.Closer, err error) {
 	if directory, err = filepath.Abs(directory); err == nil {
 		directory, err = filepath.EvalSymlinks(directory)
 	}
@@ -58,7 +59,7 @@ func lockCluster(directory string) (c *Cluster, unlock func() error, err error) 
 	if err := cmp.Or(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX), c.load()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("load %s: %w", filepath.Join(directory, stateFile), err), lock.Close())
 	}
-	return c, lock.Close, nil
+	return c, lock, nil
 }
 
 func (c *Cluster) load() error {

@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -96,6 +98,28 @@ func limitConnections(ctx context.Context, limit int) func(net.Conn, http.ConnSt
 			default:
 			}
 		}
+	}
+}
+
+// limitStalls bounds the waits for a client that the front ends do not see. net/http drains an
+// unread body and flushes the response without a deadline, even for a request without a token.
+func limitStalls(handler http.Handler, timeout time.Duration) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		// Setting a deadline fails only on a closed connection.
+		controller := http.NewResponseController(w)
+		limitRead := func() {
+			if r.ProtoMajor == 1 && r.ContentLength != 0 {
+				_ = controller.SetReadDeadline(time.Now().Add(timeout))
+			}
+		}
+		limitWrite := func() { _ = controller.SetWriteDeadline(time.Now().Add(timeout)) }
+		limitRead()
+		if strings.HasPrefix(r.URL.Path, "/-/") {
+			limitWrite()
+		}
+		handler.ServeHTTP(w, r)
+		limitRead()
+		limitWrite()
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/transport"
 )
@@ -82,8 +83,10 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	tasks, stopping := errgroup.WithContext(ctx)
 	httpServer := &http.Server{
-		Handler: newHandler(stopping, tasks, local, logger), TLSConfig: tlsConfig, ConnState: limitConnections(stopping, config.MaxConnections),
+		Handler:   limitStalls(newHandler(stopping, tasks, local, logger), api.BodyStallTimeout),
+		TLSConfig: tlsConfig, ConnState: limitConnections(stopping, config.MaxConnections),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		HTTP2:    &http.HTTP2Config{WriteByteTimeout: api.BodyStallTimeout},
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	tasks.Go(func() error { return peers.Serve(peerListener, local.Endpoint) })

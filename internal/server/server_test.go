@@ -10,10 +10,12 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/big"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -100,6 +102,18 @@ func TestConnectionLimitPausesAccepting(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, accepted, 5, "a paused accept loop would block Shutdown")
 	})
+}
+
+func TestRefusedRequestWithAStalledBodyIsClosed(t *testing.T) {
+	server := httptest.NewServer(limitStalls(http.NotFoundHandler(), 50*time.Millisecond))
+	defer server.Close()
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	fmt.Fprint(connection, "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 10\r\n\r\n")
+	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadAll(connection)
+	require.NoError(t, err)
 }
 
 func TestPeersAreDialedFromTheListeningAddress(t *testing.T) {
