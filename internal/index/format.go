@@ -16,6 +16,7 @@ import (
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Entry refValue addRefRequest setReplicasRequest claimRequest claimResponse renewRequest
+//msgp:vartuple SharedContent ranking
 
 // The key of every table is the 32 bytes of a fingerprint.
 const (
@@ -32,6 +33,8 @@ const (
 	// repairTable lists the entries whose replicas need a check, each with a core.CommandID that
 	// differs for each request.
 	repairTable shard.Table = 6
+	// sharedTable lists the entries with several refs, partitioned by getShareClass.
+	sharedTable = 7 | shard.Partitioned
 )
 
 // RepairQueryCode is the operation code that is reserved for package repair.
@@ -49,6 +52,7 @@ var (
 	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
 	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
+	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
 	// BlobResolver decides whether the entry of a fingerprint lists a blob.
 	BlobResolver = fence.NewResolver(shard.Index, 12, 13)
@@ -61,6 +65,21 @@ type Entry struct {
 	RefCount int64
 	// ReleaseEpoch is when RefCount last fell to zero.
 	ReleaseEpoch core.Epoch
+}
+
+// SharedContent describes an entry with many refs.
+type SharedContent struct {
+	Fingerprint core.Fingerprint
+	Size        int64
+	RefCount    int64
+	// ExamplePath is the path of one of the refs. It may be a hidden one.
+	ExamplePath core.Path
+}
+
+// ranking lists the most shared content of the shard that ends at End.
+type ranking struct {
+	Contents []SharedContent
+	End      shard.Key
 }
 
 type refValue struct {

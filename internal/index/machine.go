@@ -28,6 +28,7 @@ func NewMachine() *shard.Machine {
 	finishRepairCommand.Handle(machine, applyFinishRepair)
 	lookupQuery.Handle(machine, serveLookup)
 	refQuery.Handle(machine, serveRef)
+	rankingQuery.Handle(machine, serveRanking)
 	claimQuery.Handle(machine, claims.serveClaim)
 	renewQuery.Handle(machine, claims.serveRenew)
 	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {

@@ -62,6 +62,7 @@ func (c *claimTable) applyAddRef(tx *shard.Transaction, key shard.Key, request *
 	tx.Set(shard.Row{Table: refTable, Key: key, ID: request.Ref}, value)
 	tx.Set(makePendingRow(key, request.Ref, value.Epoch), value)
 	tx.Counters().Rows++
+	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
 	if entry.RefCount++; entry.RefCount == sharedRefCount {
 		requestRepair(tx, key, request.Ref)
 	}
@@ -88,6 +89,7 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 	}
 	tx.Counters().Rows--
 	entry, _ := getEntry(&tx.Reader, key)
+	updateShareClass(tx, key, entry.RefCount, entry.RefCount-1)
 	switch entry.RefCount--; entry.RefCount {
 	case 0:
 		entry.ReleaseEpoch = tx.Epoch()

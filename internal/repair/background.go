@@ -20,6 +20,8 @@ func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprin
 	isDone = make([]bool, len(fingerprints))
 	var running sync.WaitGroup
 	var logOnce sync.Once
+	r.Progress.QueuedCount.Add(int64(len(fingerprints)))
+	defer func() { r.Progress.QueuedCount.Add(-countUnfinished(isDone)) }()
 	for position, fingerprint := range fingerprints {
 		if r.backgroundSlots.Acquire(ctx, 1) != nil {
 			break
@@ -27,7 +29,10 @@ func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprin
 		running.Go(func() {
 			defer r.backgroundSlots.Release(1)
 			_, err := r.repair(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
-			if isDone[position] = err == nil; err != nil && ctx.Err() == nil {
+			if isDone[position] = err == nil; err == nil {
+				r.Progress.QueuedCount.Add(-1)
+			} else if ctx.Err() == nil {
+				r.Progress.countFailure(err)
 				logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(fingerprints), "first_error", err) })
 			}
 		})
@@ -39,7 +44,7 @@ func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprin
 func (r *Repairer) repairRequested(ctx context.Context, fingerprints []core.Fingerprint) []bool {
 	isDone := r.RepairAll(ctx, fingerprints, 0)
 	if !slices.Contains(isDone, true) {
-		core.Sleep(ctx, retryInterval)
+		r.waitForRetry(ctx, isDone)
 	}
 	return isDone
 }
@@ -57,7 +62,8 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 			}
 		}
 		fingerprints, err := index.ListContentOnNodes(leader, departing)
-		if err == nil && !slices.Contains(r.RepairAll(ctx, fingerprints, 0), false) {
+		isDone := r.RepairAll(ctx, fingerprints, 0)
+		if err == nil && !slices.Contains(isDone, false) {
 			select {
 			case <-membersChanged:
 				continue
@@ -65,6 +71,6 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 			case <-ctx.Done():
 			}
 		}
-		core.Sleep(ctx, retryInterval)
+		r.waitForRetry(ctx, isDone)
 	}
 }

@@ -42,6 +42,8 @@ type Config struct {
 
 // Repairer directs the repairs of one node.
 type Repairer struct {
+	Progress Progress
+
 	config          Config
 	index           *index.Client
 	backgroundSlots *semaphore.Weighted
@@ -128,6 +130,7 @@ func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next pl
 	if err != nil {
 		return err
 	}
+	r.Progress.CopiedBytes.Add(stored.Size)
 	// The copy may have taken long, or found a source damaged, so verify again.
 	remaining := stored
 	remaining.Replicas = append(slices.Clone(next.keep), added)
