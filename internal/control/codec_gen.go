@@ -326,7 +326,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Usage")
 		return
 	}
-	o = msgp.AppendInt64(o, z.RequestCount)
+	o, err = z.Traffic.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Traffic")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
 		o, err = z.Replicas[za0001].MarshalMsg(o)
@@ -365,9 +369,9 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RequestCount, bts, err = msgp.ReadInt64Bytes(bts)
+		bts, err = z.Traffic.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RequestCount")
+			err = msgp.WrapError(err, "Traffic")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -424,7 +428,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + z.Usage.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Node.Msgsize() + z.Usage.Msgsize() + z.Traffic.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
@@ -592,14 +596,16 @@ func (z *Survey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
 	o = msgp.AppendInt64(o, z.CorruptCount)
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendInt64(o, z.FreeBytes)
+	o = msgp.AppendInt64(o, z.RepairQueuedCount)
+	o = msgp.AppendInt64(o, z.RepairCopiedBytes)
 	return
 }
 
@@ -660,6 +666,22 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RepairQueuedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepairQueuedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RepairCopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepairCopiedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -674,7 +696,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/traffic"
 )
 
 const (
@@ -24,6 +25,7 @@ type detector struct {
 	deposed        <-chan struct{}
 	// livenessChanged signals a heartbeat that contradicts the recorded liveness.
 	livenessChanged chan struct{}
+	traffic         *traffic.History
 
 	mu         sync.Mutex
 	heartbeats map[core.NodeID]heartbeat
@@ -46,7 +48,7 @@ func (r *Report) getLiveness() core.Liveness {
 
 func newDetector(suspectTimeout, deadTimeout time.Duration, deposed <-chan struct{}) *detector {
 	return &detector{
-		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed,
+		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed, traffic: traffic.NewHistory(time.Now()),
 		livenessChanged: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{},
 	}
 }
@@ -54,6 +56,9 @@ func newDetector(suspectTimeout, deadTimeout time.Duration, deposed <-chan struc
 func (d *detector) recordHeartbeat(report *Report, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if previous := d.heartbeats[report.Node].report; previous != nil {
+		d.traffic.AddIncrease(now, &previous.Traffic, &report.Traffic)
+	}
 	d.heartbeats[report.Node] = heartbeat{report: report, receivedAt: now}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/traffic"
 )
 
 // This file declares everything that the package stores or sends.
@@ -108,14 +109,14 @@ type syncResponse struct {
 type Report struct {
 	Node  core.NodeID
 	Usage Usage
-	// RequestCount is the number of client requests since the node started.
-	RequestCount       int64
+	// Traffic counts the client requests since the node started.
+	Traffic            traffic.Counters
 	Replicas           []ReplicaReport
 	IsReclaimSuspended bool
 	IsStopping         bool
 }
 
-// Usage holds the totals of a blob store.
+// Usage holds the totals of a node's blob store, and of the repairs that the node directs.
 type Usage struct {
 	ContentBytes  int64
 	BlobCount     int64
@@ -123,6 +124,9 @@ type Usage struct {
 	CorruptCount  int64
 	CapacityBytes int64
 	FreeBytes     int64
+
+	RepairQueuedCount int64
+	RepairCopiedBytes int64
 }
 
 // ReplicaReport describes one shard replica.

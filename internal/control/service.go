@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/rpc"
 	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/traffic"
 )
 
 // DefaultDeadTimeout is the default of Config.DeadTimeout.
@@ -52,6 +53,9 @@ type Config struct {
 // Service keeps a node's Mirror current, submits control commands and, on the control leader,
 // detects failures. It is safe for concurrent use.
 type Service struct {
+	// Traffic is where the front ends count their requests.
+	Traffic traffic.Meter
+
 	config            Config
 	mirror            *Mirror
 	endpoint          *rpc.Endpoint
@@ -68,7 +72,6 @@ type Service struct {
 
 	peerHasUnrecordedLoss atomic.Bool
 	isStopping            atomic.Bool
-	requestCount          atomic.Int64
 }
 
 // NewService returns a Service and registers its handlers.
@@ -82,6 +85,7 @@ func NewService(config Config) *Service {
 	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) { return new(s.getIdentity()), nil })
 	surveyMethod.Handle(s.endpoint, func(ctx context.Context, _ *codec.Empty) (*Survey, error) { return s.pollMembers(ctx), nil })
 	syncMethod.Handle(s.endpoint, s.serveSync)
+	trafficMethod.Handle(s.endpoint, s.serveTraffic)
 	return s
 }
 
@@ -133,9 +137,6 @@ func (s *Service) WaitForMembership(ctx context.Context) error {
 
 // HasLeader reports whether a control leader answered the last heartbeat.
 func (s *Service) HasLeader() bool { return s.leader.Load() != 0 }
-
-// CountRequest adds one client request to the node's Report.
-func (s *Service) CountRequest() { s.requestCount.Add(1) }
 
 // IsReclaimSuspended reports whether nothing may be reclaimed. That holds after a forced recovery,
 // and after every start until the node has had the chance to learn of one.

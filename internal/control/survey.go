@@ -19,7 +19,7 @@ var (
 func (s *Service) buildReport() *Report {
 	usage, statuses := s.config.DescribeNode()
 	report := &Report{
-		Node: s.config.Self.ID, Usage: usage, RequestCount: s.requestCount.Load(),
+		Node: s.config.Self.ID, Usage: usage, Traffic: s.Traffic.GetCounters(),
 		IsReclaimSuspended: s.mirror.isReclaimSuspended(), IsStopping: s.isStopping.Load(),
 	}
 	for _, status := range statuses {

@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/blob"
@@ -54,6 +55,8 @@ type Service struct {
 	epochs   *core.EpochClock
 	index    *index.Client
 	repairer *repair.Repairer
+	// failureCount counts the failed attempts to resolve, audit or move blobs.
+	failureCount atomic.Int64
 }
 
 // New returns a Service. Pass NewMachines to the shard store, then call Run.
@@ -83,6 +86,12 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.rebalanceBlobs(ctx) })
 	loops.Wait()
 }
+
+// RepairProgress returns the counters of the repairs that this node directs.
+func (s *Service) RepairProgress() *repair.Progress { return &s.repairer.Progress }
+
+// CountFailures returns the number of background actions that have failed since the node started.
+func (s *Service) CountFailures() int64 { return s.failureCount.Load() }
 
 // getResolveEpoch returns the epoch below which pending items are resolved.
 func (s *Service) getResolveEpoch() core.Epoch { return s.getEpochBefore(pendingEpochCount) }
@@ -121,6 +130,7 @@ func (s *Service) waitForAudit(ctx context.Context) bool {
 
 func (s *Service) logFailure(ctx context.Context, action string, err error) {
 	if err != nil && ctx.Err() == nil {
+		s.failureCount.Add(1)
 		s.config.Logger.Warn("background action failed", "action", action, "error", err)
 	}
 }

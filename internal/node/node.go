@@ -30,14 +30,15 @@ import (
 // Node is a running node. Its exported fields do not change after Open.
 type Node struct {
 	// Endpoint is the rpc.Handler that the owner attaches to the transport.
-	Endpoint *rpc.Endpoint
-	Router   *shard.Router
-	Mirror   *control.Mirror
-	Control  *control.Service
-	Shards   *shard.Store
-	Blobs    *blob.Store
-	Volume   *volume.Volume
-	Fsck     *fsck.Checker
+	Endpoint    *rpc.Endpoint
+	Router      *shard.Router
+	Mirror      *control.Mirror
+	Control     *control.Service
+	Shards      *shard.Store
+	Blobs       *blob.Store
+	Volume      *volume.Volume
+	Fsck        *fsck.Checker
+	Maintenance *maintenance.Service
 
 	config Config
 	db     *pebble.DB
@@ -123,11 +124,11 @@ func (n *Node) openServices() (err error) {
 
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
-	maintainer := maintenance.New(c.Maintenance)
+	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
-	c.Shard.Machines = append(maintainer.NewMachines(), n.Control.NewMachine())
+	c.Shard.Machines = append(n.Maintenance.NewMachines(), n.Control.NewMachine())
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, []shard.Task{balance.NewTask(n.Mirror, n.Control, c.Balance), retention.NewTask(n.Mirror, n.Volume)})
 	if n.Shards, err = shard.Open(c.Shard); err != nil {
 		return err
@@ -135,7 +136,7 @@ func (n *Node) openServices() (err error) {
 	n.addCloser(n.Shards.Close)
 	n.startLoop(func(ctx context.Context) {
 		if n.Control.WaitForMembership(ctx) == nil {
-			maintainer.Run(ctx)
+			n.Maintenance.Run(ctx)
 		}
 	})
 	return nil
@@ -161,10 +162,11 @@ func (n *Node) bindContext(ctx context.Context) (context.Context, context.Cancel
 }
 
 func (n *Node) describeNode() (control.Usage, []shard.Status) {
-	usage := n.Blobs.GetUsage()
+	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
 	return control.Usage{
 		ContentBytes: usage.ContentBytes, BlobCount: usage.BlobCount, PendingCount: usage.PendingCount,
 		CorruptCount: usage.CorruptCount, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.FreeBytes,
+		RepairQueuedCount: repairs.QueuedCount.Load(), RepairCopiedBytes: repairs.CopiedBytes.Load(),
 	}, n.Shards.ListStatuses()
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
+	"github.com/wutong-build/dedupvol/internal/api/statuspage"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
 
@@ -31,17 +32,13 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 	})
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	countRequests := func(frontEnd http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			local.Control.CountRequest()
-			frontEnd.ServeHTTP(w, r)
-		})
-	}
 	return gateway.New(gateway.Config{
-		Native:     countRequests(native.NewHandler(local.Volume, local.Mirror)),
-		OCI:        countRequests(registry),
-		S3:         countRequests(s3.NewHandler(s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger})),
+		Native:     native.NewHandler(local.Volume, local.Mirror),
+		OCI:        registry,
+		S3:         s3.NewHandler(s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}),
 		Admin:      administration,
+		StatusPage: statuspage.NewHandler(local.Volume, local.Mirror),
+		Traffic:    &local.Control.Traffic,
 		CheckReady: local.CheckReady,
 		Registry:   metrics,
 		Logger:     logger,

@@ -10,15 +10,19 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 )
 
-type gaugeWriter chan<- prometheus.Metric
+type metricWriter chan<- prometheus.Metric
 
-func (w gaugeWriter) write(name, help string, value int64, labels prometheus.Labels) {
+func (w metricWriter) write(name, help string, value int64, labels prometheus.Labels) {
 	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 }
 
-// newCollector exports the node's gauges and, on the control leader alone, those of the cluster.
+func (w metricWriter) writeCounter(name, help string, value int64) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+// newCollector exports the node's metrics and, on the control leader alone, those of the cluster.
 func newCollector(local *node.Node, administration *admin.Handler) prometheus.Collector {
-	return uncheckedCollector(func(metrics gaugeWriter) {
+	return uncheckedCollector(func(metrics metricWriter) {
 		metrics.writeNode(local)
 		if status := administration.GetHeartbeatStatus(); status != nil {
 			metrics.writeCluster(status)
@@ -27,12 +31,12 @@ func newCollector(local *node.Node, administration *admin.Handler) prometheus.Co
 }
 
 // uncheckedCollector describes no metrics, because their set depends on the node's role.
-type uncheckedCollector func(gaugeWriter)
+type uncheckedCollector func(metricWriter)
 
 func (uncheckedCollector) Describe(chan<- *prometheus.Desc)           {}
 func (c uncheckedCollector) Collect(metrics chan<- prometheus.Metric) { c(metrics) }
 
-func (w gaugeWriter) writeNode(local *node.Node) {
+func (w metricWriter) writeNode(local *node.Node) {
 	usage := local.Blobs.GetUsage()
 	w.write("node_physical_bytes", "Content bytes in the blob store.", usage.ContentBytes, nil)
 	w.write("node_garbage_bytes", "Deleted bytes that await compaction.", usage.GarbageBytes, nil)
@@ -45,6 +49,12 @@ func (w gaugeWriter) writeNode(local *node.Node) {
 	w.write("node_epoch", "Current epoch.", int64(local.Endpoint.Epochs().Now()), nil)
 	w.write("node_control_reachable", "1 if the control leader answered the last heartbeat.", toGauge(local.Control.HasLeader()), nil)
 	w.write("node_reclamation_suspended", "1 if the node reclaims nothing.", toGauge(local.Control.IsReclaimSuspended()), nil)
+	repairs := local.Maintenance.RepairProgress()
+	w.write("node_repairs_queued", "Contents that await a repair which the node directs.", repairs.QueuedCount.Load(), nil)
+	w.writeCounter("node_repair_copied_bytes", "Bytes that those repairs have copied.", repairs.CopiedBytes.Load())
+	w.writeCounter("node_repairs_without_source", "Repair attempts that found every replica missing or corrupt.", repairs.SourcelessCount.Load())
+	w.writeCounter("node_repair_failures", "Repair attempts that failed for another reason.", repairs.FailureCount.Load())
+	w.writeCounter("node_maintenance_failures", "Failed attempts to resolve, audit or move blobs.", local.Maintenance.CountFailures())
 	counts := map[string]int64{"leader": 0, "follower": 0, "recovering": 0}
 	for _, status := range local.Shards.ListStatuses() {
 		switch {
@@ -59,7 +69,7 @@ func (w gaugeWriter) writeNode(local *node.Node) {
 	w.writeCounts("node_replicas", "Shard replicas on the node.", "state", counts)
 }
 
-func (w gaugeWriter) writeCluster(status *schema.Status) {
+func (w metricWriter) writeCluster(status *schema.Status) {
 	w.write("cluster_healthy", "1 if the status lists no problem.", toGauge(status.Healthy), nil)
 	w.write("cluster_files", "Paths.", status.FileCount, nil)
 	w.write("cluster_contents", "Distinct contents.", status.ContentCount, nil)
@@ -82,7 +92,7 @@ func (w gaugeWriter) writeCluster(status *schema.Status) {
 	w.writeCounts("cluster_problems", "Problems that the status lists.", "code", problems)
 }
 
-func (w gaugeWriter) writeCounts(name, help, label string, counts map[string]int64) {
+func (w metricWriter) writeCounts(name, help, label string, counts map[string]int64) {
 	for value, count := range counts {
 		w.write(name, help, count, prometheus.Labels{label: value})
 	}

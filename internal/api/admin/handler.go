@@ -49,6 +49,8 @@ func NewHandler(config Config) *Handler {
 	h.addRoute("GET /v1/endpoints", 0, respondWithJSON(h.listEndpoints))
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"GET /v1/status":              h.getStatus,
+		"GET /v1/traffic":             h.getTraffic,
+		"GET /v1/shared":              h.listMostShared,
 		"GET /v1/fsck":                h.runFsck,
 		"GET /v1/nodes":               h.listNodes,
 		"PUT /v1/nodes/{id}/drain":    withNodeID(config.Operations.DrainMember),

@@ -113,7 +113,6 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	}
 	node.PhysicalBytes, node.CapacityBytes, node.FreeBytes = usage.ContentBytes, usage.CapacityBytes, usage.FreeBytes
 	node.BlobCount, node.PendingBlobCount, node.CorruptBlobCount = usage.BlobCount, usage.PendingCount, usage.CorruptCount
-	node.RequestCount = report.RequestCount
 	if node.Liveness != core.Dead.String() {
 		b.PhysicalBytes += usage.ContentBytes
 		b.CapacityBytes += usage.CapacityBytes
@@ -122,6 +121,8 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	if !isAlive(node) {
 		return
 	}
+	b.RepairQueuedCount += usage.RepairQueuedCount
+	b.RepairCopiedBytes += usage.RepairCopiedBytes
 	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
 	for _, replica := range report.Replicas {
 		if replica.Descriptor != nil {

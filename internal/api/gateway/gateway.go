@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/traffic"
 )
 
 // Config holds the front ends, of which any may be nil, and the node's probes.
@@ -31,7 +32,9 @@ type Config struct {
 	CheckReady func(context.Context) error
 	// Registry receives the request metrics and is served at /-/metrics.
 	Registry *prometheus.Registry
-	Logger   *slog.Logger
+	// Traffic, if not nil, counts the requests for files and images.
+	Traffic *traffic.Meter
+	Logger  *slog.Logger
 }
 
 type gateway struct {
@@ -70,6 +73,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		duration := time.Since(start)
 		record.finishRequest(isAborted)
 		g.metrics.observeRequest(frontEnd, record, duration)
+		g.observeTraffic(frontEnd, record, duration)
 		if record.err != nil {
 			g.logFailure(frontEnd, record, duration)
 		}
@@ -101,6 +105,16 @@ func (g *gateway) selectFrontEnd(path string) (name string, handler http.Handler
 func isUnder(path, route string) bool {
 	suffix, ok := strings.CutPrefix(path, route)
 	return ok && (suffix == "" || suffix[0] == '/')
+}
+
+func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration time.Duration) {
+	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci") {
+		g.Traffic.ObserveRequest(traffic.Request{
+			IsRead:    record.request.Method == http.MethodGet || record.request.Method == http.MethodHead,
+			IsError:   record.status >= http.StatusInternalServerError || record.status == http.StatusTooManyRequests,
+			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
+		})
+	}
 }
 
 // logFailure omits the query, which holds the signature of a presigned URL.

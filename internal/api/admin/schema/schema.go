@@ -16,6 +16,8 @@ type Status struct {
 	PhysicalBytes        int64     `json:"physical_bytes"`
 	CapacityBytes        int64     `json:"capacity_bytes"`
 	FreeBytes            int64     `json:"free_bytes"`
+	RepairQueuedCount    int64     `json:"repair_queued_count"`
+	RepairCopiedBytes    int64     `json:"repair_copied_bytes"`
 	ReclamationSuspended bool      `json:"reclamation_suspended"`
 	Problems             []Problem `json:"problems"`
 	Nodes                []Node    `json:"nodes"`
@@ -48,7 +50,6 @@ type Node struct {
 	CorruptBlobCount int64  `json:"corrupt_blob_count"`
 	ReplicaCount     int    `json:"replica_count"`
 	LeaderCount      int    `json:"leader_count"`
-	RequestCount     int64  `json:"request_count"`
 }
 
 // Shard describes one shard. Its members are node IDs.

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/index"
+	"github.com/wutong-build/dedupvol/internal/traffic"
+)
+
+func (h *Handler) getTraffic(r *http.Request) (any, error) {
+	series, err := h.config.Control.FetchTraffic(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	response := schema.Traffic{PeriodSeconds: traffic.Period.Seconds(), Periods: []schema.Period{}}
+	for _, period := range series.Periods {
+		response.Periods = append(response.Periods, schema.Period{Reads: computeRates(&period.Reads), Writes: computeRates(&period.Writes)})
+	}
+	return response, nil
+}
+
+func computeRates(requests *traffic.Requests) schema.Rates {
+	seconds := float32(traffic.Period.Seconds())
+	return schema.Rates{
+		RequestsPerSecond: float32(requests.Count) / seconds,
+		ErrorsPerSecond:   float32(requests.ErrorCount) / seconds,
+		BytesPerSecond:    float32(requests.ByteCount) / seconds,
+		P50Seconds:        float32(requests.EstimateLatency(0.5).Seconds()),
+		P99Seconds:        float32(requests.EstimateLatency(0.99).Seconds()),
+	}
+}
+
+func (h *Handler) listMostShared(r *http.Request) (any, error) {
+	contents, err := index.NewClient(h.config.Router).ListMostShared(r.Context())
+	list := schema.SharedContentList{Contents: []schema.SharedContent{}}
+	for _, content := range contents {
+		described := schema.SharedContent{SHA256: content.Fingerprint.String(), Size: content.Size, RefCount: content.RefCount}
+		if !content.ExamplePath.IsHidden() {
+			described.ExamplePath = string(content.ExamplePath)
+		}
+		list.Contents = append(list.Contents, described)
+	}
+	return list, err
+}

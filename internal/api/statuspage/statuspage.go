@@ -1,0 +1,82 @@
+// Package statuspage serves the operator's web page, which is embedded in the binary.
+//
+// The page's files are public and hold no data. Its scripts call the /v1/ routes with the token that
+// the operator enters. No cookie is set, so no other page can act with that token.
+package statuspage
+
+import (
+	"crypto/rand"
+	"embed"
+	"fmt"
+	"html/template"
+	"io"
+	"mime"
+	"net/http"
+	"path"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// securityPolicy admits scripts by nonce and not by origin, because the origin also serves stored files.
+const securityPolicy = "default-src 'none'; script-src 'nonce-%[1]s'; style-src 'nonce-%[1]s'; connect-src 'self'; img-src 'self'; " +
+	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+const maxFormBytes = 16 << 10
+
+var (
+	//go:embed assets index.html
+	files    embed.FS
+	document = template.Must(template.ParseFS(files, "index.html"))
+)
+
+// NewHandler returns the handler of /-/ui.
+func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /-/ui/{$}", serveDocument)
+	mux.Handle("GET /-/ui/assets/{name}", http.StripPrefix("/-/ui", http.FileServerFS(files)))
+	mux.HandleFunc("POST /-/ui/download", func(w http.ResponseWriter, r *http.Request) {
+		if err := serveDownload(w, r, volume, tokens); err != nil {
+			api.WriteError(w, err)
+		}
+	})
+	return mux
+}
+
+func serveDocument(w http.ResponseWriter, _ *http.Request) {
+	header, nonce := w.Header(), rand.Text()
+	header.Set("Content-Type", "text/html; charset=utf-8")
+	header.Set("Content-Security-Policy", fmt.Sprintf(securityPolicy, nonce))
+	header.Set("Cache-Control", "no-store")
+	header.Set("Referrer-Policy", "no-referrer")
+	if err := document.Execute(w, nonce); err != nil {
+		api.RecordError(w, err)
+	}
+}
+
+// serveDownload takes the token from a form body. A browser streams the response to a form to disk,
+// whereas a script that sets the Authorization header would have to buffer the file.
+func serveDownload(w http.ResponseWriter, r *http.Request, volume api.Volume, tokens auth.TokenSource) error {
+	r.Body = http.MaxBytesReader(w, io.NopCloser(api.WrapBody(w, r)), maxFormBytes)
+	if err := r.ParseForm(); err != nil {
+		return fmt.Errorf("%w: form: %w", core.ErrInvalid, err)
+	}
+	id, secret := auth.SplitBearer(r.PostForm.Get("token"))
+	token, err := auth.Authenticate(r.Context(), tokens, id, secret)
+	if err != nil {
+		return err
+	}
+	filePath, err := core.ParsePath(r.URL.Query().Get("path"))
+	if err != nil {
+		return err
+	}
+	if err := token.Authorize(auth.Read, filePath); err != nil {
+		return err
+	}
+	return api.ServeFile(w, r, volume, filePath, func(header http.Header, _ core.File) {
+		header.Del("Content-Encoding") // the browser would decode the stored bytes
+		header.Set("Content-Type", "application/octet-stream")
+		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(string(filePath))}))
+	})
+}
