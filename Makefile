@@ -1,9 +1,16 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dedupvol/$(GOLANGCI_LINT_VERSION)/golangci-lint
+TYPESCRIPT_VERSION := 5.9.3
+PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 
 .PHONY: build
 build:
 	CGO_ENABLED=0 go build -o bin/dedupvol ./cmd/dedupvol
+
+# Requires zip and GNU tar.
+.PHONY: release
+release:
+	deploy/build-release $(PLATFORMS)
 
 .PHONY: generate
 generate:
@@ -13,10 +20,22 @@ generate:
 test:
 	go test ./...
 
+# Requires Node.js, and Chromium on PATH or in $CHROMIUM.
+.PHONY: test-browser
+test-browser: build
+	cd test/browser && npm install --no-package-lock --no-audit --no-fund && node --test
+
+# Requires promtool.
+.PHONY: test-alerts
+test-alerts:
+	promtool check rules deploy/alerts.yaml
+	promtool test rules deploy/alerts_test.yaml
+
 .PHONY: lint
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	npx --yes --package typescript@$(TYPESCRIPT_VERSION) tsc --checkJs --strict --project internal/api/statuspage
 
 $(GOLANGCI_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

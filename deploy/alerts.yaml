@@ -1,0 +1,115 @@
+# Prometheus alert rules. Scrape /-/metrics on every node, in one job for each cluster whose name
+# starts with "dedupvol". Only the control leader exports dedupvol_cluster_*, so those rules aggregate
+# by job and survive a change of leader.
+groups:
+  - name: dedupvol-P1-durable-on-two-hosts
+    rules:
+      - alert: DedupvolNodeDown
+        expr: up{job=~"dedupvol.*"} == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Restart it, or replace the host.
+      - alert: DedupvolSeveralNodesSilent
+        expr: sum by (job) (dedupvol_cluster_nodes{liveness!="alive"}) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes are silent. Content with both replicas on them is unreadable."
+          action: Bring one back, and erase no disk. Remove dead nodes whose data has been copied.
+      - alert: DedupvolRepairStalled
+        expr: dedupvol_node_repairs_queued > 0 and increase(dedupvol_node_repair_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Repairs keep failing on {{ $labels.instance }}, so some content may have one replica."
+          action: Search its log for "repair failed". Usual causes are full disks and too few hosts.
+      - alert: DedupvolSavesRefused
+        expr: >-
+          sum by (job) (rate(dedupvol_http_requests_total{status="507"}[5m])) > 0
+          or max by (job) (dedupvol_cluster_problems{code="too_few_hosts"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Saves cannot reach two hosts with free space.
+          action: Add hosts or delete files.
+      - alert: DedupvolDiskAlmostFull
+        expr: dedupvol_node_free_bytes / dedupvol_node_capacity_bytes < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+          action: Add hosts or shorten retention.
+
+  - name: dedupvol-P2-exact-bytes-or-an-error
+    rules:
+      - alert: DedupvolCorruptBlobs
+        expr: max_over_time(dedupvol_node_corrupt_blobs[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Blobs on {{ $labels.instance }} failed verification. Reads use the other replica."
+          action: Repair is automatic. Check the disk, and drain the node if this repeats.
+      - alert: DedupvolRequestsFailing
+        expr: >-
+          sum by (job) (rate(dedupvol_http_requests_total{front_end=~"native|s3|oci", status=~"5..|429"}[5m]))
+          / sum by (job) (rate(dedupvol_http_requests_total{front_end=~"native|s3|oci"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests fail or are refused."
+          action: Run `dedupvol status`, and search the logs for "request failed".
+
+  - name: dedupvol-P3-later-reads-see-a-write
+    rules:
+      - alert: DedupvolShardsUnavailable
+        expr: max by (job) (dedupvol_cluster_problems{code=~"shards_unavailable|shards_waiting"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Shards lack the voters to answer or to recover. They refuse requests rather than serve stale data.
+          action: Run `dedupvol status`, and start the hosts that it names.
+      - alert: DedupvolControlUnreachable
+        expr: count by (job) (dedupvol_node_control_reachable == 0) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes reach no control leader, so they miss revocations and host failures."
+          action: Run `dedupvol status`. Without a control leader, the rules on cluster metrics are silent.
+
+  - name: dedupvol-P4-referenced-content-stays
+    rules:
+      - alert: DedupvolContentLost
+        expr: sum by (job) (increase(dedupvol_node_repairs_without_source_total[2m])) > 0
+        # One attempt can lose a race with a delete. A real loss is retried every few seconds.
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Referenced content has no intact replica.
+          action: Run `dedupvol fsck`. Saving the same bytes at any path restores all of its paths.
+      - alert: DedupvolReclamationSuspended
+        expr: max by (job) (dedupvol_node_reclamation_suspended) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A forced recovery may have lost refs, so nothing is reclaimed.
+          action: Resolve what `dedupvol fsck` reports, then run `dedupvol recover resume`.
+
+  - name: dedupvol-P5-converges-in-ten-minutes
+    rules:
+      - alert: DedupvolCleanupFailing
+        expr: increase(dedupvol_node_maintenance_failures_total[2m]) > 0 or changes(dedupvol_node_epoch[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot resolve its pending blobs, so orphaned bytes may remain."
+          action: Search its log for "background action failed".
+      - alert: DedupvolSurplusBytes
+        # Two replicas are the norm. Raise the limit toward 3 if most bytes have 100 or more refs.
+        expr: >-
+          max by (job) (dedupvol_cluster_physical_bytes - 2.5 * dedupvol_cluster_distinct_bytes) > 2^30
+          and max by (job) (dedupvol_cluster_healthy) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A healthy cluster stores more than 2.5 bytes for each distinct byte.
+          action: Run `dedupvol fsck`, and look for orphaned blobs and surplus replicas.
