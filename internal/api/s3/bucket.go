@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"errors"
 	"maps"
 	"net/http"
@@ -32,6 +33,14 @@ func (c *call) saveMarker(target volume.Target) (core.File, error) {
 func (c *call) createBucket() error {
 	if _, err := netip.ParseAddr(c.bucket); err == nil || len(c.bucket) < 3 || len(c.bucket) > 63 || !bucketNamePattern.MatchString(c.bucket) {
 		return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters", c.bucket)
+	}
+	if c.request.ContentLength != 0 { // An upload whose URL lacks a key must not be acknowledged.
+		var configuration struct {
+			XMLName xml.Name `xml:"CreateBucketConfiguration"`
+		}
+		if err := decodeXML(c.openChecksummedPayload, &configuration); err != nil {
+			return err
+		}
 	}
 	_, err := c.saveMarker(volume.Target{Path: bucketMarkerPrefix + c.path, Precondition: core.Precondition{MustNotExist: true}})
 	if err != nil && !errors.Is(err, core.ErrPrecondition) {

@@ -44,6 +44,7 @@ func TestBucketLifecycle(t *testing.T) {
 	f.requireRefusal("NoSuchBucket", http.MethodGet, "/artifacts", "")
 	f.requireRefusal("NoSuchBucket", http.MethodGet, "/artifacts/key", "")
 	f.requireRefusal("InvalidBucketName", http.MethodPut, "/Upper_Case", "")
+	f.requireRefusal("MalformedXML", http.MethodPut, "/artifacts/", "content without a key")
 
 	f.putObject("key", nil)
 	f.requireRefusal("NoSuchKey", http.MethodGet, "/artifacts/other", "")

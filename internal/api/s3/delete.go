@@ -52,15 +52,11 @@ func (c *call) deletePath(path core.Path, header http.Header) error {
 }
 
 func (c *call) deleteObjects() error {
-	body, err := c.openChecksummedPayload()
-	if err != nil {
-		return err
-	}
 	var request struct {
 		Quiet   bool
 		Objects []objectIdentifier `xml:"Object"`
 	}
-	if err := body.decodeXML(&request); err != nil {
+	if err := decodeXML(c.openChecksummedPayload, &request); err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {

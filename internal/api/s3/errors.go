@@ -4,10 +4,15 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 )
+
+// refusedBodyTimeout bounds the time spent discarding the body of a refused request.
+const refusedBodyTimeout = 2 * time.Second
 
 // errorCode is an S3 error code and its HTTP status.
 type errorCode struct {
@@ -98,4 +103,14 @@ func (c *call) prepareError(err error) (status int, body errorResponse) {
 	api.PrepareError(c.writer, err)
 	code := classifyError(err)
 	return code.status, errorResponse{Code: code.name, Message: err.Error(), RequestID: c.writer.Header().Get(api.RequestIDHeader)}
+}
+
+func (c *call) writeError(err error) {
+	status, body := c.prepareError(err)
+	encoded, _ := xml.Marshal(body) // A struct of strings always encodes.
+	c.writer.Header().Set("Content-Type", "application/xml")
+	if mustDrain := c.respondEarly(status, xml.Header+string(encoded)); mustDrain {
+		_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(refusedBodyTimeout))
+		_, _ = io.Copy(io.Discard, c.request.Body)
+	}
 }

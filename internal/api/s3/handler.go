@@ -56,9 +56,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
 	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
 	if err := c.serve(); err != nil {
-		status, body := c.prepareError(err)
-		c.startXML(status)
-		c.encodeXML(body)
+		c.writeError(err)
 	}
 }
 

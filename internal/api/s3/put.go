@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -64,16 +65,22 @@ func (c *call) acknowledgeBody(file core.File, body *payload) {
 	if wasRead := body.err != nil; wasRead || c.request.ProtoMajor > 1 {
 		return // HTTP/2 cancels the rest of a body without closing the connection.
 	}
-	if c.request.Header["Expect"] != nil {
-		// A client that waits for "100 Continue" gets this response instead, and sends nothing.
-		// One that did not wait is still sending: closing the connection now would reset it
-		// before that client has read the response (journal/s3-body-skipping.md).
-		controller := http.NewResponseController(c.writer)
-		_ = controller.EnableFullDuplex()
-		header.Set("Content-Length", "0")
-		header.Set("Connection", "close")
-		c.writer.WriteHeader(http.StatusOK)
-		_ = controller.Flush()
-	}
+	c.respondEarly(http.StatusOK, "")
 	_, _ = io.Copy(io.Discard, body.source)
+}
+
+// respondEarly writes a whole response, and flushes it if the client may be waiting for
+// "100 Continue". net/http then closes the connection. A client that did not wait is still sending,
+// so the caller must first discard input: otherwise that client gets a reset instead of the
+// response (journal/s3-body-skipping.md).
+func (c *call) respondEarly(status int, body string) (mustDrain bool) {
+	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	controller := http.NewResponseController(c.writer)
+	if mustDrain = c.request.Header["Expect"] != nil; mustDrain {
+		_ = controller.EnableFullDuplex()
+		defer controller.Flush()
+	}
+	c.writer.WriteHeader(status)
+	_, _ = io.WriteString(c.writer, body)
+	return mustDrain
 }

@@ -19,19 +19,23 @@ const (
 )
 
 // decodeXML reads and verifies the whole body, then decodes it into document.
-func (p *payload) decodeXML(document any) error {
+func decodeXML(openBody func() (*payload, error), document any) error {
+	body, err := openBody()
+	if err != nil {
+		return err
+	}
 	errTooLong := messageTooLong.errorf("the XML body exceeds the limit of %d bytes", maxXMLSize)
-	if p.size > maxXMLSize {
+	if body.size > maxXMLSize {
 		return errTooLong
 	}
-	data, err := io.ReadAll(io.LimitReader(p, maxXMLSize+1))
+	data, err := io.ReadAll(io.LimitReader(body, maxXMLSize+1))
 	switch {
 	case err != nil:
 		return err
 	case len(data) > maxXMLSize:
 		return errTooLong
-	case !p.fingerprint.IsZero() && p.fingerprint != sha256.Sum256(data):
-		return contentHashMismatch.errorf("the XML body does not have the declared SHA-256 %s", p.fingerprint)
+	case !body.fingerprint.IsZero() && body.fingerprint != sha256.Sum256(data):
+		return contentHashMismatch.errorf("the XML body does not have the declared SHA-256 %s", body.fingerprint)
 	}
 	if err := xml.Unmarshal(data, document); err != nil {
 		return malformedXML.errorf("decode the XML body: %.200v", err)
