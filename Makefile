@@ -53,3 +53,8 @@ demo: build
 .PHONY: compare
 compare: build
 	scripts/compare.sh $(WORKLOADS)
+
+# Installs awscli and rclone with micromamba.
+.PHONY: test-s3-clients
+test-s3-clients: build
+	scripts/test-s3-clients
