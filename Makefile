@@ -58,3 +58,7 @@ compare: build
 .PHONY: test-s3-clients
 test-s3-clients: build
 	scripts/test-s3-clients
+
+.PHONY: test-registry-clients
+test-registry-clients: build
+	scripts/test-registry-clients
