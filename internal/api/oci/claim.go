@@ -31,6 +31,8 @@ const (
 	claimMarkerLifetime = 10 * time.Second
 	claimRenewalPeriod  = 400 * time.Millisecond
 	maxClaimsPerUpload  = 16
+	// commitProgressBytes is credited per period to a chunk that waits only for its fsync and commit.
+	commitProgressBytes = 1 << 20
 )
 
 // getClaimPrefix returns the prefix of the markers of this token, repository and client address.
@@ -100,19 +102,24 @@ func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) 
 	return claims, err
 }
 
-// byteCounter counts the bytes written to it.
-type byteCounter struct{ atomic.Int64 }
+// progressReader lets other goroutines observe how much of a body was read.
+type progressReader struct {
+	body      io.Reader
+	byteCount atomic.Int64
+	isDrained atomic.Bool
+}
 
-func (c *byteCounter) Write(data []byte) (int, error) {
-	c.Add(int64(len(data)))
-	return len(data), nil
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.body.Read(buffer)
+	r.byteCount.Add(int64(count))
+	r.isDrained.Store(err == io.EOF)
+	return count, err
 }
 
 // putRenewingClaims saves request.Body and meanwhile reports the upload's progress to its claims.
 func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
-	var received byteCounter
-	received.Store(u.size)
-	request.Body = io.TeeReader(request.Body, &received)
+	progress := &progressReader{body: request.Body}
+	request.Body = progress
 
 	var renewals sync.WaitGroup
 	defer renewals.Wait()
@@ -124,9 +131,13 @@ func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutReques
 			return volume.SaveResult{}, err
 		}
 		renewals.Go(func() {
+			offset := u.size
 			// A later chunk renews at once, because each may be shorter than the period.
 			for isDue := u.size > 0; isDue || core.Sleep(ctx, claimRenewalPeriod); isDue = false {
-				u.volume.RenewClaim(ctx, fingerprint, claimant, received.Load())
+				if progress.isDrained.Load() {
+					offset += commitProgressBytes
+				}
+				u.volume.RenewClaim(ctx, fingerprint, claimant, offset+progress.byteCount.Load())
 			}
 		})
 	}
