@@ -86,7 +86,8 @@ func (s *Service) runPeerSyncs(ctx context.Context) {
 		if s.leader.Load() == 0 {
 			err = s.syncFromPeers(ctx)
 		}
-		if s.syncedAt.Load() != nil {
+		// The first node of a new cluster may answer before it has published the control shard.
+		if _, isKnown := s.mirror.shards.Lookup(shard.Control, ""); isKnown && s.syncedAt.Load() != nil {
 			delay = s.heartbeatInterval
 		} else if delay = min(2*delay+minRetryDelay, maxRetryDelay); delay == maxRetryDelay {
 			warning.Do(func() { s.config.Logger.Warn("no member of a cluster is reachable", "error", err) })
