@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -91,8 +92,11 @@ func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buff
 			block.release()
 		}
 	}()
+	// net/http cancels ctx before a failed read of a body returns, so readErr may not be its cause.
+	var readErr error
 	for !source.isAtEnd && ctx.Err() == nil {
 		if block, err := source.readBlock(); err != nil {
+			readErr = err
 			cancel(err)
 		} else if len(block.data) > 0 {
 			blocks <- block
@@ -103,7 +107,7 @@ func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buff
 	close(blocks)
 	<-hashed
 	u.fingerprint, u.size = core.Fingerprint(digest.Sum(nil)), source.size
-	return context.Cause(ctx)
+	return cmp.Or(readErr, context.Cause(ctx))
 }
 
 // appendBlock queues block on every session. It drops the sessions that have failed or stalled,
