@@ -89,12 +89,13 @@ func (e sourceError) Unwrap() error { return e.error }
 // uploadBody reads a large body for one attempt. After Close it no longer touches the caller's
 // source, even if the transport is still running.
 type uploadBody struct {
-	mutex       sync.Mutex
-	section     *io.SectionReader
-	offset      int64
-	onProgress  func(int64)
-	hasProgress atomic.Bool
-	failure     atomic.Pointer[sourceError]
+	mutex      sync.Mutex
+	section    *io.SectionReader
+	offset     int64
+	onProgress func(int64)
+	// newOffset is offset if it has advanced since the exchange last reset this field, or else zero.
+	newOffset atomic.Int64
+	failure   atomic.Pointer[sourceError]
 }
 
 func (b *uploadBody) Read(buffer []byte) (int, error) {
@@ -105,7 +106,7 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.section.ReadAt(buffer, b.offset)
 	b.offset += int64(count)
-	b.hasProgress.Store(true)
+	b.newOffset.Store(b.offset)
 	if b.onProgress != nil {
 		b.onProgress(b.offset)
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -58,8 +59,8 @@ func decodeError(response *http.Response, body []byte) *Error {
 	failure := &Error{}
 	if json.Unmarshal(body, failure) != nil || failure.Code == "" {
 		failure.Message = fmt.Sprintf("%s answered %s", response.Request.URL.Host, response.Status)
-		if response.Request.Method == http.MethodHead {
-			failure.Code = codesByStatus[response.StatusCode]
+		if code, ok := codesByStatus[response.StatusCode]; ok && response.Request.Method == http.MethodHead {
+			failure.Code, failure.Message = code, strings.ReplaceAll(code, "_", " ")
 		}
 	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))

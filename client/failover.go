@@ -17,7 +17,6 @@ const (
 	minHedgeDelay        = 500 * time.Millisecond
 	maxPendingAttempts   = 3
 	maxImmediateAttempts = 4
-	maxUploadAttempts    = 10
 	// stallTimeout exceeds the 15 s in which a node fails a request that makes no progress.
 	stallTimeout = 20 * time.Second
 )
@@ -32,6 +31,7 @@ type exchange struct {
 	lastProgress time.Time
 	// lastActivity is the later of the last attempt's start and the last uploaded byte.
 	lastActivity time.Time
+	firstFailure time.Time
 	lastError    error
 }
 
@@ -112,14 +112,26 @@ func (e *exchange) isRepeatable() bool {
 	return e.call.write != nil || e.call.method == http.MethodGet || e.call.method == http.MethodHead
 }
 
-// collectProgress reports whether any attempt has uploaded bytes since the last call.
-func (e *exchange) collectProgress() (hasProgress bool) {
+// collectProgress reports whether any attempt has uploaded bytes since the last call. If several
+// have, a hedge was needless, and only the one that is furthest ahead keeps the bandwidth.
+func (e *exchange) collectProgress() bool {
+	var leader *attempt
+	var leaderOffset int64
 	for _, a := range e.attempts {
-		if a.upload.hasProgress.Swap(false) && a.isPending {
-			hasProgress, e.lastProgress, e.lastActivity = true, time.Now(), time.Now()
+		offset := a.upload.newOffset.Swap(0)
+		if offset == 0 || !a.isPending {
+			continue
+		}
+		e.lastProgress, e.lastActivity = time.Now(), time.Now()
+		trailing := a
+		if offset > leaderOffset {
+			trailing, leader, leaderOffset = leader, a, offset
+		}
+		if trailing != nil {
+			trailing.cancel()
 		}
 	}
-	return hasProgress
+	return leader != nil
 }
 
 // finishAttempt records the result of a and reports whether it is final.
@@ -139,8 +151,9 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 			a.err = markOutcomeUnknown(a.err)
 			return true
 		}
-		// Uploaded bytes count as progress, so only a count ends an upload that always fails late.
-		return e.call.section != nil && len(e.attempts) >= maxUploadAttempts && mayHaveApplied
+		// Attempts that progress and then fail would never trip the timeout on progress.
+		e.firstFailure = cmp.Or(e.firstFailure, time.Now())
+		return len(e.attempts) >= maxImmediateAttempts && time.Since(e.firstFailure) >= e.client.retryTimeout
 	}
 	for _, overtaken := range e.attempts[:slices.Index(e.attempts, a)] {
 		if overtaken.isPending {

@@ -26,7 +26,7 @@ func newGetCommand() *cli.Command {
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
 		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
 		Flags:       newTransferFlags("read everything under PATH/ into the directory LOCAL"),
-		Before:      requireArguments, Action: withClient(runGet),
+		Before:      requireArguments, Action: withSourcePath(runGet),
 	}
 }
 
@@ -85,6 +85,9 @@ func writeLocalFile(local string, reader *client.Reader, counters *progress) err
 // getTree writes only through an os.Root, so no stored path or symbolic link leads outside
 // directory. It creates symbolic links last, so that none redirects a file of the same tree.
 func getTree(ctx context.Context, command *cli.Command, worker transferWorker, prefix, directory string) error {
+	if err := checkTree(ctx, worker.remote, prefix); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return err
 	}

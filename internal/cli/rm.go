@@ -13,7 +13,7 @@ func newRemoveCommand() *cli.Command {
 	return &cli.Command{
 		Name: "rm", Usage: "delete a file or a directory tree", ArgsUsage: "PATH",
 		Flags:  newTransferFlags("also delete everything under PATH/"),
-		Before: requireArguments, Action: withClient(runRemove),
+		Before: requireArguments, Action: withSourcePath(runRemove),
 	}
 }
 

@@ -34,8 +34,8 @@ func Main() int {
 func newRootCommand() *cli.Command {
 	root := &cli.Command{
 		Name: "dedupvol", Usage: "a distributed, deduplicating file volume", Version: getVersion(),
-		EnableShellCompletion: true, Suggest: true,
-		Flags: newConnectionFlags(),
+		EnableShellCompletion: true,
+		Flags:                 newConnectionFlags(),
 		Commands: slices.Concat(
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
 			newAdminCommands(),
@@ -46,12 +46,23 @@ func newRootCommand() *cli.Command {
 	}
 	_ = root.Walk(func(command *cli.Command) error {
 		command.HideHelpCommand = len(command.Commands) == 0 // "help" is a valid path.
+		if command.Action == nil {
+			command.Action = showCommands
+		}
 		command.OnUsageError = func(_ context.Context, command *cli.Command, err error, _ bool) error {
 			return fmt.Errorf("%w; see %s --help", err, command.FullName())
 		}
 		return nil
 	})
 	return root
+}
+
+// showCommands is the action of a command that only groups others.
+func showCommands(_ context.Context, command *cli.Command) error {
+	if command.Args().Present() {
+		return fmt.Errorf("unknown command %q; see %s --help", command.Args().First(), command.FullName())
+	}
+	return cli.ShowSubcommandHelp(command)
 }
 
 func getVersion() string {

@@ -63,6 +63,25 @@ func listTree(ctx context.Context, remote *client.Client, prefix string) iter.Se
 	}
 }
 
+// checkTree returns client.ErrNotFound unless there is a file under prefix.
+func checkTree(ctx context.Context, remote *client.Client, prefix string) (err error) {
+	for _, err = range listTree(ctx, remote, prefix) {
+		break
+	}
+	return err
+}
+
+// withSourcePath is withClient for an action whose first argument must be a file unless -r is set.
+func withSourcePath(action func(context.Context, *cli.Command, *client.Client) error) cli.ActionFunc {
+	return withClient(func(ctx context.Context, command *cli.Command, remote *client.Client) error {
+		path, err := command.Args().First(), action(ctx, command, remote)
+		if errors.Is(err, client.ErrNotFound) && !command.Bool("recursive") && checkTree(ctx, remote, formatDirectoryPrefix(path)) == nil {
+			return fmt.Errorf("%q is a directory; use -r", path)
+		}
+		return err
+	})
+}
+
 // transferWorker is one of the goroutines of a recursive command. It owns a batch of small writes.
 type transferWorker struct {
 	remote   *client.Client

@@ -16,7 +16,7 @@ var storedMetadataPrefix = strings.ToLower(wire.MetadataPrefix)
 
 // buildAttributes accepts only names and values that a read can return unchanged, in headers and in JSON.
 func buildAttributes(contentType string, metadata map[string]string) (core.Attributes, error) {
-	attributes, size := core.Attributes{ContentType: contentType}, len(contentType)
+	attributes := core.Attributes{ContentType: contentType}
 	if !isHeaderText(contentType) {
 		return attributes, fmt.Errorf("%w: content type %.80q is not a valid header value", core.ErrInvalid, contentType)
 	}
@@ -27,12 +27,7 @@ func buildAttributes(contentType string, metadata map[string]string) (core.Attri
 		if !httpguts.ValidHeaderFieldName(name) || !isHeaderText(value) {
 			return attributes, fmt.Errorf("%w: metadata %.80q: %.80q is not a valid header", core.ErrInvalid, name, value)
 		}
-		key := storedMetadataPrefix + strings.ToLower(name)
-		attributes.Metadata[key] = value
-		size += len(key) + len(value)
-	}
-	if size > core.MaxAttributesSize {
-		return attributes, fmt.Errorf("%w: content type and metadata have %d bytes, the limit is %d", core.ErrTooLarge, size, core.MaxAttributesSize)
+		attributes.Metadata[storedMetadataPrefix+strings.ToLower(name)] = value
 	}
 	return attributes, nil
 }
