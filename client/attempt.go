@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -69,16 +68,12 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 		return fmt.Errorf("%s: %w", a.endpoint.url, err)
 	}
 	if !isSuccess {
-		err = decodeError(a.response, a.data)
-	} else if call.checkReply != nil {
-		err = call.checkReply(a.data)
+		return decodeError(a.response, a.data)
 	}
-	if errors.Is(err, errKeyExpired) {
-		if date, err := http.ParseTime(a.response.Header.Get("Date")); err == nil {
-			c.clockOffset.Store(int64(time.Until(date)))
-		}
+	if call.checkReply != nil {
+		return call.checkReply(a.data)
 	}
-	return err
+	return nil
 }
 
 // sourceError is a failure of the caller's input, which no other endpoint would cure.

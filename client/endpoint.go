@@ -88,6 +88,11 @@ func (c *Client) selectEndpoint(attempts []*attempt) *endpoint {
 	return best
 }
 
+// countEndpoints returns the number of seeds or of discovered nodes, whichever is greater.
+func (c *Client) countEndpoints() int {
+	return max(len(c.seeds), len(slices.Concat(*c.tiers.Load()...))-len(c.seeds))
+}
+
 // probeEndpoint reports whether target is ready. Concurrent callers share a probe and its result.
 func (c *Client) probeEndpoint(target *endpoint) <-chan singleflight.Result {
 	return target.probes.DoChan("", func() (any, error) {

@@ -69,10 +69,11 @@ func decodeError(response *http.Response, body []byte) *Error {
 	return failure
 }
 
-// isRetryable reports whether another attempt can succeed after err.
+// isRetryable reports whether another attempt can succeed after err. A node with a wrong clock
+// refuses a valid key.
 func isRetryable(err error) bool {
 	if failure, ok := errors.AsType[*Error](err); ok {
-		return failure.Status == http.StatusTooManyRequests ||
+		return failure.Status == http.StatusTooManyRequests || errors.Is(err, errKeyExpired) ||
 			failure.Status >= http.StatusInternalServerError && failure.Status != http.StatusInsufficientStorage && failure.Code != "corrupt"
 	}
 	_, isSourceError := errors.AsType[sourceError](err)

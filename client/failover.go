@@ -80,7 +80,7 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 				e.startAttempt(ctx)
 			}
 		}
-		timer.Reset(c.getHedgeDelay())
+		timer.Reset(c.getHedgeDelay() * time.Duration(max(e.pendingCount, 1)))
 	}
 }
 
@@ -145,7 +145,11 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 	if mayHaveApplied && e.call.write != nil {
 		e.call.write.mayHaveApplied = true
 	}
-	if a.err != nil && isRetryable(a.err) {
+	if errors.Is(a.err, errKeyExpired) && e.isKeyRefusedByMajority() {
+		if date, err := http.ParseTime(a.response.Header.Get("Date")); err == nil {
+			e.client.clockOffset.Store(int64(time.Until(date)))
+		}
+	} else if a.err != nil && isRetryable(a.err) {
 		a.endpoint.startQuarantine()
 		if mayHaveApplied && !e.isRepeatable() {
 			a.err = markOutcomeUnknown(a.err)
@@ -161,18 +165,31 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 		}
 	}
 	a.endpoint.quarantineEnd.Store(nil)
+	if a.err == nil {
+		a.endpoint.lastReady.Store(new(time.Now())) // A busy node that answers needs no probe.
+	}
 	if mean := e.client.meanLatency.Load(); !e.call.isLong {
 		e.client.meanLatency.Store(mean + (int64(time.Since(a.start))-mean)/16) // A lost update is harmless.
 	}
 	return true
 }
 
+// isKeyRefusedByMajority tells a wrong expiry from a wrong clock on a few nodes.
+func (e *exchange) isKeyRefusedByMajority() bool {
+	refusers := map[*endpoint]bool{}
+	for _, a := range e.attempts {
+		if !a.isPending && errors.Is(a.err, errKeyExpired) {
+			refusers[a.endpoint] = true
+		}
+	}
+	return len(refusers) > min(e.client.countEndpoints(), maxImmediateAttempts)/2
+}
+
 // computeRetryDelay moves on at once for the first few endpoints, because a 503 or a broken
 // connection concerns one node. After that, and after any 429, it backs off and honors Retry-After.
 func (e *exchange) computeRetryDelay() time.Duration {
 	failure, isResponse := errors.AsType[*Error](e.lastError)
-	endpointCount := max(len(e.client.seeds), len(slices.Concat(*e.client.tiers.Load()...))-len(e.client.seeds))
-	if len(e.attempts) < min(endpointCount, maxImmediateAttempts) && (!isResponse || failure.Status != http.StatusTooManyRequests) {
+	if len(e.attempts) < min(e.client.countEndpoints(), maxImmediateAttempts) && (!isResponse || failure.Status != http.StatusTooManyRequests) {
 		return 0
 	}
 	delay := 10 * time.Millisecond << min(len(e.attempts), 6)

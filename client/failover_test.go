@@ -142,3 +142,30 @@ func TestDiscoveryPrefersZone(t *testing.T) {
 	c.selectEndpoint(nil).startQuarantine()
 	require.Equal(t, far, c.selectEndpoint(nil).url)
 }
+
+func TestNodeWithWrongClockIsSkipped(t *testing.T) {
+	skewed := startMock(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+		respondWith(400, `{"code":"key_expired"}`)(w, r)
+	})
+	c := newTestClient(t, "", skewed, startMock(t, respondWith(204, "")))
+	require.NoError(t, c.Delete(t.Context(), "a", nil))
+	require.Zero(t, c.clockOffset.Load())
+}
+
+func TestBatchRepeatsOnlyUnfinishedWrites(t *testing.T) {
+	c := newTestClient(t, "", startMock(t, func(w http.ResponseWriter, r *http.Request) {
+		results := `[{"status":204},{"status":503,"code":"unavailable"},{"status":404,"code":"not_found"}]`
+		if body, _ := io.ReadAll(r.Body); bytes.Count(body, []byte("\n")) == 1 && bytes.HasSuffix(body, []byte("data")) {
+			results = `[{"status":201,"size":4}]`
+		}
+		_, _ = io.WriteString(w, `{"results":`+results+`}`)
+	}))
+	var batch Batch
+	batch.Delete("a")
+	batch.Put("b", []byte("data"), "", nil)
+	batch.Delete("c")
+	results, err := c.ApplyBatch(t.Context(), &batch)
+	require.ErrorIs(t, err, ErrNotFound)
+	require.Equal(t, []BatchResult{{}, {SaveResult: SaveResult{File: File{Size: 4}}}, {Err: err}}, results)
+}
