@@ -67,7 +67,7 @@ func (s state) listSuccessors(operation *Operation, isFirstWrite bool) (successo
 	if operation.Outcome == Unknown {
 		return []any{state{s.value, append(slices.Clip(s.pending), operation.Request)}}
 	}
-	if next, outcome := operation.applyTo(s.value); outcome == operation.Outcome && (operation.Kind != Get || operation.Observed == s.value) {
+	if next, outcome := operation.applyTo(s.value); outcome == operation.Outcome && (operation.Kind != Get || outcome == NotFound || operation.Observed == s.value) {
 		return []any{state{next, s.pending}}
 	}
 	for index, write := range s.pending {
