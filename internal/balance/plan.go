@@ -61,7 +61,7 @@ func (s *situation) planAction() action {
 		}
 	}
 	if len(learners) > 0 {
-		return s.planLearner(learners[0])
+		return s.planLearner(learners[0], voters)
 	}
 	target := s.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
@@ -86,9 +86,14 @@ func (s *situation) planAction() action {
 	return action{}
 }
 
-func (s *situation) planLearner(learner core.Member) action {
+func (s *situation) planLearner(learner core.Member, voters []core.Member) action {
 	switch {
 	case s.isCurrent[learner.ID] && learner.Role == core.Active:
+		// A promotion may enlarge the quorum. Beside a voter that never returns, the shard would
+		// then not survive the loss of the new one.
+		if index := slices.IndexFunc(voters, func(voter core.Member) bool { return voter.Role == core.Removed && !s.isCurrent[voter.ID] }); index >= 0 {
+			return action{operation: removeReplica, node: voters[index].ID}
+		}
 		return action{operation: promoteLearner, node: learner.ID}
 	case s.isLearnerStuck || !learner.AcceptsReplicas():
 		return action{operation: removeReplica, node: learner.ID}
@@ -113,18 +118,22 @@ func (s *situation) planRemoval(voters []core.Member) action {
 
 // computeVoterTarget never returns less than 2, because a shard with one voter takes no writes. A
 // shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
+// Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
 func (s *situation) computeVoterTarget(voterCount int) int {
-	var usable []core.Member
+	var usable, active []core.Member
 	for _, member := range s.members {
 		if !member.NeedsReplacement() {
 			usable = append(usable, member)
+		}
+		if member.Role == core.Active {
+			active = append(active, member)
 		}
 	}
 	hostCount, target := CountHosts(usable), SmallClusterVoters
 	if hostCount >= s.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*s.largeClusterHosts) {
 		target = largeClusterVoters
 	}
-	return max(min(target, hostCount), 2)
+	return max(min(target, hostCount), min(SmallClusterVoters, CountHosts(active)), 2)
 }
 
 // chooseCandidate returns the best node for a new replica, on a host that none of voters is on.

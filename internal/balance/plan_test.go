@@ -37,6 +37,8 @@ func parseSituation(t *testing.T, text string) *situation {
 				s.isCurrent[id], s.isLearnerStuck = false, name == "stuck"
 			case "draining":
 				member.Role = core.Draining
+			case "removed":
+				member.Role, s.isCurrent[id] = core.Removed, false
 			case "loaded":
 				s.replicaCounts[id]++
 			case "leading":
@@ -80,7 +82,10 @@ func TestPlanAction(t *testing.T) {
 		"voter, voter, voter dead, spare host=3":    {addLearner, 4, false},
 		"voter, voter, voter dead, spare suspect":   {},
 		"voter, voter, voter dead, voter":           {removeReplica, 3, false},
-		"voter, voter, voter dead":                  {removeReplica, 3, false},
+		"voter, voter, voter dead":                  {},
+		"voter, voter, voter dead draining":         {removeReplica, 3, false},
+		"voter, voter, voter dead, learner":         {promoteLearner, 4, false},
+		"voter, voter, voter removed, learner":      {removeReplica, 3, false},
 		"voter, voter lagging, voter draining":      {operation: wait},
 		"voter, voter, voter host=2, spare":         {addLearner, 4, false},
 		"voter, voter, voter host=2 loaded, voter":  {removeReplica, 3, false},
