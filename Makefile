@@ -19,6 +19,7 @@ generate:
 .PHONY: test
 test:
 	go test ./...
+	$(MAKE) simulate
 
 # Requires Node.js, and Chromium on PATH or in $CHROMIUM.
 .PHONY: test-browser
@@ -62,3 +63,16 @@ test-s3-clients: build
 .PHONY: test-registry-clients
 test-registry-clients: build
 	scripts/test-registry-clients
+
+# See docs/simulation.md.
+SIMULATE := go run ./internal/simulation/simulate -first $(or $(SEED),1)
+
+.PHONY: simulate replay mutations
+simulate:
+	$(SIMULATE) -seeds $(or $(SEEDS),300)
+
+replay:
+	$(SIMULATE) -replay -log-level $(or $(LOG_LEVEL),info) -mutations '$(MUTATION)'
+
+mutations:
+	$(SIMULATE) -seeds $(or $(SEEDS),5000) -mutations '$(or $(MUTATION),.)'

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// Every replayInterval-th seed runs again with its full log, and must give the same trace hash.
+	replayInterval = 20
+	silentLevel    = slog.LevelError + 1
+)
+
+var verdictPattern = regexp.MustCompile(`(?m)^(passed|violation|panic|fatal error|SIGQUIT): .{0,300}`)
+
+func newWorker(seed uint64, mutation string, level slog.Level) *exec.Cmd {
+	worker := exec.Command(os.Args[0], "-worker", fmt.Sprint("-first=", seed), fmt.Sprint("-log-level=", level))
+	worker.Env = []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", mutationVariable + "=" + mutation}
+	return worker
+}
+
+type result struct {
+	output, verdict string
+	hasPassed       bool
+	cpuTime         time.Duration
+}
+
+func runSeed(seed uint64, mutation string, level slog.Level) (r result) {
+	var output bytes.Buffer
+	worker := newWorker(seed, mutation, level)
+	worker.Stdout, worker.Stderr = &output, &output
+	err := worker.Start()
+	if err == nil {
+		defer time.AfterFunc(*timeout, func() { _ = worker.Process.Signal(syscall.SIGQUIT) }).Stop()
+		err = worker.Wait()
+		r.cpuTime = worker.ProcessState.UserTime() + worker.ProcessState.SystemTime()
+	}
+	r.output, r.hasPassed = output.String(), err == nil
+	r.verdict = cmp.Or(verdictPattern.FindString(r.output), fmt.Sprint(err))
+	return r
+}
+
+// visitSeeds runs the seeds on all cores. It calls visit for one result at a time, and starts no
+// further seed once that has returned false.
+func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	nextSeed, endSeed := *firstSeed, *firstSeed+*seedCount
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			for nextSeed < endSeed {
+				seed := nextSeed
+				nextSeed++
+				mu.Unlock()
+				r := runSeed(seed, mutation, silentLevel)
+				if mutation == "" && r.hasPassed && seed%replayInterval == 0 && runSeed(seed, "", slog.LevelDebug).verdict != r.verdict {
+					r.hasPassed, r.verdict = false, "a second run gave another trace"
+				}
+				mu.Lock()
+				if !visit(seed, r) {
+					endSeed = 0
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// minSeedsForCoverage is the number of seeds from which every mark of marks.patch must be reached.
+const minSeedsForCoverage = 200
+
+func runSeeds() (err error) {
+	markCounts, failureCount := map[string]int{}, 0
+	for _, name := range listMarks(marksPatch) {
+		markCounts[name] = 0
+	}
+	var cpuTime time.Duration
+	visitSeeds("", func(seed uint64, r result) bool {
+		cpuTime += r.cpuTime
+		for _, name := range listMarks(r.output) {
+			markCounts[name]++
+		}
+		if !r.hasPassed {
+			failureCount++
+			fmt.Printf("seed %d: %s\n", seed, r.verdict)
+			err = fmt.Errorf("replay a failure with: make replay SEED=%d", seed)
+		}
+		return true
+	})
+	for _, name := range slices.Sorted(maps.Keys(markCounts)) {
+		fmt.Printf("%9d  %s\n", markCounts[name], name)
+		if markCounts[name] == 0 && *seedCount >= minSeedsForCoverage {
+			err = errors.Join(err, fmt.Errorf("no seed reached %q", name))
+		}
+	}
+	fmt.Printf("%d of %d seeds failed; %.2f s of CPU per seed\n", failureCount, *seedCount, cpuTime.Seconds()/float64(*seedCount))
+	return err
+}
+
+func runMutations() (err error) {
+	pattern, err := regexp.Compile(*mutations)
+	if err != nil {
+		return err
+	}
+	selected := slices.DeleteFunc(listMutations(), func(m mutation) bool { return !pattern.MatchString(m.name) })
+	if len(selected) == 0 {
+		return fmt.Errorf("no mutation matches %q", pattern)
+	}
+	for _, m := range selected {
+		failures := map[uint64]string{}
+		visitSeeds(m.name, func(seed uint64, r result) bool {
+			// A seed that also fails without the mutation shows nothing about it.
+			if !r.hasPassed && verdictPattern.MatchString(r.verdict) && runSeed(seed, "", silentLevel).hasPassed {
+				failures[seed] = r.verdict
+			}
+			return len(failures) == 0
+		})
+		if len(failures) == 0 {
+			err = errors.Join(err, fmt.Errorf("mutation %s survived %d seeds", m.name, *seedCount))
+			continue
+		}
+		seed := slices.Min(slices.Collect(maps.Keys(failures)))
+		fmt.Printf("%-36s seed %-6d %.110s\n", m.name, seed, failures[seed])
+	}
+	return err
+}
