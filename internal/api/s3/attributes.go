@@ -104,6 +104,16 @@ func (c *call) parsePrecondition() (core.Precondition, error) {
 	return api.ParsePrecondition(c.request.Header), err
 }
 
+// refinePreconditionError reports a failed If-Match on an absent key as NoSuchKey, as S3 does.
+func (c *call) refinePreconditionError(err error) error {
+	if err != nil && classifyError(err) == preconditionFailed && c.request.Header["If-Match"] != nil {
+		if _, statErr := c.Volume.Stat(c.ctx, c.path); errors.Is(statErr, core.ErrNotFound) {
+			return statErr
+		}
+	}
+	return err
+}
+
 func ignoreNotFound(err error) error {
 	if errors.Is(err, core.ErrNotFound) {
 		return nil

@@ -41,8 +41,9 @@ func (c *call) amendObjectHeader(header http.Header, file core.File) {
 			header.Del(key)
 			header[key] = []string{value}
 		case strings.HasPrefix(key, "x-amz-checksum-"):
-			// Clients compare a checksum with the bytes received, so a range must have none.
-			if strings.EqualFold(c.request.Header.Get(checksumModeHeader), "ENABLED") && header["Content-Range"] == nil {
+			// Clients compare a checksum with the bytes received, so a 206 or a 304 must have none.
+			isRequested := strings.EqualFold(c.request.Header.Get(checksumModeHeader), "ENABLED")
+			if isRequested && header["Content-Range"] == nil && api.CheckReadConditions(c.request.Header, &file) == nil {
 				header.Set(checksumTypeHeader, getChecksumType(value))
 			} else {
 				header.Del(key)

@@ -82,7 +82,7 @@ func (c *call) serve() (err error) {
 	if err := c.authorize(selected); err != nil {
 		return err
 	}
-	return selected.serve(c)
+	return c.refinePreconditionError(selected.serve(c))
 }
 
 // moveQueryHeaders restores the x-amz-* headers that a presigned URL carries as parameters.

@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/auth"
@@ -121,6 +123,10 @@ func TestMetadataRangesAndCopies(t *testing.T) {
 	require.Equal(t, "234", string(f.readAll(partial.Body)))
 	require.Equal(t, "a/b", *partial.ContentType)
 	require.Nil(t, partial.ChecksumCRC32)
+	_, err = f.client.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: new(bucket), Key: new("source"), IfNoneMatch: partial.ETag})
+	f.requireCode("NotModified", err)
+	notModified, _ := errors.AsType[*smithyhttp.ResponseError](err)
+	require.NotContains(t, notModified.Response.Header, "X-Amz-Checksum-Crc32")
 	f.requireRefusal("InvalidRange", http.MethodGet, "/artifacts/source", "", "Range", "bytes=10-")
 
 	copyInput := &sdk.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new("artifacts/source"), Metadata: map[string]string{"new": "1"}}
@@ -162,6 +168,7 @@ func TestConditionsAcceptBothETagForms(t *testing.T) {
 		requireStatus(http.StatusPreconditionFailed, http.MethodPut, "/artifacts/copy", "X-Amz-Copy-Source", "artifacts/key", "X-Amz-Copy-Source-If-None-Match", etag)
 		requireStatus(http.StatusPreconditionFailed, http.MethodDelete, "/artifacts/key", "If-Match", `"other"`)
 		requireStatus(http.StatusNoContent, http.MethodDelete, "/artifacts/key", "If-Match", etag)
+		requireStatus(http.StatusNotFound, http.MethodPut, "/artifacts/key", "If-Match", etag)
 		f.requireAbsent("key")
 	}
 }

@@ -137,8 +137,9 @@ func FuzzSignedChunks(f *testing.F) {
 	f.Add(original)
 	f.Add(bytes.Replace(original, []byte(content), []byte("CONTENT"), 1))
 	f.Add(bytes.Replace(original, []byte(trailerValue), []byte("BAAAAA=="), 1))
-	f.Add(original[bytes.Index(original, []byte("0;")):])
-	f.Add(original[:bytes.Index(original, []byte("0;"))])
+	firstChunk, _, _ := bytes.Cut(original, []byte("0;"))
+	f.Add(firstChunk)
+	f.Add(original[len(firstChunk):])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reader := newChunkedReader(bytes.NewReader(encoded), new(authenticated.chain), trailerName)
 		if decoded, err := io.ReadAll(reader); err == nil || bytes.Equal(encoded, original) {
