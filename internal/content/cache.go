@@ -18,6 +18,9 @@ const (
 	cacheExpiryInterval = time.Minute
 	// cacheEntryOverhead approximates the memory of an entry beyond its data.
 	cacheEntryOverhead = 320
+	// A file that exceeds the cache would evict its own first blocks, so only readers that are close
+	// to each other gain. It keeps a window of this fraction of the cache behind each reader.
+	cacheWindowDivisor = 4
 )
 
 type blockKey struct {
@@ -66,6 +69,9 @@ func newBlockCache(capacity int64) *blockCache {
 // fetchCachedBlock is fetchBlock through the cache.
 func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, error) {
 	cache, key := f.service.cache, blockKey{fingerprint: f.layout.Fingerprint, size: f.layout.Size, index: index}
+	if key.size > cache.capacity {
+		cache.evictBlock(blockKey{key.fingerprint, key.size, index - cache.capacity/cacheWindowDivisor/f.layout.BlockSize})
+	}
 	block, isLeader := cache.lookUpBlock(ctx, key, true)
 	if block != nil {
 		return block, nil
@@ -98,6 +104,12 @@ func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey, canLead bool
 	case <-ctx.Done():
 		return nil, false
 	}
+}
+
+func (c *blockCache) evictBlock(key blockKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries.Remove(key)
 }
 
 // shareFlight makes the fetch in progress, if any, cache its block.

@@ -98,6 +98,18 @@ func TestCacheKeepsHotContentThroughScan(t *testing.T) {
 	})
 }
 
+func TestHotFileLargerThanCacheUsesOnlyAWindow(t *testing.T) {
+	runWithCluster(t, 6, func(t *testing.T, c *testCluster) {
+		content, maxSize := c.saveData(c.generateData(3*testCacheBytes)), int64(0)
+		for _, node := range c.nodes {
+			require.NoError(t, node.verifyRead(content))
+			maxSize = max(maxSize, node.cache.size)
+		}
+		require.Positive(t, maxSize)
+		require.Less(t, maxSize, int64(testCacheBytes/3))
+	})
+}
+
 func TestPullStormSpreadsOverPeers(t *testing.T) {
 	for _, window := range []time.Duration{time.Microsecond, time.Second, time.Minute} {
 		runWithCluster(t, 100, func(t *testing.T, c *testCluster) {
