@@ -28,6 +28,9 @@ const (
 	maxHeaderBytes  = 64 << 10
 )
 
+// openNode is replaced in the binary that the fault tests build.
+var openNode = node.Open
+
 // Config configures Run.
 type Config struct {
 	// Node lacks its FS, Transport, Clock and OnFatal, and may lack its Address and Endpoint.
@@ -71,7 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		logger.Error("fatal storage error", "error", err)
 		os.Exit(1)
 	}
-	local, err := node.Open(config.Node)
+	local, err := openNode(config.Node)
 	if err != nil {
 		return err
 	}
