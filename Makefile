@@ -32,6 +32,19 @@ test-alerts:
 	promtool check rules deploy/alerts.yaml
 	promtool test rules deploy/alerts_test.yaml
 
+.PHONY: acceptance
+acceptance:
+	go test ./test/acceptance -v -count=1 -timeout 30m -full
+
+# Example: make soak SOAK_FLAGS='-seed 41 -parallel 2'
+.PHONY: soak
+soak:
+	go test ./test/faults -v -count=1 -timeout 0 -run TestSoak -soak-faults 1000 $(SOAK_FLAGS)
+
+.PHONY: measure-faults
+measure-faults:
+	go test ./test/faults -run '^$$' -bench . -benchtime 1x -count 3 -timeout 0
+
 .PHONY: lint
 lint: $(GOLANGCI_LINT)
 	go vet ./...

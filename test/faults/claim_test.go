@@ -1,0 +1,113 @@
+package faults_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+)
+
+const waiterCount = 40
+
+// heldClaim is new content whose claim holder has sent its first bytes.
+type heldClaim struct {
+	t                        testing.TB
+	cluster                  *testcluster.Cluster
+	name                     string
+	content                  []byte
+	holder                   *upload
+	coordinator, indexLeader *testcluster.Node
+}
+
+func takeClaim(t testing.TB, cluster *testcluster.Cluster, name string, size int) *heldClaim {
+	c := &heldClaim{t: t, cluster: cluster, name: name, content: testcluster.GenerateContent(name, size)}
+	fingerprint := testcluster.HashContent(c.content)
+	c.indexLeader = findLeader(t, cluster, shard.Index, string(fingerprint[:]))
+	c.coordinator = cluster.ListRunningNodes(c.indexLeader)[0]
+	// The node asks for the body only once it has the claim.
+	c.holder = startUpload(t, c.coordinator, name+"/holder", c.content, testcluster.ChecksumHeader, fingerprint.String(), "Expect", "100-continue")
+	require.NoError(t, c.holder.sendBytes(1<<20))
+	return c
+}
+
+// startWaiters saves the content digest-first through the nodes that no test fails.
+func (c *heldClaim) startWaiters() (wait func() (uploadCount int64)) {
+	nodes, fingerprint := c.cluster.ListRunningNodes(c.coordinator, c.indexLeader), testcluster.HashContent(c.content)
+	var uploadCount atomic.Int64
+	result := runInBackground(func() error {
+		return testcluster.RunParallel(waiterCount, waiterCount, func(index int) error {
+			isUploaded, err := nodes[index%len(nodes)].PutDigestFirst(c.t.Context(), fmt.Sprint(c.name, "/", index), fingerprint, c.content)
+			if isUploaded {
+				uploadCount.Add(1)
+			}
+			return err
+		})
+	})
+	return func() int64 {
+		require.NoError(c.t, <-result, c.name)
+		return uploadCount.Load()
+	}
+}
+
+func TestWaitersReplaceFailedClaimHolder(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	var contents [][]byte
+	for name, failHolder := range map[string]func(*heldClaim){
+		"dead-agent":       func(c *heldClaim) { c.holder.closeConnection() },
+		"dead-coordinator": func(c *heldClaim) { c.coordinator.Kill() },
+		"stalled":          func(*heldClaim) {},
+		"trickling": func(c *heldClaim) {
+			go func() {
+				for c.holder.sendBytes(4<<10) == nil {
+					core.Sleep(t.Context(), 200*time.Millisecond)
+				}
+			}()
+		},
+		"wrong-hash": func(c *heldClaim) {
+			c.holder.remaining.Reset(make([]byte, c.holder.remaining.Len()))
+			require.ErrorContains(t, c.holder.finishBody(), "hash_mismatch")
+		},
+	} {
+		claim := takeClaim(t, cluster, name, 4<<20)
+		start, wait := time.Now(), claim.startWaiters()
+		time.Sleep(300 * time.Millisecond)
+		failHolder(claim)
+		uploadCount := wait()
+		t.Logf("%s: %d of %d waiters uploaded, and all finished in %s", name, uploadCount, waiterCount, time.Since(start))
+		require.Positive(t, uploadCount, name)
+		require.Less(t, uploadCount, int64(waiterCount/4), name)
+		require.Less(t, time.Since(start), longestPeerTimeout, "the waiters must not depend on the timeout of the upload")
+		claim.holder.closeConnection()
+		cluster.StartNodes()
+		cluster.WaitUntilHealthy()
+		contents = append(contents, claim.content)
+	}
+	require.EqualValues(t, len(contents)*waiterCount, cluster.RequireContents(contents...).LinkCount)
+}
+
+// This test is not parallel, because a claim holder that gets no CPU time is rightly replaced.
+func TestClaimSurvivesIndexFailover(t *testing.T) {
+	cluster := startCluster(t, 4)
+	claim := takeClaim(t, cluster, "failover", 32<<20)
+	wait := claim.startWaiters()
+	for index := range 30 {
+		if index == 5 {
+			claim.indexLeader.Kill()
+		}
+		require.NoError(t, claim.holder.sendBytes(1<<20))
+		time.Sleep(200 * time.Millisecond)
+	}
+	require.NoError(t, claim.holder.finishBody())
+	uploadCount := wait()
+	t.Logf("%d of %d waiters uploaded", uploadCount, waiterCount)
+	require.LessOrEqual(t, uploadCount, int64(1), "only a waiter that reaches the new leader before the holder may upload")
+	cluster.StartNodes()
+	require.EqualValues(t, waiterCount+1, cluster.RequireContents(claim.content).LinkCount)
+}

@@ -1,0 +1,124 @@
+package faults_test
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+	"github.com/wutong-build/dedupvol/test/workload"
+)
+
+const reserveBytes = 16 << 20
+
+var diskFaults = []fault{
+	{"old disk", func(h *harness) { h.restoreOldDisk(false) }},
+	{"empty disk", func(h *harness) { h.eraseDisk(false) }},
+	{"kill all with one old disk", func(h *harness) { h.restoreOldDisk(true) }},
+	{"kill all with one empty disk", func(h *harness) { h.eraseDisk(true) }},
+	{"bit rot", (*harness).corruptReplica},
+	{"disk full up to the reserve", (*harness).fillDisk},
+	{"disk full to the last byte", func(h *harness) { h.breakDisk(faultinject.Settings{DiskCapacity: 1}) }},
+	{"failed fsync", func(h *harness) { h.breakDisk(faultinject.Settings{FailsSyncs: true}) }},
+	{"stalled fsync", (*harness).stallDisk},
+}
+
+// waitForRepair follows each loss of data, because the fault model allows only one at a time.
+func (h *harness) waitForRepair() {
+	h.WaitUntilHealthy()
+	h.load.WaitForWrites(50)
+	h.load.RunSuspended(func() { h.WaitForConvergence() })
+}
+
+func (h *harness) killForDiskLoss(victim *testcluster.Node, killsAll bool) {
+	if killsAll {
+		h.KillNodes()
+	}
+	victim.Kill()
+}
+
+func (h *harness) restoreOldDisk(killsAll bool) {
+	victim := h.chooseVictim()
+	restore := victim.SnapshotDisk()
+	h.load.WaitForWrites(100)
+	// The snapshot lacks at least this blob.
+	content := h.saveReplicaOn(victim, 5000)
+	h.killForDiskLoss(victim, killsAll)
+	restore()
+	require.Empty(h.t, victim.FindReplicas(content))
+	h.StartNodes()
+	h.waitForRepair()
+}
+
+func (h *harness) eraseDisk(killsAll bool) {
+	victim := h.chooseVictim()
+	previousID := victim.GetReport().Node
+	h.killForDiskLoss(victim, killsAll)
+	victim.EraseDisk()
+	h.StartNodes()
+	require.NotEqual(h.t, previousID, victim.GetReport().Node)
+	h.waitForRepair()
+}
+
+// saveReplicaOn saves new content that has a replica on node.
+func (h *harness) saveReplicaOn(node *testcluster.Node, size int) []byte {
+	content := workload.Content{Seed: h.random.Uint64(), Size: size}
+	testcluster.WaitUntil(h.t, func() error {
+		content.Seed++
+		outcome := h.load.Execute(workload.NewHTTPDriver(node.Endpoint), workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content))
+		return testcluster.Checkf(outcome == history.Succeeded && len(node.FindReplicas(content.Generate())) > 0, "%s has no replica after a save that is %s", node.Host, outcome)
+	})
+	return content.Generate()
+}
+
+// corruptReplica damages a blob that no client reads, so the scrubber has to find it.
+func (h *harness) corruptReplica() {
+	victim, size := h.chooseNode(), []int{5000, 2<<20 + 1}[h.random.IntN(2)]
+	content, offset := h.saveReplicaOn(victim, size), h.random.Int64N(int64(size))
+	victim.CorruptContent(content, offset)
+	h.WaitForHolders(content, 2)
+	h.waitForRepair()
+}
+
+// limitDisk leaves node freeBytes for new blobs.
+func limitDisk(node *testcluster.Node, freeBytes int64) {
+	node.SetFaults(faultinject.Settings{DiskCapacity: faultinject.SumFileSizes(node.DataDirectory) + reserveBytes + freeBytes})
+}
+
+// fillBlobDirectory makes every write of a blob fail with ENOSPC.
+func fillBlobDirectory(node *testcluster.Node) {
+	node.SetFaults(faultinject.Settings{FullDirectory: filepath.Join(node.DataDirectory, "blobs")})
+}
+
+func (h *harness) fillDisk() {
+	victim := h.chooseVictim()
+	testcluster.WaitUntil(h.t, func() error {
+		limitDisk(victim, -reserveBytes/4)
+		return testcluster.Checkf(victim.GetReport().Usage.FreeBytes == 0, "%s has free space", victim.Host)
+	})
+	h.holdFault()
+	h.load.WaitForWrites(50)
+	victim.SetFaults(faultinject.Settings{})
+}
+
+// breakDisk expects the node to exit, because it can no longer write its log.
+func (h *harness) breakDisk(settings faultinject.Settings) {
+	victim := h.chooseVictim()
+	victim.SetFaults(settings)
+	require.Equal(h.t, 1, victim.WaitForExit())
+	victim.SetFaults(faultinject.Settings{})
+	victim.Start()
+}
+
+func (h *harness) stallDisk() {
+	victim := h.chooseVictim()
+	stalledCount := victim.GetReport().StalledSyncCount
+	victim.SetFaults(faultinject.Settings{StallsSyncs: true})
+	victim.WaitForReport(func(report faultinject.Report) bool { return report.StalledSyncCount > stalledCount })
+	h.holdFault()
+	h.load.WaitForWrites(20)
+	victim.SetFaults(faultinject.Settings{})
+}

@@ -1,0 +1,163 @@
+// Package faults_test injects faults into clusters of real processes. docs/fault-testing.md
+// describes the faults and the checks.
+package faults_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/balance"
+	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+	"github.com/wutong-build/dedupvol/test/workload"
+)
+
+var (
+	firstSeed        = flag.Uint64("seed", 1, "seed of the faults and the load; a soak adds the index of each cluster")
+	loadDelay        = flag.Duration("delay", 50*time.Millisecond, "pause of each worker between its operations")
+	soakFaultCount   = flag.Int("soak-faults", 0, "number of faults in TestSoak")
+	soakClusterCount = flag.Int("soak-clusters", 40, "number of clusters among which TestSoak divides its faults")
+)
+
+const splitRows = 400
+
+// TestMain raises the default parallelism, because these tests mostly wait for timeouts.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(runtime.NumCPU()+4)); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// fault is injected, confirmed and ended by its run function.
+type fault struct {
+	name string
+	run  func(*harness)
+}
+
+// harness is a cluster under load.
+type harness struct {
+	*testcluster.Cluster
+	t      *testing.T
+	random *rand.Rand
+	load   *workload.Workload
+}
+
+// startCluster starts a cluster with fault injection. It has no cache that could hide a lost blob.
+func startCluster(t testing.TB, nodeCount int, flags ...string) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Config{NodeCount: nodeCount, ServeFlags: append([]string{"--content-cache=0"}, flags...), Faults: &faultinject.Config{}})
+}
+
+func startHarness(t *testing.T, seed uint64, nodeCount int, flags ...string) *harness {
+	cluster := testcluster.Start(t, testcluster.Config{
+		NodeCount: nodeCount, ServeFlags: append([]string{"--content-cache=0", "--scrub-rate=20MB", fmt.Sprint("--reserve=", reserveBytes)}, flags...),
+		Faults: &faultinject.Config{
+			ScrubInterval: 2 * time.Second, Balance: balance.Thresholds{SplitRows: splitRows, CheckInterval: 500 * time.Millisecond, LargeClusterHosts: 6},
+		},
+	})
+	load := workload.Start(t, workload.Config{Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory})
+	load.WaitForWrites(50)
+	return &harness{Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, 1<<32)), load: load}
+}
+
+// runFaults runs faults one after another, and then checks all promises.
+func (h *harness) runFaults(faults ...fault) {
+	for _, current := range faults {
+		start := time.Now()
+		h.load.RecordEvent("fault", "name", current.name)
+		current.run(h)
+		h.WaitUntilHealthy()
+		h.load.WaitForWrites(10)
+		h.t.Logf("fault %q took %.1f s", current.name, time.Since(start).Seconds())
+	}
+	h.load.Verify()
+}
+
+func (h *harness) chooseNode() *testcluster.Node { return h.Nodes[h.random.IntN(len(h.Nodes))] }
+
+// chooseVictim prefers the node whose failure affects most requests.
+func (h *harness) chooseVictim() *testcluster.Node {
+	victim := h.chooseNode()
+	if h.random.IntN(2) == 0 {
+		victim = findLeader(h.t, h.Cluster, shard.Namespace, workload.Prefix+"shared/~")
+	}
+	h.load.RecordEvent("victim", "host", victim.Host)
+	return victim
+}
+
+// holdFault usually outlasts an election, and sometimes the dead timeout.
+func (h *harness) holdFault() {
+	seconds := []time.Duration{2, 4, 1, 3, 5, 13}
+	time.Sleep(seconds[h.random.IntN(len(seconds))] * time.Second)
+}
+
+func findLeader(t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key string) (leader *testcluster.Node) {
+	testcluster.WaitUntil(t, func() error {
+		var term uint64
+		for _, node := range cluster.ListRunningNodes() {
+			for _, status := range node.GetReport().Shards {
+				if status.IsLeader && status.Term > term && status.Descriptor.Kind == kind && status.Descriptor.Contains(shard.Key(key)) {
+					leader, term = node, status.Term
+				}
+			}
+		}
+		return testcluster.Checkf(leader != nil, "the %s shard of key %q has no leader", kind, key)
+	})
+	return leader
+}
+
+func TestFaults(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string][]fault{
+		"process": processFaults, "network": networkFaults, "disk": diskFaults, "topology": topologyFaults,
+		"coordinator": listStepFaults(killCoordinator), "index": listStepFaults(killIndexLeader), "delay": listStepFaults(delayPastFence),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startHarness(t, *firstSeed, 4).runFaults(faults...)
+		})
+	}
+}
+
+func TestRollingRestartFailsNoOperation(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, *firstSeed, 4)
+	var restarts []fault
+	for _, node := range h.Nodes {
+		restarts = append(restarts, fault{"restart " + node.Host, func(*harness) {
+			node.Stop()
+			node.Start()
+		}})
+	}
+	h.runFaults(restarts...)
+	require.Zero(t, h.load.CountClientFailures())
+}
+
+func TestSoak(t *testing.T) {
+	if *soakFaultCount == 0 {
+		t.Skip("run `make soak`")
+	}
+	general := slices.Concat(processFaults, networkFaults, diskFaults, topologyFaults)
+	choices := slices.Concat(slices.Repeat(general, 4), listStepFaults(killCoordinator, killIndexLeader, killCallee, delayPastFence))
+	for index := range *soakClusterCount {
+		seed := *firstSeed + uint64(index)
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			// With 6 nodes, shards have 5 voters.
+			h := startHarness(t, seed, []int{4, 5, 4, 6}[seed%4], []string{"--reclaim-delay=0s", "--reclaim-delay=2s", "--content-cache=64MiB"}[seed%3])
+			faults := make([]fault, (*soakFaultCount+index) / *soakClusterCount)
+			for index := range faults {
+				faults[index] = choices[h.random.IntN(len(choices))]
+			}
+			h.runFaults(faults...)
+		})
+	}
+}

@@ -1,0 +1,111 @@
+package faults_test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+	"github.com/wutong-build/dedupvol/test/workload"
+)
+
+type saveStep struct {
+	name        string
+	step        faultinject.Step
+	isAfter     bool
+	isDuplicate bool
+}
+
+var saveSteps = []saveStep{
+	{name: "after the claim", step: faultinject.StepClaim, isAfter: true},
+	{name: "before the second seal", step: faultinject.StepSeal},
+	{name: "before Commit", step: faultinject.StepCommit},
+	{name: "after Commit", step: faultinject.StepCommit, isAfter: true},
+	{name: "before Link", step: faultinject.StepLink},
+	{name: "after Link", step: faultinject.StepLink, isAfter: true},
+	{name: "before the probe of a duplicate", step: faultinject.StepProbe, isDuplicate: true},
+	{name: "after AddRef", step: faultinject.StepCommit, isAfter: true, isDuplicate: true},
+}
+
+// suspendedSave names the nodes of a save that has reached its breakpoint.
+type suspendedSave struct{ coordinator, indexLeader, callee *testcluster.Node }
+
+type stepAction struct {
+	name string
+	run  func(suspendedSave)
+}
+
+var (
+	killCoordinator = stepAction{"kill the coordinator", func(save suspendedSave) { save.coordinator.Kill() }}
+	killIndexLeader = stepAction{"kill the index leader", func(save suspendedSave) { save.indexLeader.Kill() }}
+	killCallee      = stepAction{"kill the callee", func(save suspendedSave) { save.callee.Kill() }}
+	// Pending refs and blobs are resolved within 3 epochs of 1 s.
+	delayPastFence = stepAction{"delay past the fence", func(suspendedSave) { time.Sleep(5 * time.Second) }}
+)
+
+func listStepFaults(actions ...stepAction) (faults []fault) {
+	for _, action := range actions {
+		for _, step := range saveSteps {
+			faults = append(faults, fault{action.name + " " + step.name, func(h *harness) {
+				seed := h.random.Uint64()
+				// A save misses the breakpoint if its coordinator has become the leader meanwhile.
+				testcluster.WaitUntil(h.t, func() error {
+					seed++
+					return testcluster.Checkf(h.interruptSave(seed, step, action), "no save reached the step %q", step.name)
+				})
+			}})
+		}
+	}
+	return faults
+}
+
+// interruptSave runs action while a save is suspended at step, and reports whether it got there.
+func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) bool {
+	content, path := workload.Content{Seed: seed, Size: 5000}, fmt.Sprint(workload.Prefix, "interrupted/", seed)
+	if step.step != faultinject.StepSeal && seed%2 == 0 {
+		content.Size += 1 << 20
+	}
+	if step.isDuplicate {
+		h.load.Execute(h.load.Client, workload.NewPut(path+"-original", content))
+	}
+	fingerprint := content.Hash()
+	save := suspendedSave{indexLeader: findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:]))}
+	save.coordinator = h.ListRunningNodes(save.indexLeader, findLeader(h.t, h.Cluster, shard.Namespace, path))[0]
+	operation := workload.NewPut(path, content)
+	operation.Variant = workload.VariantDigestFirst
+	breakpoint := faultinject.Breakpoint{Step: step.step, Fingerprint: fingerprint, IsAfter: step.isAfter}
+	outcomes, isSuspended := runToBreakpoint(save.coordinator, breakpoint, func() history.Outcome {
+		return h.load.Execute(workload.NewHTTPDriver(save.coordinator.Endpoint), operation)
+	})
+	if isSuspended {
+		if step.isDuplicate { // The suspended save now holds the last ref, if it holds any.
+			h.load.Execute(h.load.Client, workload.NewDelete(path+"-original"))
+		}
+		report := save.coordinator.GetReport()
+		save.callee = h.Nodes[slices.IndexFunc(h.Nodes, func(node *testcluster.Node) bool { return node.PeerAddress == report.BreakpointPeer })]
+		action.run(save)
+	}
+	save.coordinator.SetFaults(faultinject.Settings{})
+	h.load.RecordEvent(fmt.Sprint(action.name, ": ", <-outcomes), "path", path)
+	h.load.Execute(h.load.Client, workload.NewGet(path))
+	h.StartNodes()
+	return isSuspended
+}
+
+// runToBreakpoint starts save, and returns when it has reached breakpoint or has ended.
+func runToBreakpoint[T any](coordinator *testcluster.Node, breakpoint faultinject.Breakpoint, save func() T) (result <-chan T, isSuspended bool) {
+	hitCount := coordinator.GetReport().BreakpointHitCount
+	coordinator.SetFaults(faultinject.Settings{Breakpoint: breakpoint})
+	result = runInBackground(save)
+	coordinator.WaitForReport(func(report faultinject.Report) bool { return report.BreakpointHitCount > hitCount || len(result) > 0 })
+	return result, len(result) == 0
+}
+
+func runInBackground[T any](run func() T) <-chan T {
+	result := make(chan T, 1)
+	go func() { result <- run() }()
+	return result
+}

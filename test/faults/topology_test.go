@@ -1,0 +1,74 @@
+package faults_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+	"github.com/wutong-build/dedupvol/test/workload"
+)
+
+var topologyFaults = []fault{
+	{"drain, remove and join", (*harness).replaceNode},
+	{"split and merge", (*harness).splitAndMerge},
+}
+
+func (h *harness) replaceNode() {
+	victim := h.chooseVictim()
+	operator, target := h.ListRunningNodes(victim)[0], "/v1/nodes/"+victim.GetReport().Node.String()
+	testcluster.WaitUntil(h.t, func() error {
+		_, err := operator.Call(h.t.Context(), http.MethodPut, target+"/drain", nil)
+		return err
+	})
+	if h.random.IntN(2) == 0 {
+		h.restartNode(h.chooseNode())
+	}
+	testcluster.WaitUntil(h.t, func() error {
+		_, err := operator.Call(h.t.Context(), http.MethodDelete, target, nil)
+		return err
+	})
+	victim.WaitForExit()
+	victim.EraseDisk()
+	victim.Start()
+	h.waitForRepair()
+}
+
+func (h *harness) restartNode(node *testcluster.Node) {
+	node.Kill()
+	node.Start()
+}
+
+// splitAndMerge fills and empties one prefix, with a crash during each phase.
+func (h *harness) splitAndMerge() {
+	prefix := fmt.Sprintf("%sbulk/%x/", workload.Prefix, h.random.Uint64())
+	countShards := func(status schema.Status) int {
+		return len(slices.DeleteFunc(status.Shards, func(s schema.Shard) bool { return s.Kind != "namespace" || s.Start < prefix || s.Start > prefix+"~" }))
+	}
+	executeAll := func(newOperation func(path string, index int) workload.Operation) {
+		done := runInBackground(func() error {
+			return testcluster.RunParallel(3*splitRows, 16, func(index int) error {
+				outcome := h.load.Execute(h.load.Client, newOperation(fmt.Sprint(prefix, index), index))
+				return testcluster.Checkf(outcome == history.Succeeded, "operation %d under %s is %s", index, prefix, outcome)
+			})
+		})
+		h.load.WaitForWrites(int64(h.random.IntN(3 * splitRows)))
+		h.restartNode(h.chooseNode())
+		require.NoError(h.t, <-done)
+		h.WaitUntilHealthy()
+	}
+	executeAll(func(path string, index int) workload.Operation {
+		return workload.NewPut(path, workload.Content{Seed: uint64(index % 200), Size: 100})
+	})
+	shardCount := 0
+	h.WaitForStatus(func(status schema.Status) bool {
+		shardCount = countShards(status)
+		return shardCount >= 2
+	})
+	executeAll(func(path string, _ int) workload.Operation { return workload.NewDelete(path) })
+	h.WaitForStatus(func(status schema.Status) bool { return countShards(status) < shardCount })
+}

@@ -1,0 +1,80 @@
+package testcluster
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/faultinject"
+)
+
+// MeasureBlobBytes returns the size of the files of all blob stores, as `du --apparent-size` does.
+func (c *Cluster) MeasureBlobBytes() (total int64) {
+	for _, node := range c.Nodes {
+		total += faultinject.SumFileSizes(filepath.Join(node.DataDirectory, "blobs"))
+	}
+	return total
+}
+
+// WaitForBlobBytes waits until MeasureBlobBytes is at most limit.
+func (c *Cluster) WaitForBlobBytes(limit int64) {
+	c.t.Helper()
+	WaitUntil(c.t, func() error {
+		size := c.MeasureBlobBytes()
+		return Checkf(size <= limit, "the blob files have %d bytes, expected at most %d", size, limit)
+	})
+}
+
+// Replica is a copy of some content that was found on a disk.
+type Replica struct {
+	path   string
+	offset int64
+}
+
+// FindReplicas searches the node's blob files for content, without asking the node.
+func (n *Node) FindReplicas(content []byte) (replicas []Replica) {
+	_ = filepath.WalkDir(filepath.Join(n.DataDirectory, "blobs"), func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path) // empty for a directory or a removed file
+		if offset := bytes.Index(data, content); offset >= 0 {
+			replicas = append(replicas, Replica{path, int64(offset)})
+		}
+		return nil
+	})
+	return replicas
+}
+
+// ListHolders returns the running nodes whose disks hold content intact.
+func (c *Cluster) ListHolders(content []byte) []*Node {
+	return slices.DeleteFunc(c.ListRunningNodes(), func(node *Node) bool { return len(node.FindReplicas(content)) == 0 })
+}
+
+// WaitForHolders waits until ListHolders returns count nodes.
+func (c *Cluster) WaitForHolders(content []byte, count int) (holders []*Node) {
+	c.t.Helper()
+	WaitUntil(c.t, func() error {
+		holders = c.ListHolders(content)
+		return Checkf(len(holders) == count, "%d nodes hold content %s, expected %d", len(holders), HashContent(content), count)
+	})
+	return holders
+}
+
+// CorruptContent flips one bit at offset in each of the node's copies of content.
+func (n *Node) CorruptContent(content []byte, offset int64) {
+	// Compaction may move a blob between the search and the write.
+	WaitUntil(n.cluster.t, func() error {
+		for _, replica := range n.FindReplicas(content) {
+			file, err := os.OpenFile(replica.path, os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			_, err = file.WriteAt([]byte{content[offset] ^ 1}, replica.offset+offset)
+			if err := errors.Join(err, file.Close()); err != nil {
+				return err
+			}
+		}
+		return Checkf(len(n.FindReplicas(content)) == 0, "%s still has an intact replica", n.Host)
+	})
+}

@@ -1,0 +1,106 @@
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+)
+
+// The values of Operation.Variant. A driver treats one that it lacks as VariantPlain.
+const (
+	VariantPlain = iota
+	VariantDigestFirst
+	variantMultipart
+	// variantPartial reads only the last suffixLength bytes.
+	variantPartial
+	variantCount
+)
+
+const (
+	suffixLength = 5000
+	tagName      = "tag"
+	tagHeader    = "X-Amz-Meta-" + tagName
+	// tagFormat holds a unique number and a Content, so that any read can be compared byte by byte.
+	tagFormat = "%d-%d-%d"
+)
+
+// Operation is a request on one path. Execute sets its Value.
+type Operation struct {
+	history.Request
+	Content Content
+	Variant int
+	// Timeout applies to the drivers without retries. The default is testcluster.WaitTimeout.
+	Timeout time.Duration
+}
+
+// NewPut returns an unconditional save.
+func NewPut(path string, content Content) Operation {
+	return Operation{Request: history.Request{Kind: history.Put, Path: path}, Content: content}
+}
+
+// NewGet returns a read of a whole file.
+func NewGet(path string) Operation {
+	return Operation{Request: history.Request{Kind: history.Get, Path: path}}
+}
+
+// NewDelete returns an unconditional delete.
+func NewDelete(path string) Operation {
+	return Operation{Request: history.Request{Kind: history.Delete, Path: path}}
+}
+
+// Driver is one way to reach the cluster.
+type Driver interface {
+	getName() string
+	// adaptOperation reduces an operation to what the protocol can express.
+	adaptOperation(operation *Operation)
+	sendOperation(ctx context.Context, operation Operation) reply
+}
+
+type reply struct {
+	outcome history.Outcome
+	err     error
+	// tag and body are the result of a read.
+	tag  string
+	body []byte
+}
+
+// Execute runs and records one operation. A read that returns wrong bytes fails the test.
+func (w *Workload) Execute(driver Driver, operation Operation) history.Outcome {
+	if number := w.operationCount.Add(1); operation.Kind == history.Put {
+		content := operation.Content
+		operation.Value = history.Value{Fingerprint: content.Hash().String(), Tag: fmt.Sprintf(tagFormat, number, content.Seed, content.Size)}
+	}
+	driver.adaptOperation(&operation)
+	ctx, cancel := context.WithTimeout(w.t.Context(), cmp.Or(operation.Timeout, testcluster.WaitTimeout))
+	defer cancel()
+	finish := w.log.beginOperation(driver.getName(), operation)
+	received := driver.sendOperation(ctx, operation)
+	if operation.Kind == history.Put && received.outcome == history.NotFound {
+		received.outcome = history.Refused // S3's NoSuchUpload says nothing about the path
+	}
+	var observed history.Value
+	if operation.Kind == history.Get && received.outcome == history.Succeeded {
+		observed = w.verifyRead(operation, received)
+	}
+	finish(received, observed)
+	return received.outcome
+}
+
+func (w *Workload) verifyRead(operation Operation, received reply) history.Value {
+	var content Content
+	_, err := fmt.Sscanf(received.tag, tagFormat, new(int), &content.Seed, &content.Size)
+	whole := content.Generate()
+	expected := whole
+	if operation.Variant == variantPartial {
+		expected = whole[max(len(whole)-suffixLength, 0):]
+	}
+	if err != nil || !bytes.Equal(received.body, expected) {
+		w.t.Errorf("path %q with tag %q returned %d bytes that differ from the %d expected", operation.Path, received.tag, len(received.body), len(expected))
+	}
+	return history.Value{Fingerprint: testcluster.HashContent(whole).String(), Tag: received.tag}
+}
