@@ -139,3 +139,12 @@ func (r *run) scheduleNeighbors(class, sha256 string, duration time.Duration) (o
 	}
 	return operations
 }
+
+func runPullStorm(ctx context.Context, r *run) (err error) {
+	if r.stored.files, err = r.saveNewFiles(ctx, 1, r.getFixedSize); err != nil {
+		return err
+	}
+	return r.runOpenLoop(ctx, generateOperations(r.Clients, func(index int) operation {
+		return operation{class: "read", action: read, file: r.stored.files[0], offset: r.Duration / time.Duration(r.Clients) * time.Duration(index)}
+	}))
+}

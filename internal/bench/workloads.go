@@ -42,6 +42,8 @@ var Workloads = []Workload{
 	{"mixed-capacity", "the requests of mixed in a closed loop, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: 256 << 20}, runMixedCapacity},
 	{"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second", Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize}, runPeak},
 	{"storm", "5,000 agents save one new 256 MiB file within a minute (native only)", Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100}, runStorm},
+	{"pull", "5,000 agents read one 16 MiB file within 20 s", Parameters{Clients: 5000, Duration: 20 * time.Second, Size: 16 << 20}, runPullStorm},
+	{"fill", "200,000 files of 16 bytes in batches of 256, 70% duplicates (native only)", Parameters{Clients: 32, Count: 200_000, Size: 16}, runFill},
 }
 
 // saveNewFiles saves count new files, untimed.

@@ -1,0 +1,188 @@
+#!/usr/bin/env bash
+# Takes the measurements of docs/sizing.md. Each subcommand starts an empty local cluster.
+#
+#   scale.sh storm SECONDS [KILL_SECOND]   5,000 saves of one layer; kills its index leader
+#   scale.sh idle                          start-up time, balance, and the cost of an idle node
+#   scale.sh pull [BENCH_OPTION...]        5,000 reads of one file; the copies that nodes send to peers
+#   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
+#   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
+#
+# These two use the cluster of $DEDUPVOL_ENDPOINTS and $DEDUPVOL_TOKEN, on separate hosts:
+#
+#   scale.sh hosts SECONDS                 saves per second and host, while other hosts run `bench`
+#   scale.sh repair SECONDS                repair rate per host, after a node was stopped
+#
+# NODES      node processes (8)
+# DATA_ROOT  a directory on the disk to measure
+# BASE_PORT  the first port
+# DEDUPVOL   the binary
+#
+# Requires curl, jq and ss.
+set -euo pipefail
+
+repository=$(realpath "$(dirname "$0")/..")
+readonly dedupvol=${DEDUPVOL:-$repository/bin/dedupvol} node_count=${NODES:-8} base_port=${BASE_PORT:-15000}
+
+start_cluster() {
+  directory=$(mktemp -d "${DATA_ROOT:-$repository/bin}/scale.XXXXXX")
+  trap stop_cluster EXIT
+  local start=$SECONDS
+  "$dedupvol" cluster up --dir "$directory" --nodes "$node_count" --base-port "$base_port" >/dev/null
+  echo "$node_count nodes ready after $((SECONDS - start)) s"
+  . "$directory/env"
+  sleep 5 # The balancer spreads the leaders.
+}
+
+stop_cluster() {
+  echo "most frequent warnings:"
+  grep -ohE 'level=(WARN|ERROR) msg="[^"]*"|^(panic|fatal error):.*' "$directory"/node-*/log | sort | uniq -c | sort -rn | sed -n 1,5p || true
+  "$dedupvol" cluster down --dir "$directory" >/dev/null
+  rm -rf "$directory"
+}
+
+# call_api ROUTE [CURL_OPTION...]
+call_api() { curl -fsS -H @<(echo "Authorization: Bearer $DEDUPVOL_TOKEN") "${DEDUPVOL_ENDPOINTS%%,*}$1" "${@:2}"; }
+
+# summarize_values LABEL prints the distribution of the numbers on standard input.
+summarize_values() {
+  sort -g | awk -v label="$1" '{ values[NR] = $1; sum += $1 }
+    END { printf "%s: min %.2f, median %.2f, max %.2f, sum %.1f\n", label, values[1], values[int((NR + 1) / 2)], values[NR], sum }'
+}
+
+list_process_files() { sed "s|.*|/proc/&/$1|" "$directory"/node-*/pid; }
+list_cpu_seconds() { list_process_files stat | xargs awk -v hertz="$(getconf CLK_TCK)" '{ print $1, ($14 + $15) / hertz }'; }
+print_memory() { list_process_files status | xargs awk '/^VmRSS/ { print $2 / 1024 }' | summarize_values 'RSS MiB'; }
+
+# Prints each node's IP address, the bytes sent on its open peer connections, and their count.
+list_peer_traffic() {
+  ss -tinHO state established | awk -v first="$base_port" -v count="$node_count" '
+    function is_peer_port(port) { return port > first && port < first + 2 * count && (port - first) % 2 }
+    { split($3, source, ":"); split($4, destination, ":") }
+    (is_peer_port(source[2]) || is_peer_port(destination[2])) && match($0, /bytes_sent:[0-9]+/) {
+      bytes[source[1]] += substr($0, RSTART + 11, RLENGTH - 11); connections[source[1]]++
+    }
+    END { for (address in bytes) printf "%s %.0f %d\n", address, bytes[address], connections[address] }'
+}
+
+# subtract_counters EARLIER DIVISOR prints the scaled increase of each "KEY VALUE" line.
+subtract_counters() { awk -v divisor="$2" 'NR == FNR { earlier[$1] = $2; next } { print ($2 - earlier[$1]) / divisor }' <(echo "$1") -; }
+
+print_shards() {
+  "$dedupvol" status --json | jq -c '{files: .file_count, contents: .content_count, problems: [.problems[].code],
+    shards: (.shards | group_by(.kind) | map({(.[0].kind): length}) | add), voters: ([.shards[].voters | length] | unique),
+    replicas_per_node: ([.nodes[].replica_count] | [min, max]), leaders_per_node: ([.nodes[].leader_count] | [min, max])}'
+}
+
+print_backlog() { call_api /v1/fsck | jq -c --argjson second $SECONDS '{$second, links: .link_count} + (.problems | map_values(.count))'; }
+
+# kill_index_leader BASELINE_SECONDS KILL_SECOND relies on the storm's baseline files, whose hashes
+# begin with the same byte as the layer's.
+kill_index_leader() {
+  local sha256 host
+  until sha256=$(call_api '/v1/files?prefix=bench/&limit=1' | grep -oE '[0-9a-f]{64}'); do sleep 0.01; done
+  sleep "$1" "$2" &
+  host=$(call_api /v1/status | jq -r --arg sha256 "$sha256" '
+    ([.shards[] | select(.kind == "index" and .start <= $sha256)] | last.leader) as $leader | .nodes[] | select(.id == $leader).host')
+  wait $!
+  kill -KILL "$(<"$directory/$host/pid")"
+  echo "killed $host at second $2"
+}
+
+measure_storm() {
+  start_cluster
+  "$dedupvol" bench --duration "$1s" storm &
+  local bench_pid=$!
+  if (($# > 1)); then kill_index_leader $(($1 < 5 ? $1 : 5)) "$2"; fi
+  wait $bench_pid
+}
+
+measure_idle() {
+  local cpu traffic seconds=20
+  start_cluster
+  sleep 35 # Connections from the start-up close after 30 s.
+  cpu=$(list_cpu_seconds) traffic=$(list_peer_traffic)
+  sleep $seconds
+  list_cpu_seconds | subtract_counters "$cpu" "${seconds}e-2" | summarize_values '% of a core'
+  list_peer_traffic | subtract_counters "$traffic" $seconds | summarize_values 'bytes sent per second'
+  list_peer_traffic | cut -d' ' -f3 | summarize_values 'peer connections'
+  print_memory
+  print_shards
+}
+
+measure_pull() {
+  local traffic size=$((16 << 20))
+  start_cluster
+  traffic=$(list_peer_traffic)
+  "$dedupvol" bench --size $size --keep "$@" pull
+  list_peer_traffic | subtract_counters "$traffic" $size | summarize_values 'copies sent to peers'
+}
+
+measure_peak() {
+  local cpu
+  start_cluster
+  cpu=$(list_cpu_seconds)
+  "$dedupvol" bench --duration "$1s" --rate "${2:-5000}" peak &
+  for _ in $(seq $(($1 / 20))); do
+    sleep 20
+    print_backlog
+  done
+  wait $!
+  list_cpu_seconds | subtract_counters "$cpu" "$1" | summarize_values cores
+  print_memory
+  print_shards
+}
+
+# time_list_pages PREFIX... prints the time of the first page under each prefix.
+time_list_pages() {
+  for prefix; do
+    call_api "/v1/files?prefix=$prefix&limit=1000" -o /dev/null -w '%{time_total}e3\n'
+  done | summarize_values 'list page ms'
+}
+
+# add_paths BUCKET COUNT PAUSE_SECONDS sets $pipelines to the 100 directories that it has filled.
+add_paths() {
+  local cpu root
+  cpu=$(list_cpu_seconds)
+  "$dedupvol" bench --bucket "$1" --count "$2" --keep fill
+  sleep "$3"
+  list_cpu_seconds | subtract_counters "$cpu" "$2e-6" | summarize_values 'CPU microseconds per path'
+  print_shards
+  print_memory
+  du -sm "$directory"/node-*/data/*/ | awk -F'[\t/]' '{ sizes[$(NF - 1)] += $1 } END { for (name in sizes) print name, sizes[name], "MiB" }'
+  root=$(call_api "/v1/files?prefix=$1/&limit=1" | grep -oE "$1/fill-[a-z0-9]+" | sed -n 1p)
+  pipelines=("$root"/pipeline-{00..99}/)
+  time_list_pages "${pipelines[@]}"
+  for _ in 1 2 3; do "$dedupvol" bench --duration 5s --rate 1000 peak | grep -E 'save-(new|duplicate)'; done
+}
+
+measure_paths() {
+  start_cluster
+  add_paths baseline 200000 25 # Refs and blobs are confirmed within two epochs.
+  add_paths bulk $(($1 - 200000)) 160 # Recorded results are pruned within 150 s.
+  local start=$SECONDS
+  printf '%s\n' "${pipelines[@]:0:${2:-90}}" | xargs -P 16 -n 1 "$dedupvol" rm -r >/dev/null
+  echo "deleted ${2:-90}% in $((SECONDS - start)) s"
+  for _ in 1 2 3 4 5; do
+    time_list_pages bulk/{,,,,,,,,,} # The page starts before all deleted paths.
+    print_shards
+    sleep 60
+  done
+}
+
+# print_rates SECONDS FIELD DIVISOR UNIT INTERVAL prints the increase of a status counter per second and host.
+print_rates() {
+  while ((SECONDS < $1)); do
+    "$dedupvol" status --json | jq -r "[now, .$2, ([.nodes[] | select(.liveness == \"alive\")] | length), (.shards | length), .repair_queued_count] | @tsv"
+    sleep "$5"
+  done | awk -v divisor="$3" -v unit="$4" 'NR == 1 { start = $1 }
+    NR > 1 && $2 != value { printf "%.0f s: %.1f %s per host; %d hosts, %d shards, %d repairs queued\n", $1 - start, ($2 - value) / ($1 - time) / $3 / divisor, unit, $3, $4, $5 }
+    { time = $1; value = $2 }'
+}
+
+measure_hosts() { print_rates "$1" file_count 1 saves/s 10; }
+measure_repair() { print_rates "$1" repair_copied_bytes 1e6 MB/s 1; }
+
+case ${1:-} in
+  storm | idle | pull | peak | paths | hosts | repair) "measure_$1" "${@:2}" ;;
+  *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
+esac
