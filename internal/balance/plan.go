@@ -91,7 +91,7 @@ func (s *situation) planLearner(learner core.Member, voters []core.Member) actio
 	case s.isCurrent[learner.ID] && learner.Role == core.Active:
 		// A promotion may enlarge the quorum. Beside a voter that never returns, the shard would
 		// then not survive the loss of the new one.
-		if index := slices.IndexFunc(voters, func(voter core.Member) bool { return voter.Role == core.Removed && !s.isCurrent[voter.ID] }); index >= 0 {
+		if index := slices.IndexFunc(voters, func(voter core.Member) bool { return voter.Role == core.Removed && voter.ID != s.leader }); index >= 0 {
 			return action{operation: removeReplica, node: voters[index].ID}
 		}
 		return action{operation: promoteLearner, node: learner.ID}

@@ -43,7 +43,7 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	var results []result
 	switch {
 	case raftEntry.GetType() == raftpb.EntryConfChange:
-		a.applyReplicaChange(data)
+		a.applyReplicaChange(position, data)
 	case len(data) > 0:
 		var proposed proposal
 		a.Decode(data, &proposed)

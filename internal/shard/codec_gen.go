@@ -71,8 +71,8 @@ func (z Counters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, string(z.Start))
@@ -86,6 +86,10 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Origin.Term)
+	o = msgp.AppendUint64(o, z.Origin.Index)
 	return
 }
 
@@ -175,6 +179,40 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		for zb0007 > 0 {
+			z.Origin.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "Term")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Origin.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "Index")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -193,6 +231,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -45,6 +45,8 @@ type Descriptor struct {
 	End        Key
 	Generation uint64
 	Replicas   []Replica
+	// Origin is the entry of this shard's log that last changed Replicas, or zero.
+	Origin Position
 }
 
 // Counters summarize a shard's contents. Their sum over all shards of a kind is exact; a split

@@ -102,13 +102,14 @@ func (c *replicaChange) toRaft() *raftpb.ConfChange {
 }
 
 // applyReplicaChange applies a configuration entry, unless a split or merge came before it.
-func (a *application) applyReplicaChange(data []byte) {
+func (a *application) applyReplicaChange(position Position, data []byte) {
 	var confChange raftpb.ConfChange
 	var change replicaChange
 	a.recordError(proto.Unmarshal(data, &confChange))
 	a.Decode(confChange.GetContext(), &change)
 	if a.err == nil && change.Generation == a.descriptor.Generation {
 		a.replica.updateReplicas(&change)
+		a.descriptor.Origin = position
 	}
 }
 

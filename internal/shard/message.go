@@ -37,7 +37,7 @@ func (s *Store) send(messages ...outboundMessage) {
 	}
 }
 
-// serveMessage queues a message for its replica, or asks the leader for a snapshot that creates it.
+// serveMessage queues a message for its replica, or asks the sender for a snapshot that creates it.
 func (s *Store) serveMessage(node core.NodeID, received *message) {
 	r := s.findReplica(received.Shard)
 	if r == nil || r.view.Load().state.Self != received.To {
@@ -52,7 +52,8 @@ func (s *Store) serveMessage(node core.NodeID, received *message) {
 }
 
 func (s *Store) requestSnapshot(node core.NodeID, received *message) {
-	if received.isFromLeader() {
+	// A candidate may need the vote of a replica that missed the split that would have created it.
+	if received.isFromLeader() || received.getType() == raftpb.MsgPreVote {
 		s.send(outboundMessage{node, &message{Shard: received.Shard, From: received.To, To: received.From, Signal: signalNeedSnapshot}})
 	}
 }

@@ -75,6 +75,10 @@ func (r *replica) admitMessage(received *message) bool {
 		return isLogAcceptable
 	case raftpb.MsgVote:
 		return isLogAcceptable && received.Term > r.recovery.abstainTerm
+	case raftpb.MsgAppResp:
+		// Raft would answer a rolled-back follower's rejection with the same append, at once and
+		// until the next heartbeat ends the term.
+		return !received.Reject || received.Index > r.raft.Status().Progress[uint64(received.From)].Match
 	case raftpb.MsgTimeoutNow:
 		return r.canLead()
 	case raftpb.MsgHeartbeat:

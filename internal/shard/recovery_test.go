@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -126,4 +127,20 @@ func TestComputeBounds(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, test.survey.computeBounds(1), name)
 	}
+}
+
+func TestLeaderIgnoresRejectionOfAnAcknowledgedEntry(t *testing.T) {
+	runCluster(t, 2, 2, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		r := c.findLeader("").replica
+		admitted, err := callReplica(c.Context(), r, func() (admitted []bool) {
+			follower, _ := r.state.Descriptor.FindReplica(2)
+			for _, index := range []uint64{r.state.Applied.Index, r.last.Index + 1} {
+				admitted = append(admitted, r.admitMessage(&message{Type: int32(raftpb.MsgAppResp), From: follower.ID, Reject: true, Index: index}))
+			}
+			return admitted
+		})
+		require.NoError(c, err)
+		require.Equal(c, []bool{false, true}, admitted)
+	})
 }

@@ -64,7 +64,7 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	left.Descriptor.Generation++
 	right := *left
 	right.Descriptor.ID, right.Descriptor.Start, right.Counters = split.Right, key, split.RightCounters
-	right.Applied, right.Truncated = initialPosition, initialPosition
+	right.Applied, right.Truncated, right.Descriptor.Origin = initialPosition, initialPosition, Position{}
 	left.Descriptor.End, left.Next = key, split.Right
 	left.Counters.Subtract(right.Counters)
 	a.saveState(&right)

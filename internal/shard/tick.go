@@ -51,6 +51,8 @@ func (r *replica) tick() {
 	}
 	if r.leadership != nil {
 		r.inspectFollowers()
+	} else if r.leaderID == 0 && r.tickCount%leaderlessSurveyTicks == 0 {
+		r.startLeaderlessSurvey()
 	}
 	r.raft.Tick()
 	if r.tickCount <= r.eagerUntilTick && r.raft.BasicStatus().RaftState == raft.StatePreCandidate {
