@@ -23,7 +23,10 @@ const (
 	silentLevel    = slog.LevelError + 1
 )
 
-var verdictPattern = regexp.MustCompile(`(?m)^(passed|violation|panic|fatal error|SIGQUIT): .{0,300}`)
+var (
+	violationPattern = regexp.MustCompile(`^(violation|panic): `)
+	verdictPattern   = regexp.MustCompile(`(?m)^(passed|violation|panic|fatal error|SIGQUIT): .{0,300}`)
+)
 
 func newWorker(seed uint64, mutation string, level slog.Level) *exec.Cmd {
 	worker := exec.Command(os.Args[0], "-worker", fmt.Sprint("-first=", seed), fmt.Sprint("-log-level=", level))
@@ -123,8 +126,8 @@ func runMutations() (err error) {
 	for _, m := range selected {
 		failures := map[uint64]string{}
 		visitSeeds(m.name, func(seed uint64, r result) bool {
-			// A seed that also fails without the mutation shows nothing about it.
-			if !r.hasPassed && verdictPattern.MatchString(r.verdict) && runSeed(seed, "", silentLevel).hasPassed {
+			// A seed that runs out of real time, or also fails without the mutation, shows nothing.
+			if violationPattern.MatchString(r.verdict) && runSeed(seed, "", silentLevel).hasPassed {
 				failures[seed] = r.verdict
 			}
 			return len(failures) == 0
