@@ -7,7 +7,8 @@
 #   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
 #
-# These two use the cluster of $DEDUPVOL_ENDPOINTS and $DEDUPVOL_TOKEN, on separate hosts:
+# With NODES=0, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, all of whose nodes must be
+# in $DEDUPVOL_ENDPOINTS. These two always do:
 #
 #   scale.sh hosts SECONDS                 saves per second and host, while other hosts run `bench`
 #   scale.sh repair SECONDS                repair rate per host, after a node was stopped
@@ -24,6 +25,7 @@ repository=$(realpath "$(dirname "$0")/..")
 readonly dedupvol=${DEDUPVOL:-$repository/bin/dedupvol} node_count=${NODES:-8} base_port=${BASE_PORT:-15000}
 
 start_cluster() {
+  ((node_count)) || return 0
   directory=$(mktemp -d "${DATA_ROOT:-$repository/bin}/scale.XXXXXX")
   trap stop_cluster EXIT
   local start=$SECONDS
@@ -49,9 +51,10 @@ summarize_values() {
     END { printf "%s: min %.2f, median %.2f, max %.2f, sum %.1f\n", label, values[1], values[int((NR + 1) / 2)], values[NR], sum }'
 }
 
-list_process_files() { sed "s|.*|/proc/&/$1|" "$directory"/node-*/pid; }
-list_cpu_seconds() { list_process_files stat | xargs awk -v hertz="$(getconf CLK_TCK)" '{ print $1, ($14 + $15) / hertz }'; }
-print_memory() { list_process_files status | xargs awk '/^VmRSS/ { print $2 / 1024 }' | summarize_values 'RSS MiB'; }
+# list_metric NAME prints the number and the value of each node.
+list_metric() { curl -fsS "{$DEDUPVOL_ENDPOINTS}/-/metrics" | awk -v name="$1" '$1 == name { print ++number, $2 }'; }
+list_cpu_seconds() { list_metric process_cpu_seconds_total; }
+print_memory() { list_metric process_resident_memory_bytes | awk '{ print $2 / 2^20 }' | summarize_values 'RSS MiB'; }
 
 # Prints each node's IP address, the bytes sent on its open peer connections, and their count.
 list_peer_traffic() {
@@ -148,7 +151,8 @@ add_paths() {
   list_cpu_seconds | subtract_counters "$cpu" "$2e-6" | summarize_values 'CPU microseconds per path'
   print_shards
   print_memory
-  du -sm "$directory"/node-*/data/*/ | awk -F'[\t/]' '{ sizes[$(NF - 1)] += $1 } END { for (name in sizes) print name, sizes[name], "MiB" }'
+  ((!node_count)) || du -sm --exclude '*.log' "$directory"/node-*/data/*/ |
+    awk -F'[\t/]' '{ sizes[$(NF - 1)] += $1 } END { for (name in sizes) print name, sizes[name], "MiB" }'
   root=$(call_api "/v1/files?prefix=$1/&limit=1" | grep -oE "$1/fill-[a-z0-9]+" | sed -n 1p)
   pipelines=("$root"/pipeline-{00..99}/)
   time_list_pages "${pipelines[@]}"
@@ -160,7 +164,7 @@ measure_paths() {
   add_paths baseline 200000 25 # Refs and blobs are confirmed within two epochs.
   add_paths bulk $(($1 - 200000)) 160 # Recorded results are pruned within 150 s.
   local start=$SECONDS
-  printf '%s\n' "${pipelines[@]:0:${2:-90}}" | xargs -P 16 -n 1 "$dedupvol" rm -r >/dev/null
+  printf '%s\n' "${pipelines[@]:0:${2:-90}}" | xargs -P 16 -n 1 "$dedupvol" rm -r --quiet --parallel 4
   echo "deleted ${2:-90}% in $((SECONDS - start)) s"
   for _ in 1 2 3 4 5; do
     time_list_pages bulk/{,,,,,,,,,} # The page starts before all deleted paths.
