@@ -19,6 +19,9 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 		if result, err := v.linkOrClaim(ctx, &request.Target, request.Size, claim); !errors.Is(err, core.ErrContentMissing) {
 			return result, err
 		}
+	} else if request.Size != core.UnknownSize && request.Size < index.ClaimProgressBytes {
+		// A small save is slow only in an overloaded cluster, to which its renewals would add load.
+		claim = index.Claim{}
 	}
 	return v.uploadClaimed(ctx, &request, claim)
 }

@@ -154,3 +154,20 @@ func TestDuplicateUploadHealsLostContent(t *testing.T) {
 		require.EqualValues(c, 2, c.waitForConvergence().BlobCount)
 	})
 }
+
+func TestSlowSmallSaveRenewsNoClaim(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		data := generateData(1, 900<<10)
+		request, link := newPut("slow", data), newLink("other", data)
+		request.Body, request.Fingerprint, link.Claimant = slowReader{request.Body}, link.Fingerprint, "other"
+		var saver errgroup.Group
+		saver.Go(func() error {
+			_, err := c.getVolume(0).Put(c.Context(), request)
+			return err
+		})
+		time.Sleep(600 * time.Millisecond)
+		_, err := c.getVolume(1).Link(c.Context(), link)
+		require.NoError(c, saver.Wait())
+		require.ErrorIs(c, err, core.ErrContentMissing, "the link waited for a claim")
+	})
+}
