@@ -23,7 +23,7 @@ func NewPendingRefTask(getDueEpoch func() core.Epoch, resolve func(context.Conte
 
 // VisitRefs passes all refs of the leader's shard to visit, in batches.
 func VisitRefs(ctx context.Context, leader *shard.Leader, visit func(context.Context, []Ref)) {
-	shard.Queue[Ref]{Table: refTable, Decode: decodeRef, Process: visit}.RunPass(ctx, leader)
+	shard.Queue[Ref]{Table: refTable, Decode: decodeRef, Process: visit, IsSerial: true}.RunPass(ctx, leader)
 }
 
 // NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
@@ -47,7 +47,7 @@ type repairCall = shard.Call[core.CommandID, codec.Empty]
 func NewRepairTask(repair func(context.Context, []core.Fingerprint) (isDone []bool)) shard.Task {
 	return func(ctx context.Context, leader *shard.Leader) {
 		shard.Queue[repairCall]{
-			Table: repairTable,
+			Table: repairTable, IsSerial: true,
 			Decode: func(reader *shard.Reader, row shard.Row, value []byte) repairCall {
 				call := repairCall{Header: shard.Header{Key: row.Key}}
 				reader.Decode(value, &call.Request)

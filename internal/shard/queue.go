@@ -12,6 +12,9 @@ const (
 	// queueBatchSize keeps an entry of background commands short enough not to delay a save.
 	queueBatchSize   = 256
 	maxQueueInterval = time.Second
+	// maxConcurrentBatches lets a queue keep up with clients, which have thousands of writes in
+	// flight, although each of its batches takes two or more round trips.
+	maxConcurrentBatches = 16
 )
 
 // Queue describes a table whose rows are work for the shard's leader. The work's own commands
@@ -23,6 +26,8 @@ type Queue[Item any] struct {
 	Decode      func(reader *Reader, row Row, value []byte) Item
 	// Process handles a batch. Rows that it leaves in the table come up again in the next pass.
 	Process func(ctx context.Context, items []Item)
+	// IsSerial prevents concurrent calls of Process, for work that paces itself.
+	IsSerial bool
 }
 
 // Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
@@ -40,11 +45,21 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 }
 
 // RunPass processes the due rows once, and reports whether the shard has no rows in the table.
+//
+// It starts with one batch at a time, which delays clients least, and adds one for each
+// maxQueueInterval that the pass has lasted: a long pass means that the queue is falling behind.
 func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool) {
 	dueBound := uint64(math.MaxUint64)
 	if q.GetDueBound != nil {
 		dueBound = q.GetDueBound(ctx)
 	}
+	start, runningCount, finished := time.Now(), 0, make(chan struct{}, maxConcurrentBatches)
+	waitForBatches := func(remainingCount int) {
+		for ; runningCount > remainingCount; runningCount-- {
+			<-finished
+		}
+	}
+	defer waitForBatches(0)
 	isEmpty = true
 	for next, hasNext := (Row{Table: q.Table}), true; hasNext && ctx.Err() == nil; {
 		var items []Item
@@ -67,8 +82,16 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 			return false
 		}
 		if len(items) > 0 {
-			q.Process(ctx, items)
+			runningCount++
+			go func() {
+				q.Process(ctx, items)
+				finished <- struct{}{}
+			}()
 		}
+		if q.IsSerial {
+			waitForBatches(0)
+		}
+		waitForBatches(min(int(time.Since(start)/maxQueueInterval), maxConcurrentBatches-1))
 	}
 	return isEmpty
 }

@@ -52,8 +52,13 @@ func (r *Reader) scanBelow(first Row, upper []byte) iter.Seq2[Row, []byte] {
 	if first.ID != ([16]byte{}) {
 		lower = first.appendKey(nil, r.descriptor.Kind)
 	}
+	bounds := span{lower, upper}
+	if first.Table&Partitioned == 0 {
+		// The search for the first row would otherwise cross the tombstones of the node's other shards.
+		bounds = bounds.intersect(r.descriptor.getSpan(first.Table, 0))
+	}
 	return func(yield func(Row, []byte) bool) {
-		for key, value := range r.scanRaw(span{lower, upper}) {
+		for key, value := range r.scanRaw(bounds) {
 			if !yield(parseRow(key), value) {
 				return
 			}
@@ -102,7 +107,8 @@ func (r *Reader) scanSpans(bounds span) iter.Seq2[span, *pebble.Iterator] {
 			return iterator.First()
 		}
 		for seekFirst(bounds) {
-			row := parseRow(iterator.Key())
+			bounds.lower = bytes.Clone(iterator.Key()) // the next seek skips the tombstones before this row
+			row := parseRow(bounds.lower)
 			own := r.descriptor.getSpan(row.Table, row.Partition).intersect(bounds)
 			if seekFirst(own) && !yield(own, iterator) {
 				return
