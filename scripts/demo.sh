@@ -31,5 +31,13 @@ dedupvol --endpoints "${endpoints[3]}" get -r builds/1 "$work_directory/copy"
 diff --recursive --brief --no-dereference "$source_directory/" "$work_directory/copy/"
 echo "the copy is identical to the source"
 
+printf '\nWaiting for the surplus copies of racing uploads to be removed\n'
+deadline=$((SECONDS + 600))
+until report=$(dedupvol fsck 2>&1); do
+  ((SECONDS < deadline)) || { echo "$report" >&2 && exit 1; }
+  sleep 2
+done
+echo "fsck finds nothing missing and nothing surplus"
+
 printf '\nCluster status\n'
 dedupvol status
