@@ -1,0 +1,31 @@
+# Load generator
+
+## Problem
+
+The speed goals are ratios to other stores. One program must drive them all with new, incompressible
+data, check every byte, and not be the bottleneck at 50,000 requests/s.
+
+## Decisions
+
+The alternatives were rejected by reasoning, not built.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Content | An AES-CTR key stream indexed by content ID and offset. A 4 GiB file needs no memory, and a read is checked by XOR against the same stream. | One random buffer with a unique header is cheaper, but a store that deduplicates blocks would store it once. |
+| Seed | It fixes operations and sizes; the AES key is random. | With seeded bytes, a second run on one cluster would measure duplicates as new. |
+| Duplicates | Drawn from files saved before the timed phase. | Drawing from the phase's own saves makes the class of a request depend on timing. |
+| Native requests | The public client, as users run it. | A bare HTTP loop would omit hashing and idempotency keys. |
+| S3 requests | A signer over `net/http`, with no retry. | An SDK adds checksums and multipart, and hides failures. |
+
+## Cost
+
+CPU time of the whole `bench --keep` process in native mode, 16 KiB files, 64 clients, on a busy
+2-core VM. One run each.
+
+| Workload | Requests, untimed ones included | User + system | Per request |
+|---|---|---|---|
+| `read --count 10000` | 11,002 | 1.69 s | 154 µs |
+| `small-new --count 2000` | 4,000 | 1.11 s | 277 µs |
+
+At that cost, 50,000 reads/s take about 8 cores. This is an extrapolation: the rate was not reached on
+this machine. An open loop prints its start lag, which shows when the generator falls behind.
