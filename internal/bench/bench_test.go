@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/api/native/nativetest"
+	"github.com/wutong-build/dedupvol/internal/nativetest"
 )
 
 // faultyStore replaces the body of each save with the result of alter. It drops a nil body.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/api/native/nativetest"
+	"github.com/wutong-build/dedupvol/internal/nativetest"
 )
 
 // runLine runs a command line with "input" as standard input, and returns standard output.
