@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -39,6 +40,16 @@ type TokenSource interface {
 // NewToken returns a token with a random ID and secret.
 func NewToken(name string, grants Grant) Token {
 	return Token{ID: "DV" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Name: name, Grants: grants}
+}
+
+var idPattern = regexp.MustCompile(`^DV[A-Z2-7]{18}$`)
+
+// RedactID makes an ID that a client sent fit for a log. One of another form may be a misplaced secret.
+func RedactID(id string) string {
+	if idPattern.MatchString(id) {
+		return id
+	}
+	return fmt.Sprintf("with a malformed ID of %d bytes", len(id))
 }
 
 // FormatBearer returns the token as clients send it in "Authorization: Bearer".

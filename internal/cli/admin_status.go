@@ -33,6 +33,9 @@ func printStatus(w io.Writer, status *schema.Status) {
 		fmt.Fprintf(w, " (deduplicated %.2fx)", float64(status.LogicalBytes)/float64(status.DistinctBytes))
 	}
 	fmt.Fprintf(w, "\nPhysical\t%s, replicas included\nFree\t%s\n", formatSize(status.PhysicalBytes), formatSize(status.FreeBytes))
+	if status.RepairQueuedCount > 0 {
+		fmt.Fprintf(w, "Repair\t%s queued\n", humanize.Comma(status.RepairQueuedCount))
+	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nProblem\t%s\nAction\t%s\n", problem.Message, problem.Action)
 	}

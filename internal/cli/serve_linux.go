@@ -115,7 +115,7 @@ func newServerLogger(command *cli.Command) (*slog.Logger, error) {
 	if err := level.UnmarshalText([]byte(command.String("log-level"))); err != nil {
 		return nil, fmt.Errorf("--log-level %q is not debug, info, warn or error", command.String("log-level"))
 	}
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: formatStringer}
 	switch strings.ToLower(command.String("log-format")) {
 	case "text":
 		return slog.New(slog.NewTextHandler(command.Root().ErrWriter, options)), nil
@@ -123,6 +123,14 @@ func newServerLogger(command *cli.Command) (*slog.Logger, error) {
 		return slog.New(slog.NewJSONHandler(command.Root().ErrWriter, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format %q is neither text nor json", command.String("log-format"))
+}
+
+// formatStringer keeps IDs and enumerations as text, which the JSON handler would log as numbers.
+func formatStringer(_ []string, attribute slog.Attr) slog.Attr {
+	if value, ok := attribute.Value.Any().(fmt.Stringer); ok && attribute.Value.Kind() == slog.KindAny {
+		return slog.String(attribute.Key, value.String())
+	}
+	return attribute
 }
 
 func newSecretFileFlag() cli.Flag {

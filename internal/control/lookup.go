@@ -80,13 +80,13 @@ func (m *Mirror) LookupToken(ctx context.Context, id string) (*auth.Token, error
 	stored := m.getRecord(tokenPrefix + id)
 	if stored.Version == 0 {
 		if err := m.Refresh(ctx); err != nil {
-			return nil, fmt.Errorf("verify unknown token %.40q: %w", id, err)
+			return nil, fmt.Errorf("verify unknown token %s: %w", auth.RedactID(id), err)
 		}
 		stored = m.getRecord(tokenPrefix + id)
 	}
 	switch token := stored.Token; {
 	case token == nil:
-		return nil, fmt.Errorf("%w: token %.40q is unknown or revoked", core.ErrUnauthenticated, id)
+		return nil, fmt.Errorf("%w: token %s is unknown or revoked", core.ErrUnauthenticated, auth.RedactID(id))
 	case token.Expires != 0 && token.Expires <= core.NewTimestamp(m.clock()):
 		return nil, fmt.Errorf("%w: token %s expired at %s", core.ErrUnauthenticated, id, token.Expires.Time().Format(time.RFC3339))
 	}

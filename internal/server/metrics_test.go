@@ -1,0 +1,38 @@
+//go:build linux
+
+package server
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/node/nodetest"
+)
+
+func TestAlertRulesUseExportedMetricsAndLabels(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// A single node leads control, and has a problem to export.
+		cluster := nodetest.StartEmpty(t, 1)
+		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken))
+		c := newCaller(t, cluster.Nodes[0], cluster.RootToken, slog.DiscardHandler)
+		c.requireSuccess("GET /v1/status", "")
+		exported := c.requireSuccess("GET /-/metrics", "")
+
+		rules, err := os.ReadFile("../../deploy/alerts.yaml")
+		require.NoError(t, err)
+		selectors := regexp.MustCompile(`(dedupvol_\w+[a-z])\b(\{.*?\})?`).FindAllStringSubmatch(string(rules), -1)
+		require.NotEmpty(t, selectors)
+		for _, selector := range selectors {
+			require.Contains(t, exported, fmt.Sprintf("# TYPE %s ", selector[1]))
+			for _, label := range regexp.MustCompile(`(\w+)!?=`).FindAllStringSubmatch(selector[2], -1) {
+				require.Regexp(t, fmt.Sprintf(`\n%s\{.*\b%s="`, selector[1], label[1]), exported)
+			}
+		}
+	})
+}
