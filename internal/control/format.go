@@ -125,8 +125,9 @@ type Usage struct {
 	CapacityBytes int64
 	FreeBytes     int64
 
-	RepairQueuedCount int64
-	RepairCopiedBytes int64
+	RepairQueuedCount  int64
+	RepairCopiedBytes  int64
+	HasDegradedContent bool
 }
 
 // ReplicaReport describes one shard replica.

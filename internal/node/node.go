@@ -167,6 +167,7 @@ func (n *Node) describeNode() (control.Usage, []shard.Status) {
 		ContentBytes: usage.ContentBytes, BlobCount: usage.BlobCount, PendingCount: usage.PendingCount,
 		CorruptCount: usage.CorruptCount, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.FreeBytes,
 		RepairQueuedCount: repairs.QueuedCount.Load(), RepairCopiedBytes: repairs.CopiedBytes.Load(),
+		HasDegradedContent: repairs.DegradedShardCount.Load() > 0,
 	}, n.Shards.ListStatuses()
 }
 

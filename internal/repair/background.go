@@ -49,21 +49,32 @@ func (r *Repairer) repairRequested(ctx context.Context, fingerprints []core.Fing
 	return isDone
 }
 
-// evacuateNodes is the task that replaces the replicas on dead, draining and removed nodes.
+// evacuateNodes is the task that replaces the replicas on dead, draining and removed nodes. A
+// draining node still serves its replicas, so they come last.
 func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
+	setDegraded := r.Progress.trackShard()
+	defer setDegraded(false)
 	for ctx.Err() == nil {
 		members, membersChanged := r.config.Members.ListMembers()
-		var departing []core.NodeID
+		var lost, draining []core.NodeID
 		var shardChanged <-chan struct{}
 		for _, member := range members {
-			if member.NeedsReplacement() {
-				// A late commit or a new ref can still put referenced content on such a node.
-				departing, shardChanged = append(departing, member.ID), leader.Changed()
+			if member.Role == core.Draining && member.Liveness != core.Dead {
+				draining = append(draining, member.ID)
+			} else if member.NeedsReplacement() {
+				lost = append(lost, member.ID)
 			}
 		}
-		fingerprints, err := index.ListContentOnNodes(leader, departing)
-		isDone := r.RepairAll(ctx, fingerprints, 0)
-		if err == nil && !slices.Contains(isDone, false) {
+		if len(lost)+len(draining) > 0 {
+			// A late commit or a new ref can still put referenced content on such a node.
+			shardChanged = leader.Changed()
+		}
+		degraded, lostErr := index.ListContentOnNodes(leader, lost)
+		moving, drainingErr := index.ListContentOnNodes(leader, draining)
+		setDegraded(len(degraded) > 0)
+		isDone := r.RepairAll(ctx, slices.Concat(degraded, moving), 0)
+		setDegraded(slices.Contains(isDone[:len(degraded)], false))
+		if lostErr == nil && drainingErr == nil && !slices.Contains(isDone, false) {
 			select {
 			case <-membersChanged:
 				continue

@@ -2,9 +2,12 @@ package admin_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -56,16 +59,20 @@ func TestTrafficSumsAllNodes(t *testing.T) {
 	})
 }
 
+func deletePendingBlobs(f *fixture) {
+	for _, running := range f.Nodes {
+		infos, err := running.Blobs.ListPending(blob.Key{}, 1)
+		require.NoError(f.t, err)
+		for _, info := range infos {
+			require.NoError(f.t, running.Blobs.Delete([]blob.Key{info.Key}))
+		}
+	}
+}
+
 func TestStatusCountsFinishedAndBlockedRepairs(t *testing.T) {
 	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
 		f.saveFile("lost", "content without a source")
-		for _, running := range f.Nodes {
-			infos, err := running.Blobs.ListPending(blob.Key{}, 1)
-			require.NoError(t, err)
-			for _, info := range infos {
-				require.NoError(t, running.Blobs.Delete([]blob.Key{info.Key}))
-			}
-		}
+		deletePendingBlobs(f)
 		f.saveFile("intact", "12345")
 		require.NoError(t, f.Nodes[0].DrainMember(t.Context(), f.Nodes[1].ID()))
 		time.Sleep(time.Minute)
@@ -77,5 +84,20 @@ func TestStatusCountsFinishedAndBlockedRepairs(t *testing.T) {
 			sourcelessCount += running.Maintenance.RepairProgress().SourcelessCount.Load()
 		}
 		require.Positive(t, sourcelessCount)
+	})
+}
+
+func TestStatusIsUnhealthyUntilLostReplicasAreReplaced(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
+		f.saveFile("lost", "content")
+		deletePendingBlobs(f)
+		f.StopNode(1)
+		f.Disks[1] = vfs.NewCrashableMem()
+		require.NoError(t, f.StartNode(1))
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"content_degraded"}, slices.Collect(maps.Keys(f.fetchProblems())))
+		f.saveFile("another path", "content")
+		time.Sleep(time.Minute)
+		require.Empty(t, f.fetchProblems())
 	})
 }

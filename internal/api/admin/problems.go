@@ -20,6 +20,10 @@ const lowSpacePercent = 2
 // diagnoseProblems lists the problems, the most urgent first.
 func (b *statusBuilder) diagnoseProblems() {
 	b.diagnoseShards()
+	if b.hasDegradedContent {
+		b.addProblem("content_degraded", "some content has lost replicas that repair has not replaced",
+			"stop no other node until this clears; if the repair queue does not shrink, run `dedupvol fsck`")
+	}
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)

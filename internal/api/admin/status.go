@@ -52,8 +52,9 @@ type statusBuilder struct {
 	// replicas holds the current reports about each shard.
 	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
 
-	leaderless    []shard.Descriptor
-	degradedCount int
+	leaderless         []shard.Descriptor
+	degradedCount      int
+	hasDegradedContent bool
 	// awaited holds the silent nodes that a shard needs in order to recover.
 	awaited map[core.NodeID]bool
 }
@@ -121,6 +122,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	if !isAlive(node) {
 		return
 	}
+	b.hasDegradedContent = b.hasDegradedContent || usage.HasDegradedContent
 	b.RepairQueuedCount += usage.RepairQueuedCount
 	b.RepairCopiedBytes += usage.RepairCopiedBytes
 	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
