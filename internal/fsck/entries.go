@@ -32,18 +32,18 @@ func (a *audit) checkEntries(ctx context.Context) error {
 			return err
 		}
 		for _, entry := range entries {
-			refCount, err := refs.countRefs(ctx, entry.Key)
+			refCount, path, err := refs.countRefs(ctx, entry.Key)
 			if err != nil {
 				return err
 			}
-			a.checkEntry(index.DecodeKey(entry.Key), &entry.Value, refCount, isIntact)
+			a.checkEntry(index.DecodeKey(entry.Key), &entry.Value, refCount, path, isIntact)
 		}
 	}
-	_, err := refs.countRefs(ctx, "")
+	_, _, err := refs.countRefs(ctx, "")
 	return err
 }
 
-func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64, isIntact map[core.BlobID]bool) {
+func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool) {
 	report, members := a.report, a.config.Members
 	report.EntryCount++
 	report.DistinctBytes += entry.Size
@@ -65,7 +65,7 @@ func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, ref
 	hostCount, requiredCount := len(repair.SelectDistinctHosts(members, intact)), entry.CountRequiredReplicas(repair.CountUsableHosts(members))
 	switch {
 	case hostCount == 0:
-		report.record(LostEntries, 1, "SHA-256 %s", fingerprint)
+		report.record(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
 	case hostCount < requiredCount:
 		report.record(UnderReplicated, 1, "SHA-256 %s is on %d of %d hosts", fingerprint, hostCount, requiredCount)
 	case len(entry.Replicas) > requiredCount:
@@ -80,22 +80,22 @@ type refCursor struct {
 	page     []index.Ref
 }
 
-// countRefs returns the number of refs of the entry at key. The refs before it, or all remaining
-// ones for the empty key, have no entry.
-func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, _ error) {
+// countRefs returns the number of refs of the entry at key, and the path of one. The refs before it,
+// or all remaining ones for the empty key, have no entry.
+func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, path core.Path, _ error) {
 	for ; ; c.page = c.page[1:] {
 		if len(c.page) == 0 {
 			if err := c.loadPage(ctx); err != nil || len(c.page) == 0 {
-				return count, err
+				return count, path, err
 			}
 		}
 		switch refKey := index.EncodeKey(c.page[0].Fingerprint); {
 		case refKey == key:
-			count++
+			count, path = count+1, c.page[0].Path
 		case refKey < key || key == "":
 			c.report.record(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", c.page[0].Fingerprint)
 		default:
-			return count, nil
+			return count, path, nil
 		}
 	}
 }

@@ -36,7 +36,11 @@ const (
 	AwaitingReclaims Problem = "awaiting_reclaim" // an entry without refs
 )
 
-const maxExamples = 5
+const (
+	maxExamples = 5
+	// maxLossExamples applies to lost files, each of which the operator must save again or delete.
+	maxLossExamples = 1000
+)
 
 // Report is the result of an audit. Under load it also shows the operations in progress.
 type Report struct {
@@ -74,6 +78,10 @@ func (r *Report) record(problem Problem, count int64, format string, args ...any
 func (r *Report) addFinding(problem string, added Finding) {
 	finding := r.Problems[problem]
 	finding.Count += added.Count
-	finding.Examples = append(finding.Examples, added.Examples[:min(len(added.Examples), maxExamples-len(finding.Examples))]...)
+	limit := maxExamples
+	if Problem(problem) == LostEntries || Problem(problem) == DanglingLinks {
+		limit = maxLossExamples
+	}
+	finding.Examples = append(finding.Examples, added.Examples[:min(len(added.Examples), limit-len(finding.Examples))]...)
 	r.Problems[problem] = finding
 }
