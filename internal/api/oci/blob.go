@@ -55,7 +55,7 @@ func (r repository) renewLease(ctx context.Context, blobDigest digest.Digest, li
 	if link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
 		return nil
 	}
-	_, err := r.linkContent(ctx, r.newLeaseTarget(blobDigest, unlessTombstone), link)
+	err := r.linkContent(ctx, r.newLeaseTarget(blobDigest, unlessTombstone), link)
 	if errors.Is(err, core.ErrPrecondition) {
 		return nil
 	}

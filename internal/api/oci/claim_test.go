@@ -74,7 +74,7 @@ func TestPushStormUploadsLayerOnce(t *testing.T) {
 			tags, _ := c.listTags("/v2/" + name + "/tags/list")
 			require.Len(t, tags, 100)
 		}
-		require.Len(t, c.listPermanentPaths(rootPrefix), 200+2*3, "the tags, and a manifest with two pins per repository")
+		require.Len(t, c.listPermanentPaths(), 200+2*3, "the tags, and a manifest with two pins per repository")
 	})
 }
 

@@ -92,9 +92,9 @@ func (c testClient) pushBlob(name string, content []byte) {
 	c.requireStatus(201, "POST", "/v2/"+name+"/blobs/uploads/?digest="+digest.FromBytes(content).String(), content)
 }
 
-// listPermanentPaths returns the paths under prefix that do not expire.
-func (c testClient) listPermanentPaths(prefix core.Path) (paths []core.Path) {
-	for file, err := range walkFiles(c.t.Context(), c.getVolume(), core.ListRequest{Prefix: prefix}) {
+// listPermanentPaths returns the registry's paths that do not expire.
+func (c testClient) listPermanentPaths() (paths []core.Path) {
+	for file, err := range walkFiles(c.t.Context(), c.getVolume(), core.ListRequest{Prefix: rootPrefix}) {
 		require.NoError(c.t, err)
 		if file.Attributes.Expires == 0 {
 			paths = append(paths, file.Path)

@@ -28,7 +28,7 @@ func TestLayerIsStoredOnceAcrossFrontEnds(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 
-	request, err := http.NewRequestWithContext(t.Context(), "PUT", server.URL+"/v1/files/layers/native", bytes.NewReader(layer))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.URL+"/v1/files/layers/native", bytes.NewReader(layer))
 	require.NoError(t, err)
 	request.SetBasicAuth(c.token.ID, c.token.Secret)
 	response, err := server.Client().Do(request)

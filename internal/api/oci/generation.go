@@ -87,8 +87,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) error {
 		if err != nil {
 			return err
 		}
-		_, err = r.linkContent(ctx, g.newTarget(reservation.Path, core.Precondition{Ref: reservation.Ref}), intent)
-		return err
+		return r.linkContent(ctx, g.newTarget(reservation.Path, core.Precondition{Ref: reservation.Ref}), intent)
 	})
 }
 
@@ -124,7 +123,7 @@ func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []
 	if findErr != nil {
 		return nil // an omitted foreign layer
 	}
-	_, err := g.linkContent(ctx, target, blob)
+	err := g.linkContent(ctx, target, blob)
 	if errors.Is(err, core.ErrContentMissing) {
 		return fmt.Errorf("%w: %w", errManifestBlobUnknown, err)
 	}
@@ -173,7 +172,7 @@ func (g generation) runWithIntent(ctx context.Context, change func(intent core.F
 	}
 	changeErr := change(intent.File)
 	if err := g.settleIntent(ctx, intent.File); err != nil && changeErr == nil {
-		return fmt.Errorf("%w: clean up after changing manifest %s: %v", core.ErrOutcomeUnknown, g.manifest.digest, err)
+		return fmt.Errorf("%w: clean up after changing manifest %s: %s", core.ErrOutcomeUnknown, g.manifest.digest, err.Error())
 	}
 	return changeErr
 }

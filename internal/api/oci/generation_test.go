@@ -111,7 +111,7 @@ func (i testImage) verifyAndDelete() (wasVisible bool) {
 		i.requireContent(formatBlobURL(i.name, i.layer), i.layer)
 		require.Equal(i.t, http.StatusAccepted, i.deleteManifest())
 	}
-	require.Empty(i.t, i.listPermanentPaths(rootPrefix), i.name)
+	require.Empty(i.t, i.listPermanentPaths(), i.name)
 	return wasVisible
 }
 

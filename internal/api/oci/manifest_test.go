@@ -49,7 +49,7 @@ func TestLayerStaysWhileAnyManifestNeedsIt(t *testing.T) {
 	c.requireStatus(202, "DELETE", formatManifestURL("app", second), nil)
 	c.requireContent(formatBlobURL("app", first.layer), first.layer)
 	c.requireError(404, "BLOB_UNKNOWN", "GET", formatBlobURL("app", first.config), nil)
-	require.Empty(t, c.listPermanentPaths(rootPrefix))
+	require.Empty(t, c.listPermanentPaths())
 }
 
 func TestInvalidManifestIsRefused(t *testing.T) {
@@ -74,7 +74,7 @@ func TestInvalidManifestIsRefused(t *testing.T) {
 	c.requireError(400, "NAME_INVALID", "PUT", "/v2/App/manifests/latest", image.manifest)
 	c.requireError(413, "SIZE_INVALID", "PUT", url, make([]byte, maxManifestSize+1))
 	c.requireError(404, "MANIFEST_UNKNOWN", "GET", url, nil)
-	require.Empty(t, c.listPermanentPaths(rootPrefix))
+	require.Empty(t, c.listPermanentPaths())
 }
 
 func TestTags(t *testing.T) {

@@ -87,9 +87,9 @@ func computeExpiry(lifetime time.Duration) core.Timestamp {
 }
 
 // linkContent saves the content of source at target.
-func (r repository) linkContent(ctx context.Context, target volume.Target, source core.File) (core.File, error) {
-	result, err := r.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size})
-	return result.File, err
+func (r repository) linkContent(ctx context.Context, target volume.Target, source core.File) error {
+	_, err := r.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size})
+	return err
 }
 
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.

@@ -74,7 +74,7 @@ func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceNa
 		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
 	}
 	if err == nil {
-		_, err = c.linkContent(ctx, c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
+		err = c.linkContent(ctx, c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
 	}
 	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {
 		return false, nil

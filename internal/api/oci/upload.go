@@ -126,7 +126,7 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 	if err := u.verifyDigest(ctx, whole, blobDigest); err != nil {
 		return err
 	}
-	if _, err := u.linkContent(ctx, u.newLeaseTarget(blobDigest, core.Precondition{}), whole); err != nil {
+	if err := u.linkContent(ctx, u.newLeaseTarget(blobDigest, core.Precondition{}), whole); err != nil {
 		return err
 	}
 	return u.deleteSession(ctx, files)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -27,7 +28,7 @@ func TestChunkedUploadResumesOnAnyNode(t *testing.T) {
 		c.requireError(416, "BLOB_UPLOAD_INVALID", "PATCH", location, content[2000:], "Content-Range", "2000-2999")
 		c.requireError(400, "BLOB_UPLOAD_INVALID", "PATCH", location, content[1000:], "Content-Range", "1000-1999")
 
-		truncated := httptest.NewRequest("PATCH", location, io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		truncated := httptest.NewRequest(http.MethodPatch, location, io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF)))
 		truncated.SetBasicAuth(c.token.ID, c.token.Secret)
 		response := httptest.NewRecorder()
 		c.ServeHTTP(response, truncated)
@@ -57,7 +58,7 @@ func TestWrongDigestIsRefused(t *testing.T) {
 			c.requireError(404, "BLOB_UNKNOWN", "GET", "/v2/app/blobs/"+declared, nil)
 		}
 	}
-	require.Empty(t, c.listPermanentPaths(rootPrefix), "abandoned uploads must expire")
+	require.Empty(t, c.listPermanentPaths(), "abandoned uploads must expire")
 }
 
 func TestCanceledUploadLeavesNothing(t *testing.T) {
@@ -90,7 +91,7 @@ func TestSingleChunkIsNotReread(t *testing.T) {
 	writer.requireStatus(202, "PATCH", location, content)
 	writer.requireStatus(201, "PUT", location+"?digest="+digest.FromBytes(content).String(), nil)
 	c.requireContent(formatBlobURL("app", content), content)
-	require.Empty(t, c.listPermanentPaths(rootPrefix), "a blob without a manifest must expire")
+	require.Empty(t, c.listPermanentPaths(), "a blob without a manifest must expire")
 }
 
 func FuzzParseChunkSize(f *testing.F) {
