@@ -4,8 +4,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -17,8 +19,18 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/shard"
 )
+
+// sweepEpochCount is the number of epochs between two sweeps of the front ends' hidden files.
+const sweepEpochCount = 6
+
+// isSweepingLeader elects one node of the cluster to sweep.
+func isSweepingLeader(status shard.Status) bool {
+	return status.IsLeader && status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
+}
 
 // newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
 func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, logger *slog.Logger) http.Handler {
@@ -26,8 +38,16 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume,
 	})
 	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger})
+	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
 	tasks.Go(func() error {
-		registry.RunSweeper(ctx)
+		for core.Sleep(ctx, sweepEpochCount*local.Endpoint.Epochs().Interval()) {
+			if !slices.ContainsFunc(local.Shards.ListStatuses(), isSweepingLeader) {
+				continue
+			}
+			if err := errors.Join(registry.Sweep(ctx), s3.SweepUploads(ctx, s3Config)); err != nil && ctx.Err() == nil {
+				logger.Warn("sweep of interrupted requests failed", "error", err)
+			}
+		}
 		return nil
 	})
 	metrics := prometheus.NewRegistry()
@@ -35,7 +55,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 	return gateway.New(gateway.Config{
 		Native:     native.NewHandler(local.Volume, local.Mirror),
 		OCI:        registry,
-		S3:         s3.NewHandler(s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}),
+		S3:         s3.NewHandler(s3Config),
 		Admin:      administration,
 		StatusPage: statuspage.NewHandler(local.Volume, local.Mirror),
 		Traffic:    &local.Control.Traffic,

@@ -11,7 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
-const aliasPrefix = rootPrefix + "aliases/"
+const aliasPrefix = rootPrefix + ":aliases/"
 
 func parseDigest(text string) (digest.Digest, error) {
 	parsed, err := digest.Parse(text)

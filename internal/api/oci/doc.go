@@ -1,16 +1,17 @@
 // Package oci serves the OCI distribution API 1.1 over an api.Volume.
 //
-// All state is in hidden paths, so any node can serve any request. Under rootPrefix:
+// All state is in hidden paths, so any node can serve any request. No repository name contains a
+// colon, so none collides with the shared prefixes. Under rootPrefix:
 //
 //	NAME:blobs/DIGEST/lease             the blob, or a tombstone; expires
 //	NAME:blobs/DIGEST/pin-GENERATION    the blob, owned by a manifest
 //	NAME:manifests/DIGEST               the manifest; its metadata names the generation
 //	NAME:referrers/SUBJECT/DIGEST/GENERATION
 //	NAME:tags/TAG                       empty; its metadata names the digest
-//	NAME:uploads/ID/                    an upload session, followed by its chunks; expires
 //	NAME:claims/CLIENT/FINGERPRINT      a claim that a HEAD took; expires
-//	aliases/DIGEST                      the fingerprint for a digest other than SHA-256; expires
-//	intents/ID                          a manifest push or delete in progress
+//	:aliases/DIGEST                     the fingerprint for a digest other than SHA-256; expires
+//	:intents/ID                         a manifest push or delete in progress
+//	:uploads/NAME:ID/                   an upload session, followed by its chunks; expires
 //
 // A generation is one attempt to store a manifest. It owns its pins and its referrer entry, and is
 // live while the manifest's path names it. The volume has no multi-path transactions and a node may

@@ -16,7 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
-const intentPrefix = rootPrefix + "intents/"
+const intentPrefix = rootPrefix + ":intents/"
 
 // generation is one attempt to store a manifest. The package comment has its invariants.
 type generation struct {

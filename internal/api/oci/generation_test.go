@@ -229,3 +229,15 @@ func TestConcurrentPushesAndLayerDelete(t *testing.T) {
 		require.Equal(t, isAcknowledged, image.verifyAndDelete())
 	}
 }
+
+func TestSweepKeepsRepositoriesNamedLikeItsPrefixes(t *testing.T) {
+	c := startCluster(t)
+	for _, name := range []string{"intents/app", "uploads/app"} {
+		image := prepareImage(c, name)
+		require.Equal(t, 201, image.pushManifest())
+		intentsErr, uploadsErr := image.sweepIntents(), c.handlers[0].sweepUploads(t.Context())
+		c.requireContent(formatManifestURL(name, image.manifest), image.manifest)
+		require.NoError(t, intentsErr)
+		require.NoError(t, uploadsErr)
+	}
+}

@@ -27,7 +27,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Handler serves the URLs under /v2/. Its owner also runs RunSweeper.
+// Handler serves the URLs under /v2/. Its owner also calls Sweep periodically.
 type Handler struct {
 	config Config
 	// manifestPushes lets concurrent pushes of one manifest through this node share a generation.

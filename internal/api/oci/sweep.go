@@ -3,27 +3,45 @@ package oci
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"regexp"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-const (
-	// sweepInterval is the mean delay between the sweeps of one node.
-	sweepInterval = 2 * time.Minute
-	// abandonedIntentAge is the age at which a sweep settles an intent. It does not affect safety.
-	abandonedIntentAge = time.Minute
-)
+// abandonedIntentAge is the age at which a sweep settles an intent. It does not affect safety.
+const abandonedIntentAge = time.Minute
 
-// RunSweeper cleans up after the manifest pushes and deletes of failed nodes, until ctx ends. A
-// sweep that finds nothing costs one listing.
-func (h *Handler) RunSweeper(ctx context.Context) {
-	for core.Sleep(ctx, sweepInterval/2+rand.N(sweepInterval)) {
-		if err := h.sweepIntents(ctx, abandonedIntentAge); err != nil && ctx.Err() == nil {
-			h.config.Logger.Warn("registry sweep failed", "error", err)
+// sessionPathPattern matches the path of an upload's file up to the end of the upload ID.
+var sessionPathPattern = regexp.MustCompile(`^.*:[A-Z2-7]+`)
+
+// Sweep cleans up after the requests of failed nodes. It is safe to run at any time, on any node.
+func (h *Handler) Sweep(ctx context.Context) error {
+	return errors.Join(h.sweepIntents(ctx, abandonedIntentAge), h.sweepUploads(ctx))
+}
+
+// sweepUploads deletes the files of ended sessions, which no client can cancel.
+func (h *Handler) sweepUploads(ctx context.Context) error {
+	var openSession core.Path
+	for file, err := range walkFiles(ctx, h.config.Volume, core.ListRequest{Prefix: uploadPrefix}) {
+		if err != nil {
+			return err
+		}
+		session := core.Path(sessionPathPattern.FindString(string(file.Path)) + "/")
+		// A session that the listing lacks may have been created after the previous page.
+		if session != file.Path && session != openSession {
+			_, err = h.config.Volume.Stat(ctx, session)
+		}
+		if errors.Is(err, core.ErrNotFound) {
+			err = repository{volume: h.config.Volume}.deleteIfCurrent(ctx, file)
+		} else {
+			openSession = session
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // sweepIntents settles the intents that are at least minAge old.

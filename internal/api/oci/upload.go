@@ -22,6 +22,10 @@ const (
 	// uploadLifetime is the time from the start of an upload until its session and chunks expire.
 	uploadLifetime = 24 * time.Hour
 	maxChunkCount  = 10_000
+	// uploadPrefix holds the uploads of all repositories, so that one listing sweeps them.
+	uploadPrefix = rootPrefix + ":uploads/"
+	// wholeSuffix makes the concatenation of an upload sort right after its chunks.
+	wholeSuffix = "0"
 )
 
 var uploadIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
@@ -43,7 +47,7 @@ func (r repository) newUpload(claims map[string]string) *upload {
 }
 
 // getSessionPath returns the session's path, which is also the prefix of its chunks.
-func (u *upload) getSessionPath() core.Path { return u.joinPath("uploads", u.id, "") }
+func (u *upload) getSessionPath() core.Path { return uploadPrefix + core.Path(u.name+":"+u.id+"/") }
 
 func (u *upload) saveSession(ctx context.Context) error {
 	_, err := u.putMarker(ctx, volume.Target{Path: u.getSessionPath(), Attributes: core.Attributes{Metadata: u.claims, Expires: u.expires}})
@@ -84,7 +88,7 @@ func (u *upload) appendChunk(ctx context.Context, body io.Reader, size int64) er
 		return fmt.Errorf("%w: an upload has at most %d chunks and %d bytes", core.ErrTooLarge, maxChunkCount, core.MaxFileSize)
 	}
 	result, err := u.putRenewingClaims(ctx, volume.PutRequest{Body: body, Size: size, Target: volume.Target{
-		Path:         u.joinPath("uploads", u.id, fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)),
+		Path:         u.getSessionPath() + core.Path(fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)),
 		Attributes:   core.Attributes{Metadata: map[string]string{keyOffset: strconv.FormatInt(u.size, 10)}, Expires: u.expires},
 		Precondition: core.Precondition{MustNotExist: true},
 	}})
@@ -115,7 +119,7 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 	}
 	// A single chunk is already the blob, and its hash is known.
 	if len(files) != 1 {
-		target := volume.Target{Path: u.joinPath("uploads", u.id), Attributes: core.Attributes{Expires: u.expires}}
+		target := volume.Target{Path: uploadPrefix + core.Path(u.name+":"+u.id+wholeSuffix), Attributes: core.Attributes{Expires: u.expires}}
 		result, err := u.volume.Concatenate(ctx, target, files)
 		if err != nil {
 			return err

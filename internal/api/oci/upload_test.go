@@ -112,3 +112,19 @@ func FuzzParseChunkSize(f *testing.F) {
 		}
 	})
 }
+
+func TestSweepDeletesFilesOfEndedSessions(t *testing.T) {
+	c, content := startCluster(t), generateContent(1, 2000)
+	countFiles := func() int {
+		require.NoError(t, c.handlers[0].Sweep(t.Context()))
+		listing, err := c.getVolume().List(t.Context(), core.ListRequest{Prefix: uploadPrefix})
+		require.NoError(t, err)
+		return len(listing.Files)
+	}
+	location := c.startUpload("team/app")
+	c.requireStatus(202, "PATCH", location, content[:1000])
+	c.requireError(400, "DIGEST_INVALID", "PUT", location+"?digest="+digest.FromString("other").String(), content[1000:])
+	require.Equal(t, 4, countFiles(), "the session, two chunks and their concatenation")
+	c.withVolume(&interruptedVolume{Volume: c.getVolume(), writeIndex: 1, interrupt: crashNode}).requireStatus(503, "DELETE", location, nil)
+	require.Zero(t, countFiles())
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/node/nodetest"
@@ -155,6 +156,27 @@ func TestRetryResumesFailedCompletion(t *testing.T) {
 		s.requireAbsent("key")
 		require.NoError(s, s.completeUpload(s.upload))
 		s.requireObject("key", uploadContent)
+	})
+}
+
+func TestSweepDeletesOnlyUnreachableData(t *testing.T) {
+	forEachCompletionStep(t, func(s *simulation, step string) {
+		sweepUploads := func() { require.NoError(s, s3.SweepUploads(s.Context(), s3.Config{Volume: s.cluster.Nodes[1].Volume})) }
+		s.hooks[step] = func() error { return core.ErrUnavailable }
+		s.requireCode("ServiceUnavailable", s.completeUpload(s.upload))
+		sweepUploads()
+		require.NotEmpty(s, s.listHiddenFiles("data/"))
+		time.Sleep(2 * time.Minute)
+		sweepUploads()
+		if step != "publish" {
+			s.hooks["list"] = func() error { return core.ErrUnavailable }
+			require.NoError(s, s.abortUpload(s.upload))
+			require.NotEmpty(s, s.listHiddenFiles("data/"))
+			sweepUploads()
+		}
+		require.Empty(s, s.listHiddenFiles("data/"))
+		s.requireCode("NoSuchUpload", s.completeUpload(s.upload))
+		s.requireAbsent("key")
 	})
 }
 
