@@ -19,6 +19,7 @@ type Reader struct {
 	key            Key
 	layout         Layout
 	file           vfs.File
+	directFile     vfs.File // bypasses the page cache; nil unless the blob was written that way
 	offset         int64
 	referenceCount int // guarded by store.mu
 }
@@ -30,20 +31,26 @@ func (s *Store) OpenReader(key Key) (*Reader, error) {
 	if shared := s.shareReader(key, nil); shared != nil {
 		return shared, nil
 	}
-	var file vfs.File
+	var file, directFile vfs.File
 	current, err := s.accessFile(key, func(path string, row record) (err error) {
 		if err = checkFormat(formatVersion, row.Encoding); err == nil {
 			file, err = s.fs.Open(path)
+		}
+		if err == nil && row.Size > int64(deferredBlockCount*s.config.BlockSize) {
+			if directFile, err = s.fs.Open(path); err != nil {
+				return errors.Join(err, file.Close())
+			}
+			setDirectIO(directFile, true)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	opened := &Reader{store: s, key: key, layout: s.GetLayout(key.Fingerprint, current.Size), file: file, offset: current.Offset}
+	opened := &Reader{store: s, key: key, layout: s.GetLayout(key.Fingerprint, current.Size), file: file, directFile: directFile, offset: current.Offset}
 	shared := s.shareReader(key, opened)
 	if shared != opened {
-		_ = file.Close() // read-only
+		opened.closeFiles()
 	}
 	return shared, nil
 }
@@ -73,7 +80,15 @@ func (r *Reader) Close() {
 	}
 	r.store.mu.Unlock()
 	if isLast {
-		_ = r.file.Close() // read-only
+		r.closeFiles()
+	}
+}
+
+// closeFiles ignores errors, because the files are read-only.
+func (r *Reader) closeFiles() {
+	_ = r.file.Close()
+	if r.directFile != nil {
+		_ = r.directFile.Close()
 	}
 }
 
@@ -101,7 +116,11 @@ func (r *Reader) ReadUnverifiedBlock(index int64, buffer []byte) ([]byte, error)
 	dataSize := r.layout.GetDataSize(index)
 	proofOffset, proofSize := r.layout.getProofRange(index)
 	encoded := buffer[:dataSize+proofSize]
-	_, err := r.file.ReadAt(encoded[:dataSize], r.offset+index*r.layout.BlockSize)
+	file, offset := r.file, r.offset+index*r.layout.BlockSize
+	if r.directFile != nil && index >= deferredBlockCount && isAligned(encoded[:dataSize], offset) {
+		file = r.directFile
+	}
+	_, err := file.ReadAt(encoded[:dataSize], offset)
 	if err == nil && proofSize > 0 {
 		_, err = r.file.ReadAt(encoded[dataSize:], r.layout.Size+proofOffset)
 	}

@@ -56,6 +56,7 @@ type Config struct {
 // Store is the blob store of one node. It is safe for concurrent use.
 type Store struct {
 	config     Config
+	bulkSlots  ioLock
 	fs         vfs.FS
 	cancel     context.CancelFunc
 	background sync.WaitGroup
@@ -99,6 +100,7 @@ func Open(config Config) (*Store, error) {
 		log:               segmentLog{lock: make(ioLock, 1)},
 		compactionTrigger: make(chan struct{}, 1),
 		compactionLock:    make(ioLock, 1),
+		bulkSlots:         make(ioLock, bulkQueueDepth),
 		catalogLock:       make(ioLock, 1),
 		segments:          map[uint64]segmentUsage{},
 		readers:           map[Key]*Reader{},

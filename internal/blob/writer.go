@@ -17,9 +17,9 @@ const (
 	// duplicate of up to that size is discarded without reaching the disk. Later blocks bypass the
 	// page cache. See journal/large-blob-io.md.
 	deferredBlockCount = 64
-	// writebackBlockCount bounds the blocks of one upload in the device's queue, and thereby the
-	// delay that the upload adds to the fsync of a small blob.
-	writebackBlockCount = 2
+	// bulkQueueDepth bounds the blocks of all the node's uploads in the device's queue, and thereby
+	// the delay that they add to the fsync of a small blob or a Raft log.
+	bulkQueueDepth = 2
 	// directAlignment divides the address, length and offset of a direct write.
 	directAlignment = 4096
 )
@@ -77,14 +77,16 @@ func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
 		return nil
 	}
 	// The deferred blocks follow gradually, because a long pause would look like a stalled host.
-	return w.startWriteback(min(w.size, w.writebackSize+int64(writebackBlockCount*blockSize)))
+	return w.writeBack(min(w.size, w.writebackSize+int64(blockSize)))
 }
 
 // BypassPageCache sends further blocks straight to the disk. It suits bytes that will be sealed.
 func (w *Writer) BypassPageCache() { w.isDirect = true }
 
 func (w *Writer) writeBlock(data []byte) error {
-	if address := uintptr(unsafe.Pointer(&data[0])); w.isDirect && (address|uintptr(len(data))|uintptr(w.size))%directAlignment == 0 {
+	if w.isDirect && isAligned(data, w.size) {
+		w.store.bulkSlots.acquire()
+		defer w.store.bulkSlots.release()
 		setDirectIO(w.file, true)
 		defer setDirectIO(w.file, false)
 	}
@@ -92,12 +94,22 @@ func (w *Writer) writeBlock(data []byte) error {
 	return err
 }
 
-// startWriteback sends the blocks before end to the disk, a few at a time. It makes nothing durable.
-func (w *Writer) startWriteback(end int64) error {
-	step := int64(writebackBlockCount * w.store.config.BlockSize)
+// isAligned reports whether data can move to or from offset by direct I/O.
+func isAligned(data []byte, offset int64) bool {
+	return (uintptr(unsafe.Pointer(&data[0]))|uintptr(len(data))|uintptr(offset))%directAlignment == 0
+}
+
+// writeBack sends the blocks before end to the disk, one at a time. It makes nothing durable.
+func (w *Writer) writeBack(end int64) error {
+	step := int64(w.store.config.BlockSize)
 	for w.writebackSize+step <= end {
 		w.writebackSize += step
+		w.store.bulkSlots.acquire()
 		isFullSync, err := w.file.SyncTo(w.writebackSize)
+		if err == nil && !isFullSync {
+			_, err = w.file.SyncTo(w.writebackSize) // waits for the write that the first call started
+		}
+		w.store.bulkSlots.release()
 		if err := w.store.checkSync(err); err != nil {
 			return err
 		}
@@ -157,7 +169,7 @@ func (w *Writer) finishFile(fingerprint core.Fingerprint) error {
 	if _, err := w.file.WriteAt(trailer, w.size); err != nil {
 		return err
 	}
-	if err := w.startWriteback(w.size); err != nil {
+	if err := w.writeBack(w.size); err != nil {
 		return err
 	}
 	if err := w.store.checkSync(w.file.Sync()); err != nil {
