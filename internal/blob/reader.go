@@ -19,7 +19,6 @@ type Reader struct {
 	key            Key
 	layout         Layout
 	file           vfs.File
-	directFile     vfs.File // bypasses the page cache; nil unless the blob was written that way
 	offset         int64
 	referenceCount int // guarded by store.mu
 }
@@ -31,26 +30,20 @@ func (s *Store) OpenReader(key Key) (*Reader, error) {
 	if shared := s.shareReader(key, nil); shared != nil {
 		return shared, nil
 	}
-	var file, directFile vfs.File
+	var file vfs.File
 	current, err := s.accessFile(key, func(path string, row record) (err error) {
 		if err = checkFormat(formatVersion, row.Encoding); err == nil {
 			file, err = s.fs.Open(path)
-		}
-		if err == nil && row.Size > int64(deferredBlockCount*s.config.BlockSize) {
-			if directFile, err = s.fs.Open(path); err != nil {
-				return errors.Join(err, file.Close())
-			}
-			setDirectIO(directFile, true)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	opened := &Reader{store: s, key: key, layout: s.GetLayout(key.Fingerprint, current.Size), file: file, directFile: directFile, offset: current.Offset}
+	opened := &Reader{store: s, key: key, layout: s.GetLayout(key.Fingerprint, current.Size), file: file, offset: current.Offset}
 	shared := s.shareReader(key, opened)
 	if shared != opened {
-		opened.closeFiles()
+		_ = file.Close() // read-only
 	}
 	return shared, nil
 }
@@ -80,15 +73,7 @@ func (r *Reader) Close() {
 	}
 	r.store.mu.Unlock()
 	if isLast {
-		r.closeFiles()
-	}
-}
-
-// closeFiles ignores errors, because the files are read-only.
-func (r *Reader) closeFiles() {
-	_ = r.file.Close()
-	if r.directFile != nil {
-		_ = r.directFile.Close()
+		_ = r.file.Close() // read-only
 	}
 }
 
@@ -116,11 +101,7 @@ func (r *Reader) ReadUnverifiedBlock(index int64, buffer []byte) ([]byte, error)
 	dataSize := r.layout.GetDataSize(index)
 	proofOffset, proofSize := r.layout.getProofRange(index)
 	encoded := buffer[:dataSize+proofSize]
-	file, offset := r.file, r.offset+index*r.layout.BlockSize
-	if r.directFile != nil && index >= deferredBlockCount && isAligned(encoded[:dataSize], offset) {
-		file = r.directFile
-	}
-	_, err := file.ReadAt(encoded[:dataSize], offset)
+	_, err := r.file.ReadAt(encoded[:dataSize], r.offset+index*r.layout.BlockSize)
 	if err == nil && proofSize > 0 {
 		_, err = r.file.ReadAt(encoded[dataSize:], r.layout.Size+proofOffset)
 	}
