@@ -56,7 +56,7 @@ type Config struct {
 // Store is the blob store of one node. It is safe for concurrent use.
 type Store struct {
 	config     Config
-	bulkSlots  ioLock
+	bulkSlots  ioLock // admits bulkQueueDepth holders
 	fs         vfs.FS
 	cancel     context.CancelFunc
 	background sync.WaitGroup
