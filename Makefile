@@ -44,6 +44,7 @@ soak:
 .PHONY: measure-faults
 measure-faults:
 	go test ./test/faults -run '^$$' -bench . -benchtime 1x -count 3 -timeout 0
+
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
 FIXTURE := format-1
 .PHONY: fixture

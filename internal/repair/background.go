@@ -17,11 +17,17 @@ const retryInterval = 3 * time.Second
 // RepairAll repairs each of fingerprints in the background, in order, and reports which are done.
 // If evacuated is nonzero, it also moves their replicas off that node.
 func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID) (isDone []bool) {
+	queued := &contribution{total: &r.Progress.QueuedCount}
+	defer queued.setValue(0)
+	return r.runPass(ctx, fingerprints, evacuated, queued)
+}
+
+// runPass is RepairAll for a task that retries: failed repairs stay in queued until its next pass.
+func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID, queued *contribution) (isDone []bool) {
 	isDone = make([]bool, len(fingerprints))
 	var running sync.WaitGroup
 	var logOnce sync.Once
-	r.Progress.QueuedCount.Add(int64(len(fingerprints)))
-	defer func() { r.Progress.QueuedCount.Add(-countUnfinished(isDone)) }()
+	queued.setValue(len(fingerprints))
 	for position, fingerprint := range fingerprints {
 		if r.backgroundSlots.Acquire(ctx, 1) != nil {
 			break
@@ -30,7 +36,7 @@ func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprin
 			defer r.backgroundSlots.Release(1)
 			_, err := r.repair(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
 			if isDone[position] = err == nil; err == nil {
-				r.Progress.QueuedCount.Add(-1)
+				queued.decrementValue()
 			} else if ctx.Err() == nil {
 				r.Progress.countFailure(err)
 				logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(fingerprints), "first_error", err) })
@@ -42,9 +48,11 @@ func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprin
 }
 
 func (r *Repairer) repairRequested(ctx context.Context, fingerprints []core.Fingerprint) []bool {
-	isDone := r.RepairAll(ctx, fingerprints, 0)
+	queued := &contribution{total: &r.Progress.QueuedCount}
+	defer queued.setValue(0)
+	isDone := r.runPass(ctx, fingerprints, 0, queued)
 	if !slices.Contains(isDone, true) {
-		r.waitForRetry(ctx, isDone)
+		core.Sleep(ctx, retryInterval)
 	}
 	return isDone
 }
@@ -52,8 +60,9 @@ func (r *Repairer) repairRequested(ctx context.Context, fingerprints []core.Fing
 // evacuateNodes is the task that replaces the replicas on dead, draining and removed nodes. A
 // draining node still serves its replicas, so they come last.
 func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
-	setDegraded := r.Progress.trackShard()
-	defer setDegraded(false)
+	queued, degradedShards := &contribution{total: &r.Progress.QueuedCount}, &contribution{total: &r.Progress.DegradedShardCount}
+	defer queued.setValue(0)
+	defer degradedShards.setValue(0)
 	for ctx.Err() == nil {
 		members, membersChanged := r.config.Members.ListMembers()
 		var lost, draining []core.NodeID
@@ -71,9 +80,11 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 		}
 		degraded, lostErr := index.ListContentOnNodes(leader, lost)
 		moving, drainingErr := index.ListContentOnNodes(leader, draining)
-		setDegraded(len(degraded) > 0)
-		isDone := r.RepairAll(ctx, slices.Concat(degraded, moving), 0)
-		setDegraded(slices.Contains(isDone[:len(degraded)], false))
+		degradedShards.setValue(min(len(degraded), 1))
+		isDone := r.runPass(ctx, slices.Concat(degraded, moving), 0, queued)
+		if !slices.Contains(isDone[:len(degraded)], false) {
+			degradedShards.setValue(0)
+		}
 		if lostErr == nil && drainingErr == nil && !slices.Contains(isDone, false) {
 			select {
 			case <-membersChanged:
@@ -82,6 +93,6 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 			case <-ctx.Done():
 			}
 		}
-		r.waitForRetry(ctx, isDone)
+		core.Sleep(ctx, retryInterval)
 	}
 }

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 
@@ -22,19 +21,6 @@ type Progress struct {
 	FailureCount    atomic.Int64
 }
 
-// trackShard returns the function with which one task sets its share of DegradedShardCount.
-func (p *Progress) trackShard() (setDegraded func(bool)) {
-	var wasDegraded bool
-	return func(isDegraded bool) {
-		if isDegraded && !wasDegraded {
-			p.DegradedShardCount.Add(1)
-		} else if wasDegraded && !isDegraded {
-			p.DegradedShardCount.Add(-1)
-		}
-		wasDegraded = isDegraded
-	}
-}
-
 func (p *Progress) countFailure(err error) {
 	if errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt) {
 		p.SourcelessCount.Add(1)
@@ -43,19 +29,15 @@ func (p *Progress) countFailure(err error) {
 	}
 }
 
-func countUnfinished(isDone []bool) (count int64) {
-	for _, isRepaired := range isDone {
-		if !isRepaired {
-			count++
-		}
-	}
-	return count
+// contribution is one task's part of a total in Progress. The task sets it to zero when it ends.
+type contribution struct {
+	total *atomic.Int64
+	value atomic.Int64
 }
 
-// waitForRetry sleeps between two passes, and counts the unfinished repairs as queued meanwhile.
-func (r *Repairer) waitForRetry(ctx context.Context, isDone []bool) {
-	failedCount := countUnfinished(isDone)
-	r.Progress.QueuedCount.Add(failedCount)
-	defer r.Progress.QueuedCount.Add(-failedCount)
-	core.Sleep(ctx, retryInterval)
+func (c *contribution) setValue(value int) { c.total.Add(int64(value) - c.value.Swap(int64(value))) }
+
+func (c *contribution) decrementValue() {
+	c.value.Add(-1)
+	c.total.Add(-1)
 }
