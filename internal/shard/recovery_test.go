@@ -144,3 +144,18 @@ func TestLeaderIgnoresRejectionOfAnAcknowledgedEntry(t *testing.T) {
 		require.Equal(c, []bool{false, true}, admitted)
 	})
 }
+
+func TestOldDiskWithAnEarlierReplicaGetsTheCurrentOne(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		oldDisk := c.copyDisk(3)
+		c.removeVoter("", 3)
+		c.addVoter("", 3)
+		c.crashNode(3)
+		c.isolateNode(3)
+		c.disks[3] = oldDisk
+		c.startNode(3)
+		c.waitUntil("the earlier replica is removed", func() bool { return len(c.stores[3].ListStatuses()) == 0 })
+		c.network.Heal()
+		c.moveLeader("", 3)
+	})
+}

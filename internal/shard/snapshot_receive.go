@@ -73,7 +73,9 @@ func (s *Store) checkSnapshot(incoming *state) error {
 			known = current.Descriptor
 		}
 	}
-	if !isNewer || descriptor.Generation <= known.Generation {
+	// The tombstone of an earlier replica on this node may already list the new one.
+	_, isSuccessor := known.findReplicaByID(incoming.Self)
+	if !isNewer || descriptor.Generation <= known.Generation && (known.ID != descriptor.ID || !isSuccessor) {
 		return fmt.Errorf("%w: the snapshot of shard %s at index %d is stale", core.ErrPrecondition, descriptor.ID, incoming.Applied.Index)
 	}
 	if overlapping := s.listOverlapping(descriptor); len(overlapping) > 0 {

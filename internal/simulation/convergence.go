@@ -33,31 +33,43 @@ func (s *simulation) waitForConvergence() {
 	s.victim.hasBitRot = false
 }
 
+type storedReplica struct {
+	shard   shard.ID
+	replica shard.ReplicaID
+}
+
 // checkReadiness requires every node to be ready, and every shard to have all its voters on them.
 func (s *simulation) checkReadiness() error {
 	var ids []core.NodeID
+	isStored := map[storedReplica]bool{}
 	for _, h := range s.hosts {
 		if h.process == nil || h.process.node == nil {
 			return errNodeDown
 		}
 		ids = append(ids, h.process.node.ID())
+		for _, status := range h.process.node.Shards.ListStatuses() {
+			replica, _ := status.Descriptor.FindReplica(h.process.node.ID())
+			isStored[storedReplica{status.Descriptor.ID, replica.ID}] = true
+		}
 	}
 	for _, h := range s.hosts {
-		if err := h.callNode(func(ctx context.Context, n *node.Node) error { return checkNode(ctx, n, ids) }); err != nil {
+		if err := h.callNode(func(ctx context.Context, n *node.Node) error { return checkNode(ctx, n, ids, isStored) }); err != nil {
 			return fmt.Errorf("%s: %w", h.name, err)
 		}
 	}
 	return nil
 }
 
-func checkNode(ctx context.Context, n *node.Node, ids []core.NodeID) error {
+func checkNode(ctx context.Context, n *node.Node, ids []core.NodeID, isStored map[storedReplica]bool) error {
 	for _, id := range ids {
 		if member, ok := n.Mirror.GetMember(id); !ok || member.Liveness != core.Alive {
 			return fmt.Errorf("node %s is not known to be alive", id)
 		}
 	}
-	isUnsettled := func(replica shard.Replica) bool { return replica.IsLearner || !slices.Contains(ids, replica.Node) }
 	for _, status := range n.Shards.ListStatuses() {
+		isUnsettled := func(replica shard.Replica) bool {
+			return replica.IsLearner || !isStored[storedReplica{status.Descriptor.ID, replica.ID}]
+		}
 		if replicas := status.Descriptor.Replicas; status.IsRecovering || len(replicas) < balance.SmallClusterVoters || slices.ContainsFunc(replicas, isUnsettled) {
 			return fmt.Errorf("shard %s is not settled: recovering %t, frozen %t, leader %s, replicas %v",
 				status.Descriptor.ID, status.IsRecovering, status.IsFrozen, status.Leader, replicas)
