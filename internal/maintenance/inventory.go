@@ -3,21 +3,35 @@ package maintenance
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/blob"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/index"
 )
 
+const lateCommitDelay = 3 * time.Minute
+
 // auditInventory compares the local blobs with the index's list for this node, in both directions,
 // after every start and then at intervals. An old disk differs in both.
 func (s *Service) auditInventory(ctx context.Context) {
 	for isDue := true; isDue; isDue = s.waitForAudit(ctx) {
-		for _, compare := range []func(context.Context) error{s.reportMissingBlobs, s.removeUnlistedBlobs} {
-			for err := compare(ctx); err != nil && core.Sleep(ctx, retryInterval); err = compare(ctx) {
-				s.config.Logger.Debug("inventory audit failed", "error", err)
-			}
-		}
+		s.retryComparison(ctx, s.reportMissingBlobs)
+		s.retryComparison(ctx, s.removeUnlistedBlobs)
+	}
+}
+
+// auditLateCommits finds the blobs that an old disk lacks although they were sealed before this
+// start, and that a delayed command listed only after the first audit.
+func (s *Service) auditLateCommits(ctx context.Context) {
+	if core.Sleep(ctx, lateCommitDelay) {
+		s.retryComparison(ctx, s.reportMissingBlobs)
+	}
+}
+
+func (s *Service) retryComparison(ctx context.Context, compare func(context.Context) error) {
+	for err := compare(ctx); err != nil && core.Sleep(ctx, retryInterval); err = compare(ctx) {
+		s.config.Logger.Debug("inventory audit failed", "error", err)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/blob"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/index"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/node/nodetest"
 	"github.com/wutong-build/dedupvol/internal/volume"
@@ -55,6 +56,40 @@ func TestOldDiskIsReconciledInBothDirections(t *testing.T) {
 		require.NoError(t, cluster.StartNode(0))
 		require.EqualValues(t, 1, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
 		waitForBlobCount(t, cluster, 4)
+	})
+}
+
+// loseOnlyBlob removes the one blob of n without telling the index.
+func loseOnlyBlob(t *testing.T, n *node.Node) core.Fingerprint {
+	infos, err := n.Blobs.Scan(blob.Key{}, 2)
+	require.NoError(t, err)
+	require.Len(t, infos, 1)
+	require.NoError(t, n.Blobs.Delete([]blob.Key{infos[0].Key}))
+	return infos[0].Key.Fingerprint
+}
+
+func TestBlobListedAfterTheFirstAuditIsRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		time.Sleep(10 * time.Second)
+		putFile(t, cluster.Nodes[0], 1)
+		loseOnlyBlob(t, cluster.Nodes[0])
+		waitForBlobCount(t, cluster, 2)
+	})
+}
+
+func TestRequestedRepairCoversAnEntryWithoutRefs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Maintenance.ReclaimDelay = time.Hour })
+		first := cluster.Nodes[0]
+		putFile(t, first, 1)
+		require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "1"}))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, index.NewClient(first.Router).RequestRepairs(t.Context(), []core.Fingerprint{loseOnlyBlob(t, first)}))
+		time.Sleep(10 * time.Second)
+		report, err := first.Fsck.Run(t.Context(), true)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, report.BlobCount)
 	})
 }
 

@@ -83,6 +83,7 @@ func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.watchBlobs(ctx) })
 	loops.Go(func() { s.auditInventory(ctx) })
+	loops.Go(func() { s.auditLateCommits(ctx) })
 	loops.Go(func() { s.rebalanceBlobs(ctx) })
 	loops.Wait()
 }

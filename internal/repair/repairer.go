@@ -95,7 +95,8 @@ type goal struct {
 func (r *Repairer) repair(ctx context.Context, target goal) ([]core.Location, error) {
 	for range maxSteps {
 		entry, err := r.index.Lookup(ctx, target.fingerprint)
-		if isUnused := errors.Is(err, core.ErrContentMissing) || (err == nil && entry.RefCount == 0); isUnused && !target.isUrgent {
+		// An entry without refs is not worth moving. It needs its repair, since it may be linked again.
+		if errors.Is(err, core.ErrContentMissing) && !target.isUrgent || err == nil && entry.RefCount == 0 && target.evacuated != 0 {
 			return nil, nil
 		}
 		if err != nil {
