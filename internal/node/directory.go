@@ -42,6 +42,11 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	if index := slices.IndexFunc(names, func(name string) bool { return name != temporaryFormatFile && name != "lost+found" }); index >= 0 {
 		return fmt.Errorf("%w: %s is neither empty nor a data directory: it has %q and no file %s", core.ErrInvalid, directory, names[index], formatFile)
 	}
+	// An earlier start may have been killed between creating the directory and syncing its parent. A
+	// parent that this user cannot read holds no directory of its making.
+	if err := syncDirectory(disk, disk.PathDir(directory)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
 	file, err := disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
