@@ -38,19 +38,33 @@ func isLinearizable(operations []*Operation) bool {
 		switch {
 		case operation.Outcome == Refused, operation.Outcome == Unknown && operation.Kind == Get:
 		case operation.Outcome == Unknown:
+			// Without a tag that nobody read, equal writes are interchangeable and searched once.
+			if !slices.ContainsFunc(operations, func(other *Operation) bool { return other.Kind == Get && other.Observed == operation.Value }) {
+				operation.Value.Tag = "?"
+			}
 			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.Start})
 		default:
 			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.End})
 		}
 	}
-	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{state{}} },
-		Step: func(current, input, _ any) []any { return current.(state).listSuccessors(input.(*Operation), true) },
-		Equal: func(a, b any) bool {
-			return a.(state).value == b.(state).value && slices.Equal(a.(state).pending, b.(state).pending)
+	// The model's state is the set of states that explain the responses so far.
+	return porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return []state{{}} },
+		Step: func(current, input, _ any) (bool, any) {
+			var next []state
+			for _, s := range current.([]state) {
+				for _, successor := range s.listSuccessors(input.(*Operation), true) {
+					if !slices.ContainsFunc(next, func(other state) bool { return other.subsumes(successor) }) {
+						next = append(slices.DeleteFunc(next, successor.subsumes), successor)
+					}
+				}
+			}
+			return len(next) > 0, next
 		},
-	}
-	return porcupine.CheckOperations(model.ToModel(), checked)
+		Equal: func(a, b any) bool {
+			return slices.EqualFunc(a.([]state), b.([]state), func(a, b state) bool { return a.subsumes(b) && b.subsumes(a) })
+		},
+	}, checked)
 }
 
 // state is the model of one path. A write of unknown outcome joins pending when it starts, and is
@@ -61,14 +75,25 @@ type state struct {
 	pending []Request
 }
 
+// subsumes reports whether s explains every future that other does.
+func (s state) subsumes(other state) bool {
+	unmatched := other.pending
+	for _, write := range s.pending {
+		if len(unmatched) > 0 && unmatched[0] == write {
+			unmatched = unmatched[1:]
+		}
+	}
+	return s.value == other.value && len(unmatched) == 0
+}
+
 // listSuccessors returns the states in which operation can leave s. After one pending write, only
 // conditional ones are worth applying: any other would hide its effect.
-func (s state) listSuccessors(operation *Operation, isFirstWrite bool) (successors []any) {
+func (s state) listSuccessors(operation *Operation, isFirstWrite bool) (successors []state) {
 	if operation.Outcome == Unknown {
-		return []any{state{s.value, append(slices.Clip(s.pending), operation.Request)}}
+		return []state{{s.value, append(slices.Clip(s.pending), operation.Request)}}
 	}
 	if next, outcome := operation.applyTo(s.value); outcome == operation.Outcome && (operation.Kind != Get || outcome == NotFound || operation.Observed == s.value) {
-		return []any{state{next, s.pending}}
+		return []state{{next, s.pending}}
 	}
 	for index, write := range s.pending {
 		next, outcome := write.applyTo(s.value)
