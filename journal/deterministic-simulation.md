@@ -1,0 +1,50 @@
+# Deterministic simulation
+
+## Problem
+
+A seed must replay a failure of the production code. That code is ordinary concurrent Go on top of
+Pebble and raft. `testing/synctest` simulates the clock, but leaves the order of goroutines, `select`
+cases, timer ties and map iteration to chance.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Write every layer as a single-threaded state machine | Not built. Pebble has its own goroutines, and the coordinator would become callbacks. |
+| `synctest` with a seeded network and disk only | Not built. A failure that occurs once in 10,000 seeds could not be run again. |
+| Patch the Go runtime with `go build -overlay`, for one program | Kept. About 200 lines of patch, and no hook in the product. |
+
+## What had to be controlled
+
+- **The run queue.** The bubble's goroutines have their own queue, from which the seed picks. The
+  system monitor neither preempts nor retakes, and the collector is off, so one process runs one seed.
+- **Random numbers.** `runtime.rand` feeds maps, `select`, timers and `math/rand`. Only the bubble
+  advances it. `crypto/rand.Reader` is replaced for IDs and Raft's election timeouts.
+- **Addresses.** A context cancels its children in the order of a map keyed by pointers, and
+  addresses depend on the environment. Such keys get a constant hash.
+- **Real time.** `sync.Mutex` switches to starvation mode by the real clock. `synctest` also stops
+  time while a goroutine waits for a mutex, and Pebble holds mutexes across fsyncs.
+- **Logging.** Formatting a record iterates over maps and locks a mutex, both of which draw random
+  numbers. The handler restores the generator, so a failure replays at any log level.
+
+Owning the scheduler gave two things that were not planned. A node's goroutines can be stopped, so a
+kill is a real `kill -9` without any `Close`, and a pause stops timers too. And a goroutine can be
+preempted before it locks a mutex.
+
+A seed costs 0.3 to 0.7 s of CPU, depending on the processor.
+
+## Wrong guesses about the model
+
+- Pebble's crashable file system can keep a later directory entry and drop an earlier one. Pebble
+  itself does not survive that: in 1 of 5,000 seeds its marker named a manifest that was gone. A
+  torn power cut now keeps the directory entries and drops only pages.
+- Pebble reports some failed fsyncs by a panic, not through its logger. That failed about 3% of the
+  seeds until a panic after an injected error counted as the crash of that node.
+- A write of unknown outcome is usually modeled as an operation that never ends, which doubles the
+  search for each one. `internal/history` applies such a write only when a response needs it. That
+  still took over 20 s in about 1 of 10,000 seeds, until equal unread writes were searched only once.
+- Clients gave up before a node's own 10 s timeout, so no client ever saw "outcome unknown", and the
+  mutation that reports a timeout as a refusal survived 400 seeds. With early cancellation, seed 4
+  caught it.
+- A mutation changes the schedule, so it can be "caught" by an unrelated bug. Several were at first.
+  Its result means something only when the unmutated seeds pass, and when the verdict fits it.
