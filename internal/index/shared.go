@@ -66,7 +66,9 @@ func selectMostShared(contents []SharedContent) []SharedContent {
 	// A shard answers twice if the caller has missed a merge.
 	slices.SortFunc(contents, func(a, b SharedContent) int { return slices.Compare(a.Fingerprint[:], b.Fingerprint[:]) })
 	contents = slices.CompactFunc(contents, func(a, b SharedContent) bool { return a.Fingerprint == b.Fingerprint })
-	slices.SortStableFunc(contents, func(a, b SharedContent) int { return cmp.Or(cmp.Compare(b.RefCount, a.RefCount), cmp.Compare(b.Size, a.Size)) })
+	slices.SortStableFunc(contents, func(a, b SharedContent) int {
+		return cmp.Or(cmp.Compare(b.RefCount, a.RefCount), cmp.Compare(b.Size, a.Size))
+	})
 	return contents[:min(len(contents), rankingLength)]
 }
 

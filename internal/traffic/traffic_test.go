@@ -9,8 +9,8 @@ import (
 
 func TestLatencyEstimates(t *testing.T) {
 	var meter Meter
-	for milliseconds := range time.Duration(1000) {
-		meter.ObserveRequest(Request{IsRead: true, Latency: milliseconds * time.Millisecond})
+	for milliseconds := range 1000 {
+		meter.ObserveRequest(Request{IsRead: true, Latency: time.Duration(milliseconds) * time.Millisecond})
 	}
 	meter.ObserveRequest(Request{IsRead: true, Latency: 24 * time.Hour})
 	counters := meter.GetCounters()
