@@ -3,8 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 	"net/http"
@@ -76,11 +74,11 @@ type putBody struct {
 
 func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) {
 	size, section := measureSource(source)
-	hash := sha256.New()
+	hash := newHasher()
 	source = contextReader{ctx, source}
 	if b.sha256 == "" {
 		source = io.TeeReader(source, hash)
-		defer func() { b.sha256 = hex.EncodeToString(hash.Sum(nil)) }()
+		defer func() { b.sha256 = hash.formatSum() }()
 	}
 	if size > maxBufferedSize {
 		b.section, b.size = section, size

@@ -3,9 +3,7 @@ package client
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
-	"hash"
 	"io"
 	"net/http"
 	"os"
@@ -73,7 +71,7 @@ type Reader struct {
 	stream      *stream
 	offset, end int64
 	// hash is nil for a range.
-	hash hash.Hash
+	hash *hasher
 	err  error
 }
 
@@ -95,7 +93,7 @@ func (c *Client) Get(ctx context.Context, path string, options *ReadOptions) (*R
 		r.end = r.offset + min(options.Length, r.Size-r.offset)
 	}
 	if r.end-r.offset == r.Size {
-		r.hash = sha256.New()
+		r.hash = newHasher()
 	}
 	return r, nil
 }
@@ -107,9 +105,9 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	count, err := r.readResuming(buffer[:min(int64(len(buffer)), r.end-r.offset)])
 	r.offset += int64(count)
 	if r.hash != nil {
-		r.hash.Write(buffer[:count])
+		_, _ = r.hash.Write(buffer[:count])
 		if r.offset == r.end {
-			if actual := hex.EncodeToString(r.hash.Sum(nil)); actual != r.SHA256 {
+			if actual := r.hash.formatSum(); actual != r.SHA256 {
 				count, err = 0, fmt.Errorf("%w: received SHA-256 %s, expected %s", ErrHashMismatch, actual, r.SHA256)
 			}
 		}

@@ -61,6 +61,6 @@ The host grew quieter from round to round, so only the differences within a roun
 
 - Running `Commit` during the seal would save one of a new file's three rounds. It needs the blob
   locations before the hedged writes have chosen them, and an extension of the model.
-- Writing to the socket and stepping Raft on the calling goroutine would remove about half of the
-  wake-ups. The measurements make this the most promising next step.
+- Writing to the socket and stepping Raft on the calling goroutine would remove several hand-offs
+  from each hop, but not the wake-up of the receiving process.
 - Sharing one flush between the Raft log and small blobs can gain at most what tmpfs gained.
