@@ -16,7 +16,7 @@ import (
 )
 
 func newTokenCommand() *cli.Command {
-	return &cli.Command{Name: "token", Usage: "create, list and revoke tokens", Commands: []*cli.Command{
+	return &cli.Command{Name: "token", Usage: "create, list and revoke tokens", Commands: append([]*cli.Command{
 		{
 			Name: "create", Usage: "create a token and print it as ID.SECRET, which is also its S3 key pair", ArgsUsage: "NAME",
 			Before: requireArguments, Action: createToken,
@@ -36,7 +36,7 @@ func newTokenCommand() *cli.Command {
 				return callAPI(ctx, command, http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, nil)
 			},
 		},
-	}}
+	}, newPeerTokenCommands()...)}
 }
 
 func createToken(ctx context.Context, command *cli.Command) error {

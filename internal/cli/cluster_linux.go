@@ -2,60 +2,14 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"strconv"
-	"time"
 
 	"github.com/urfave/cli/v3"
 
-	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/localcluster"
-	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/rpc"
-	"github.com/wutong-build/dedupvol/internal/transport"
 )
-
-const initTimeout = time.Minute
-
-func newInitCommand() *cli.Command {
-	return &cli.Command{
-		Name: "init", Usage: "create a cluster on a running, empty node, and print its first token",
-		Flags: []cli.Flag{
-			&cli.StringFlag{Name: "peer", Value: defaultPeerAddress, Usage: "peer `HOST:PORT` of the node"},
-			newSecretFileFlag(),
-		},
-		Action: runInit,
-	}
-}
-
-func runInit(ctx context.Context, command *cli.Command) error {
-	secret, err := readSecret(command)
-	if err != nil {
-		return err
-	}
-	peers, err := transport.New(transport.Config{Secret: secret, Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		return err
-	}
-	defer peers.Close()
-	ctx, cancel := context.WithTimeout(ctx, initTimeout)
-	defer cancel()
-	root := node.NewRootToken()
-	err = node.CallInit(ctx, peers, command.String("peer"), root)
-	if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, core.ErrPrecondition) {
-		return err
-	}
-	// After any other error the token may be the only one of a new cluster, so it must not be lost.
-	fmt.Fprintln(command.Root().Writer, root.FormatBearer())
-	if err != nil {
-		return fmt.Errorf("%w; run init again, and if it finds the cluster initialized, use the token printed above", err)
-	}
-	fmt.Fprintln(command.Root().ErrWriter, "Created the cluster. This token has all grants and is shown only once.")
-	return nil
-}
 
 func newClusterCommand() *cli.Command {
 	var config localcluster.Config
@@ -88,7 +42,7 @@ func newClusterCommand() *cli.Command {
 				},
 			},
 			{
-				Name: "down", Usage: "stop the nodes and keep their data",
+				Name: "down", Usage: "stop the nodes and keep their data", Before: requireArguments,
 				Action: func(ctx context.Context, _ *cli.Command) error { return localcluster.Down(ctx, config.Directory) },
 			},
 		},

@@ -115,6 +115,10 @@ func TestAdministrationCommands(t *testing.T) {
 	s.requireFailure("dedupvol cluster up --nodes 2 --base-port $PORT -- --dead-timout 1s", "dead-timout")
 	s.requireSuccess("dedupvol cluster up; dedupvol token create --prefix a,b/ team >token")
 	s.requireFailure("dedupvol init --peer 127.0.0.1:$((PORT+1)) --secret-file .dedupvol/secret", "already initialized")
+	s.requireFailure("dedupvol cluster down other-directory", "wrong argument count")
+	const recoverToken = "DEDUPVOL_TOKEN= dedupvol token recover --peer 127.0.0.2:$((PORT+3))"
+	s.requireFailure("DEDUPVOL_SECRET=other$(cat .dedupvol/secret) "+recoverToken, "secret")
+	require.Equal(t, "2", s.requireSuccess(recoverToken+" --secret-file .dedupvol/secret >recovered; dedupvol --token-file recovered token ls | grep -c admin"))
 	s.requireSuccess("dedupvol --token-file token put token a,b/file")
 	s.requireFailure("dedupvol --token-file token put token a/file", "outside the prefixes")
 	require.NotContains(t, s.requireSuccess("dedupvol token revoke $(cat token); dedupvol token ls"), "team")

@@ -14,16 +14,40 @@ import (
 	"github.com/wutong-build/dedupvol/internal/rpc"
 )
 
-var initMethod = rpc.NewMethod[auth.Token, codec.Empty]("node.init")
+var (
+	initMethod        = rpc.NewMethod[auth.Token, codec.Empty]("node.init")
+	createTokenMethod = rpc.NewMethod[auth.Token, codec.Empty]("node.create_token")
+)
 
-// NewRootToken returns a token to create a cluster with.
+// NewRootToken returns a token with all grants and no expiry.
 func NewRootToken() auth.Token { return auth.NewToken("root", auth.AllGrants) }
 
 // CallInit runs Init on the node at a peer address, from a process that is not a node.
 func CallInit(ctx context.Context, transport rpc.Transport, address string, root auth.Token) error {
-	endpoint := rpc.NewEndpoint(0, transport, nil, core.NewEpochClock(DefaultEpochInterval))
-	_, err := initMethod.CallAddress(ctx, endpoint, address, &root)
+	_, err := initMethod.CallAddress(ctx, newOperatorEndpoint(transport), address, &root)
 	return err
+}
+
+// CallCreateToken adds token to the cluster of the node at a peer address. It needs no other token,
+// because transport holds the cluster secret. A node without a cluster returns core.ErrPrecondition.
+func CallCreateToken(ctx context.Context, transport rpc.Transport, address string, token auth.Token) error {
+	_, err := createTokenMethod.CallAddress(ctx, newOperatorEndpoint(transport), address, &token)
+	return err
+}
+
+func newOperatorEndpoint(transport rpc.Transport) *rpc.Endpoint {
+	return rpc.NewEndpoint(0, transport, nil, core.NewEpochClock(DefaultEpochInterval))
+}
+
+func (n *Node) serveCreateToken(ctx context.Context, token *auth.Token) (*codec.Empty, error) {
+	if n.Endpoint.Cluster() == 0 {
+		return nil, fmt.Errorf("%w: node %s belongs to no cluster", core.ErrPrecondition, n.ID())
+	}
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	n.config.Logger.Warn("creating a token for a holder of the cluster secret", "token_id", token.ID)
+	token.Created = core.NewTimestamp(n.config.Clock())
+	return &codec.Empty{}, n.Control.CreateToken(ctx, *token)
 }
 
 func (n *Node) serveInit(ctx context.Context, root *auth.Token) (*codec.Empty, error) {

@@ -63,6 +63,7 @@ func Open(config Config) (*Node, error) {
 		}
 	}
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
+	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
 	n.startLoop(n.Control.Run)
 	n.startLoop(n.advanceEpochs)
