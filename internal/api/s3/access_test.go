@@ -1,6 +1,8 @@
 package s3_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -44,6 +46,20 @@ func TestPresignedURLs(t *testing.T) {
 		_, body = f.sendRequest(f.newRequest(http.MethodGet, get.URL, ""))
 		require.Equal(t, key, body)
 	}
+}
+
+func TestPresignedURLCannotLinkByUnsignedHash(t *testing.T) {
+	f := newFixture(t)
+	private := generateData(0, 128<<10)
+	f.putObject("private", private)
+	put, err := sdk.NewPresignClient(f.client).PresignPutObject(t.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: new("shared")})
+	require.NoError(t, err)
+	hashHeader := []string{"X-Amz-Content-Sha256", fmt.Sprintf("%x", sha256.Sum256(private))}
+	_, body := f.sendRequest(f.newRequest(http.MethodPut, put.URL, string(generateData(1, len(private))), hashHeader...))
+	require.Contains(t, body, "XAmzContentSHA256Mismatch")
+	f.requireAbsent("shared")
+	status, body := f.sendRequest(f.newRequest(http.MethodPut, put.URL, string(private), hashHeader...))
+	require.Equal(t, http.StatusOK, status, body)
 }
 
 func TestEveryOperationChecksGrantAndPrefix(t *testing.T) {

@@ -41,8 +41,8 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	}
 	request := volume.PutRequest{Target: target, Body: body, Size: body.size, Fingerprint: body.fingerprint}
 	// A client that computes a trailer fails unless it has sent the whole body, and Content-MD5
-	// must be verified because it becomes the ETag.
-	request.MaySkipBody = c.token.HasGrant(auth.Link) && body.size >= minSkippedBodySize &&
+	// must be verified because it becomes the ETag. A presigned URL does not delegate the link grant.
+	request.MaySkipBody = c.token.HasGrant(auth.Link) && !c.hasUnsignedHash && body.size >= minSkippedBodySize &&
 		body.chunks == nil && c.request.Header["Content-Md5"] == nil
 	if len(body.checksums) > 0 {
 		request.AmendAttributes = body.storeChecksums

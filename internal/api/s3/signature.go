@@ -32,6 +32,8 @@ type signingKeyID struct{ secret, scope string }
 type identity struct {
 	token *auth.Token
 	chain signatureChain
+	// hasUnsignedHash means that the holder of a presigned URL, not its signer, chose payloadHashHeader.
+	hasUnsignedHash bool
 }
 
 func newVerifier(tokens auth.TokenSource) *verifier {
@@ -70,7 +72,9 @@ func (v *verifier) authenticate(r *http.Request, query url.Values, now time.Time
 			return identity{}, accessDenied.errorf("the header %.80s is not signed", name)
 		}
 	}
-	return identity{token: token, chain: chain}, nil
+	hash := r.Header.Get(payloadHashHeader)
+	hasUnsignedHash := hash != "" && hash != parsed.payloadHash && !parsed.isHeaderSigned(payloadHashHeader)
+	return identity{token: token, chain: chain, hasUnsignedHash: hasUnsignedHash}, nil
 }
 
 func deriveSigningKey(secret, scope string) []byte {
