@@ -31,5 +31,6 @@ it has read the response.
 | With `Content-MD5` | The MD5 becomes the ETag. |
 | Token without the `link` grant | A hash must not act as a password. |
 
-A CRC that accompanies a skipped body cannot be verified. It is echoed but not stored, because SDKs
-would fail every download of an object with a wrong stored checksum.
+A CRC that accompanies a skipped body cannot be verified. It is not stored, because SDKs would fail
+every download of an object with a wrong stored checksum. Only UploadPart echoes it, because clients
+copy that value into the completion.

@@ -192,6 +192,11 @@ func TestDuplicateSendsNoBodyOnlyWithLinkGrant(t *testing.T) {
 	status, _ := f.sendSigned(http.MethodPut, "/artifacts/unverified", string(data), append(headers, "X-Amz-Checksum-Crc32", "AAAAAA==")...)
 	require.Equal(t, http.StatusOK, status)
 	require.Nil(t, f.requireObject("unverified", data).ChecksumCRC32)
+	input := newPutInput("unverified", data)
+	input.ChecksumCRC32 = new("AAAAAA==")
+	output, err := f.client.PutObject(t.Context(), input)
+	require.NoError(t, err)
+	require.Nil(t, output.ChecksumCRC32, "the response must not confirm an unverified checksum")
 }
 
 // The SDK sends "Expect: 100-continue" from 2 MiB, but does not wait for the answer.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/auth"
@@ -27,10 +28,15 @@ func (c *call) putObject() (err error) {
 		return c.copyObject(target)
 	}
 	file, body, err := c.saveBody(target)
-	if err == nil {
-		c.acknowledgeBody(file, body)
+	if err != nil {
+		return err
 	}
-	return err
+	if wasSkipped := body.err == nil; wasSkipped {
+		// Only a part needs its unverified checksum echoed, which clients copy into the completion.
+		body.checksums = slices.DeleteFunc(body.checksums, func(declared checksum) bool { return declared.hash != nil })
+	}
+	c.acknowledgeBody(file, body)
+	return nil
 }
 
 // saveBody saves the request body at target, or links stored content that has its declared SHA-256.
