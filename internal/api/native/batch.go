@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"sync"
 	"unicode/utf8"
 
@@ -101,6 +102,9 @@ func parseOperation(body []byte) (request *writeRequest, remainder []byte, err e
 	if !utf8.Valid(line) { // The JSON decoder would substitute U+FFFD, and so name another path.
 		return nil, nil, errors.New("line is not valid UTF-8")
 	}
+	if hasUnpairedSurrogate(line) { // Likewise. Python encodes a file name that is not UTF-8 this way.
+		return nil, nil, errors.New("line has an escape of an unpaired UTF-16 surrogate")
+	}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	request = &writeRequest{}
@@ -118,4 +122,18 @@ func parseOperation(body []byte) (request *writeRequest, remainder []byte, err e
 	}
 	request.body = bytes.NewReader(remainder[:*request.Size])
 	return request, remainder[*request.Size:], nil
+}
+
+// escapePattern matches a JSON escape or a surrogate pair, and captures an unpaired surrogate.
+var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
+
+func hasUnpairedSurrogate(line []byte) bool {
+	for bytes.Contains(line, []byte(`\u`)) {
+		match := escapePattern.FindSubmatchIndex(line)
+		if match[2] >= 0 {
+			return true
+		}
+		line = line[match[1]:]
+	}
+	return false
 }

@@ -175,6 +175,9 @@ func checkBatch(t *testing.T, c caller) {
 	for _, invalid := range []string{put, "{", `{"op":"move"}`, `{"op":"put","path":"b2","size":9}`, `{"op":"delete","path":"b2","if_match":"*"}`} {
 		c.expectStatus(400, "POST batch", put+invalid)
 	}
+	for path, status := range map[string]int{`\udce9`: 400, `\uD83D\u0041`: 400, `\\\ud83d`: 400, `\ud83d\uDE00`: 200, `\\udce9`: 200} {
+		c.expectStatus(status, "POST batch", `{"op":"delete","path":"`+path+`"}`)
+	}
 	c.expectStatus(413, "POST batch", put+strings.Repeat(" ", 4<<20), "Expect: 100-continue")
 	c.expectStatus(404, "GET files/b1", "")
 	var batch struct{ Results []struct{ Status int } }
