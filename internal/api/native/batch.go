@@ -16,6 +16,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// maxBatchMemory bounds the total size of the batch bodies that a node buffers.
+const maxBatchMemory = 256 << 20
+
 var errBatchTooLarge = fmt.Errorf("%w: a batch holds at most %d operations and %d bytes",
 	core.ErrTooLarge, wire.MaxBatchOperations, wire.MaxBatchBytes)
 
@@ -40,8 +43,17 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	if r.ContentLength > wire.MaxBatchBytes {
 		return errBatchTooLarge
 	}
+	source, reservedBytes := io.LimitReader(api.WrapBody(w, r), wire.MaxBatchBytes+1), r.ContentLength
+	if reservedBytes < 0 {
+		reservedBytes = wire.MaxBatchBytes
+	}
+	if !h.batchMemory.TryAcquire(reservedBytes) {
+		_, _ = io.Copy(io.Discard, source) // A client that is still sending would get a reset instead of the 429.
+		return fmt.Errorf("%w: the batches in progress would exceed %d bytes", core.ErrOverloaded, maxBatchMemory)
+	}
+	defer h.batchMemory.Release(reservedBytes)
 	body := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(api.WrapBody(w, r), wire.MaxBatchBytes+1)); err != nil {
+	if _, err := body.ReadFrom(source); err != nil {
 		return err
 	}
 	requests, err := parseBatch(body.Bytes())
