@@ -33,8 +33,26 @@ type manifest struct {
 	content []byte
 }
 
+// elementCount sums the lengths of the JSON arrays that are decoded into it: a key may be repeated.
+type elementCount int
+
+func (c *elementCount) UnmarshalJSON(data []byte) error {
+	var elements []struct{}
+	err := json.Unmarshal(data, &elements)
+	*c += elementCount(len(elements))
+	return err
+}
+
 // parseManifest validates content. contentType applies if the manifest declares no media type.
 func parseManifest(content []byte, manifestDigest digest.Digest, contentType string) (*manifest, error) {
+	// A descriptor of 3 bytes decodes to over 100, so a first pass only counts them.
+	var counts struct{ Layers, Manifests elementCount }
+	if err := json.Unmarshal(content, &counts); err != nil {
+		return nil, fmt.Errorf("%w: %w", errManifestInvalid, err)
+	}
+	if count := counts.Layers + counts.Manifests; count > maxDescriptorCount {
+		return nil, fmt.Errorf("%w: %d descriptors exceed the limit of %d", errManifestInvalid, count, maxDescriptorCount)
+	}
 	m := &manifest{digest: manifestDigest, content: content}
 	if err := json.Unmarshal(content, m); err != nil {
 		return nil, fmt.Errorf("%w: %w", errManifestInvalid, err)
@@ -45,9 +63,6 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 	m.MediaType = cmp.Or(m.MediaType, contentType)
 	if _, _, err := mime.ParseMediaType(m.MediaType); err != nil || len(m.MediaType) > maxMediaTypeLength {
 		return nil, fmt.Errorf("%w: mediaType or Content-Type %.80q is not a media type", errManifestInvalid, m.MediaType)
-	}
-	if count := len(m.Layers) + len(m.Manifests); count > maxDescriptorCount {
-		return nil, fmt.Errorf("%w: %d descriptors exceed the limit of %d", errManifestInvalid, count, maxDescriptorCount)
 	}
 	descriptors := slices.Concat(m.Layers, m.Manifests)
 	if m.Config.Digest != "" {

@@ -3,6 +3,7 @@ package oci
 import (
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -125,6 +126,16 @@ func TestReferrersAreFilteredAndPaged(t *testing.T) {
 	filtered, _ := c.listReferrers(url + "?artifactType=test/b")
 	require.Len(t, filtered, 1)
 	require.Equal(t, "test/b", filtered[0].ArtifactType)
+}
+
+func TestExcessDescriptorsAreRefusedBeforeDecoding(t *testing.T) {
+	content := []byte(`{"schemaVersion":2,"layers":[{}` + strings.Repeat(",{}", 300_000) + `],"layers":[]}`)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := parseManifest(content, "", imagespec.MediaTypeImageManifest)
+	runtime.ReadMemStats(&after)
+	require.ErrorContains(t, err, "300001 descriptors exceed the limit")
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(40*len(content)))
 }
 
 func FuzzParseManifest(f *testing.F) {
