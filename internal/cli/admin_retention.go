@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,8 +19,12 @@ func newRetentionCommand() *cli.Command {
 		{
 			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d", ArgsUsage: "PREFIX AGE",
 			Description: "Only the rule with the longest matching prefix applies to a path.",
-			Flags:       []cli.Flag{&cli.BoolFlag{Name: "dry-run", Usage: "show what the rule would delete now, and set nothing"}, newJSONFlag()},
-			Before:      requireArguments, Action: setRetentionRule,
+			Flags: []cli.Flag{
+				&cli.BoolFlag{Name: "dry-run", Usage: "show what the rule would delete now, and set nothing"},
+				&cli.BoolFlag{Name: "all-paths", Usage: "accept an empty PREFIX, which matches every path"},
+				newJSONFlag(),
+			},
+			Before: requireArguments, Action: setRetentionRule,
 		},
 		newListingCommand("list the rules", "/v1/retention", func(w io.Writer, list *schema.RuleList) {
 			fmt.Fprintln(w, "PREFIX\tAGE")
@@ -37,6 +42,9 @@ func newRetentionCommand() *cli.Command {
 }
 
 func setRetentionRule(ctx context.Context, command *cli.Command) error {
+	if command.Args().First() == "" && !command.Bool("all-paths") { // An unset shell variable must not expire the volume.
+		return errors.New("PREFIX is empty; add --all-paths for a rule that matches every path")
+	}
 	query := url.Values{"prefix": {command.Args().Get(0)}, "max_age": {command.Args().Get(1)}}.Encode()
 	if !command.Bool("dry-run") {
 		return callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)

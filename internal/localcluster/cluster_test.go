@@ -126,6 +126,8 @@ func TestAdministrationCommands(t *testing.T) {
 	require.Regexp(t, `"a" +1s`, s.requireSuccess("dedupvol stat a,b/file; dedupvol retention set a 1s; dedupvol retention ls"))
 	s.waitForSuccess("dedupvol status | grep '^Files  *0 '")
 	s.requireSuccess("dedupvol retention rm a")
+	s.requireFailure(`dedupvol retention set "$UNSET" 1d`, "--all-paths")
+	require.Regexp(t, `"" +1d`, s.requireSuccess(`dedupvol retention set --all-paths "" 1d; dedupvol retention ls`))
 	s.requireFailure("dedupvol fsck --json", `"converged": false`) // the content awaits reclamation
 
 	var metrics strings.Builder
