@@ -78,10 +78,10 @@ func (r *run) verifyFiles(ctx context.Context) error {
 	if err := r.runUntimed(ctx, checkAbsent, r.deleted.files); err != nil {
 		return err
 	}
-	if err := r.runUntimed(ctx, read, r.stored.files); err != nil || r.KeepsFiles {
+	if err := r.runUntimed(ctx, readFile, r.stored.files); err != nil || r.KeepsFiles {
 		return err
 	}
-	return r.runUntimed(ctx, remove, r.stored.files)
+	return r.runUntimed(ctx, removeFile, r.stored.files)
 }
 
 // newFile returns an unused path with new content.

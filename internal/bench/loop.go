@@ -32,11 +32,11 @@ type operation struct {
 	offset time.Duration
 }
 
-func save(ctx context.Context, r *run, f file) error {
+func saveFile(ctx context.Context, r *run, f file) error {
 	return r.store.putFile(ctx, r.formatPath(f), r.generator.openContent(f))
 }
 
-func read(ctx context.Context, r *run, f file) error {
+func readFile(ctx context.Context, r *run, f file) error {
 	body, err := r.store.getFile(ctx, r.formatPath(f))
 	if err == nil {
 		defer body.Close()
@@ -45,12 +45,12 @@ func read(ctx context.Context, r *run, f file) error {
 	return err
 }
 
-func remove(ctx context.Context, r *run, f file) error {
+func removeFile(ctx context.Context, r *run, f file) error {
 	return r.store.deleteFile(ctx, r.formatPath(f))
 }
 
 func checkAbsent(ctx context.Context, r *run, f file) error {
-	switch err := read(ctx, r, f); {
+	switch err := readFile(ctx, r, f); {
 	case err == nil:
 		return fmt.Errorf("%w: a deleted file is readable", ErrWrongAnswer)
 	case !errors.Is(err, client.ErrNotFound):

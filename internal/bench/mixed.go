@@ -86,7 +86,7 @@ func (m *mix) scheduleOperations(computeFactor func(time.Duration) float64) iter
 		var bulkBytes int64
 		for offset := time.Duration(0); offset < m.Duration; offset += time.Duration(m.random.ExpFloat64()*meanInterval/computeFactor(offset)) + 1 {
 			for ; float64(bulkBytes) < offset.Seconds()*float64(m.BulkRate); bulkBytes += largeSize {
-				if !yield(operation{class: "save-bulk", action: enqueueAfter(save, &m.stored), file: m.newFile(largeSize), offset: offset}) {
+				if !yield(operation{class: "save-bulk", action: enqueueAfter(saveFile, &m.stored), file: m.newFile(largeSize), offset: offset}) {
 					return
 				}
 			}
@@ -109,16 +109,16 @@ func (m *mix) chooseOperation() operation {
 	case draw < 1+m.readsPerSave:
 		pooled := m.drawFile() // Always drawn, so that timing does not change the random sequence.
 		if f, ok := m.unread.popFile(); ok {
-			return operation{class: "read", action: enqueueAfter(read, &m.stored), file: f}
+			return operation{class: "read", action: enqueueAfter(readFile, &m.stored), file: f}
 		}
-		return operation{class: "read", action: read, file: pooled}
+		return operation{class: "read", action: readFile, file: pooled}
 	}
 	f, ok := m.stored.popFile()
-	o := operation{class: "delete", action: remove, file: f}
+	o := operation{class: "delete", action: removeFile, file: f}
 	if !ok {
 		o.action = func(context.Context, *run, file) error { return errNothingToDelete }
 	} else if f.pathID%16 == 0 {
-		o.action = enqueueAfter(remove, &m.deleted)
+		o.action = enqueueAfter(removeFile, &m.deleted)
 	}
 	return o
 }

@@ -62,7 +62,7 @@ func (k *knownContent) verifyDuplicates(ctx context.Context, r *run) error {
 		if err != nil || r.KeepsFiles {
 			return err
 		}
-		return remove(ctx, r, f)
+		return removeFile(ctx, r, f)
 	}, k.saved.files)
 }
 
@@ -133,7 +133,7 @@ func runStorm(ctx context.Context, r *run) error {
 func (r *run) scheduleNeighbors(class, sha256 string, duration time.Duration) (operations []operation) {
 	for offset := time.Duration(0); offset < duration; {
 		if f := r.newFile(tinySize); r.generator.hashContent(f)[:2] == sha256[:2] {
-			operations = append(operations, operation{class: class, action: enqueueAfter(save, &r.stored), file: f, offset: offset})
+			operations = append(operations, operation{class: class, action: enqueueAfter(saveFile, &r.stored), file: f, offset: offset})
 			offset += time.Duration(float64(time.Second)/r.Rate) + 1
 		}
 	}
@@ -145,6 +145,6 @@ func runPullStorm(ctx context.Context, r *run) (err error) {
 		return err
 	}
 	return r.runOpenLoop(ctx, generateOperations(r.Clients, func(index int) operation {
-		return operation{class: "read", action: read, file: r.stored.files[0], offset: r.Duration / time.Duration(r.Clients) * time.Duration(index)}
+		return operation{class: "read", action: readFile, file: r.stored.files[0], offset: r.Duration / time.Duration(r.Clients) * time.Duration(index)}
 	}))
 }

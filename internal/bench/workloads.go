@@ -52,7 +52,7 @@ func (r *run) saveNewFiles(ctx context.Context, count int, chooseSize func() int
 	for index := range files {
 		files[index] = r.newFile(chooseSize())
 	}
-	return files, r.runUntimed(ctx, save, files)
+	return files, r.runUntimed(ctx, saveFile, files)
 }
 
 // withPool saves one file per 20 requests, and calls execute with a function that draws from them
@@ -72,16 +72,16 @@ func (r *run) getFixedSize() int64 { return r.Size }
 
 func runNewSaves(ctx context.Context, r *run) error {
 	return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
-		return operation{class: "save-new", action: enqueueAfter(save, &r.stored), file: r.newFile(r.Size)}
+		return operation{class: "save-new", action: enqueueAfter(saveFile, &r.stored), file: r.newFile(r.Size)}
 	}))
 }
 
 // chooseSave returns the save of a duplicate or of new content. The saved file goes to queue.
 func (r *run) chooseSave(drawFile func() file, chooseSize func() int64, queue *fileQueue) operation {
 	if r.random.Float64() < duplicateFraction {
-		return operation{class: "save-duplicate", total: "save", action: enqueueAfter(save, queue), file: r.newDuplicate(drawFile())}
+		return operation{class: "save-duplicate", total: "save", action: enqueueAfter(saveFile, queue), file: r.newDuplicate(drawFile())}
 	}
-	return operation{class: "save-new", total: "save", action: enqueueAfter(save, queue), file: r.newFile(chooseSize())}
+	return operation{class: "save-new", total: "save", action: enqueueAfter(saveFile, queue), file: r.newFile(chooseSize())}
 }
 
 func runDuplicateSaves(ctx context.Context, r *run) error {
@@ -95,7 +95,7 @@ func runDuplicateSaves(ctx context.Context, r *run) error {
 func runReads(ctx context.Context, r *run) error {
 	return r.withPool(ctx, r.Count, r.getFixedSize, func(drawFile func() file) error {
 		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
-			return operation{class: "read", action: read, file: drawFile()}
+			return operation{class: "read", action: readFile, file: drawFile()}
 		}))
 	})
 }
@@ -123,7 +123,7 @@ func runListing(ctx context.Context, r *run) error {
 	}
 	deletedCount = r.Count * 9 / 10
 	r.stored.files = files[deletedCount:]
-	if err := r.runUntimed(ctx, remove, files[:deletedCount]); err != nil {
+	if err := r.runUntimed(ctx, removeFile, files[:deletedCount]); err != nil {
 		return err
 	}
 	return r.runClosedLoop(ctx, r.Clients, generateOperations(timedPageCount, func(int) operation {

@@ -12,7 +12,7 @@ import (
 
 type metricWriter chan<- prometheus.Metric
 
-func (w metricWriter) write(name, help string, value int64, labels prometheus.Labels) {
+func (w metricWriter) writeGauge(name, help string, value int64, labels prometheus.Labels) {
 	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 }
 
@@ -38,19 +38,19 @@ func (c uncheckedCollector) Collect(metrics chan<- prometheus.Metric) { c(metric
 
 func (w metricWriter) writeNode(local *node.Node) {
 	usage := local.Blobs.GetUsage()
-	w.write("node_physical_bytes", "Content bytes in the blob store.", usage.ContentBytes, nil)
-	w.write("node_garbage_bytes", "Deleted bytes that await compaction.", usage.GarbageBytes, nil)
-	w.write("node_capacity_bytes", "Size of the data directory's file system.", usage.CapacityBytes, nil)
-	w.write("node_free_bytes", "Space that new blobs may use.", usage.FreeBytes, nil)
-	w.write("node_blobs", "Stored blobs.", usage.BlobCount, nil)
-	w.write("node_pending_blobs", "Blobs that are not yet confirmed.", usage.PendingCount, nil)
-	w.write("node_corrupt_blobs", "Blobs that failed verification.", usage.CorruptCount, nil)
-	w.write("node_uploads", "Large blobs being written.", usage.UploadCount, nil)
-	w.write("node_epoch", "Current epoch.", int64(local.Endpoint.Epochs().Now()), nil)
-	w.write("node_control_reachable", "1 if the control leader answered the last heartbeat.", toGauge(local.Control.HasLeader()), nil)
-	w.write("node_reclamation_suspended", "1 if the node reclaims nothing.", toGauge(local.Control.IsReclaimSuspended()), nil)
+	w.writeGauge("node_physical_bytes", "Content bytes in the blob store.", usage.ContentBytes, nil)
+	w.writeGauge("node_garbage_bytes", "Deleted bytes that await compaction.", usage.GarbageBytes, nil)
+	w.writeGauge("node_capacity_bytes", "Size of the data directory's file system.", usage.CapacityBytes, nil)
+	w.writeGauge("node_free_bytes", "Space that new blobs may use.", usage.FreeBytes, nil)
+	w.writeGauge("node_blobs", "Stored blobs.", usage.BlobCount, nil)
+	w.writeGauge("node_pending_blobs", "Blobs that are not yet confirmed.", usage.PendingCount, nil)
+	w.writeGauge("node_corrupt_blobs", "Blobs that failed verification.", usage.CorruptCount, nil)
+	w.writeGauge("node_uploads", "Large blobs being written.", usage.UploadCount, nil)
+	w.writeGauge("node_epoch", "Current epoch.", int64(local.Endpoint.Epochs().Now()), nil)
+	w.writeGauge("node_control_reachable", "1 if the control leader answered the last heartbeat.", toGauge(local.Control.HasLeader()), nil)
+	w.writeGauge("node_reclamation_suspended", "1 if the node reclaims nothing.", toGauge(local.Control.IsReclaimSuspended()), nil)
 	repairs := local.Maintenance.RepairProgress()
-	w.write("node_repairs_queued", "Contents that await a repair which the node directs.", repairs.QueuedCount.Load(), nil)
+	w.writeGauge("node_repairs_queued", "Contents that await a repair which the node directs.", repairs.QueuedCount.Load(), nil)
 	w.writeCounter("node_repair_copied_bytes", "Bytes that those repairs have copied.", repairs.CopiedBytes.Load())
 	w.writeCounter("node_repairs_without_source", "Repair attempts that found every replica missing or corrupt.", repairs.SourcelessCount.Load())
 	w.writeCounter("node_repair_failures", "Repair attempts that failed for another reason.", repairs.FailureCount.Load())
@@ -70,13 +70,13 @@ func (w metricWriter) writeNode(local *node.Node) {
 }
 
 func (w metricWriter) writeCluster(status *schema.Status) {
-	w.write("cluster_healthy", "1 if the status lists no problem.", toGauge(status.Healthy), nil)
-	w.write("cluster_files", "Paths.", status.FileCount, nil)
-	w.write("cluster_contents", "Distinct contents.", status.ContentCount, nil)
-	w.write("cluster_logical_bytes", "Sum of the sizes of all paths.", status.LogicalBytes, nil)
-	w.write("cluster_distinct_bytes", "Sum of the sizes of all distinct contents.", status.DistinctBytes, nil)
-	w.write("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
-	w.write("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
+	w.writeGauge("cluster_healthy", "1 if the status lists no problem.", toGauge(status.Healthy), nil)
+	w.writeGauge("cluster_files", "Paths.", status.FileCount, nil)
+	w.writeGauge("cluster_contents", "Distinct contents.", status.ContentCount, nil)
+	w.writeGauge("cluster_logical_bytes", "Sum of the sizes of all paths.", status.LogicalBytes, nil)
+	w.writeGauge("cluster_distinct_bytes", "Sum of the sizes of all distinct contents.", status.DistinctBytes, nil)
+	w.writeGauge("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
+	w.writeGauge("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
 	nodes, shards, problems := map[string]int64{"alive": 0, "suspect": 0, "dead": 0}, map[string]int64{}, map[string]int64{}
 	for _, member := range status.Nodes {
 		nodes[member.Liveness]++
@@ -94,7 +94,7 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 
 func (w metricWriter) writeCounts(name, help, label string, counts map[string]int64) {
 	for value, count := range counts {
-		w.write(name, help, count, prometheus.Labels{label: value})
+		w.writeGauge(name, help, count, prometheus.Labels{label: value})
 	}
 }
 
