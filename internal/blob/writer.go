@@ -120,6 +120,17 @@ func (w *Writer) writeBack(end int64) error {
 	return nil
 }
 
+// FlushBlocks does the slow part of Seal in advance: it sends the deferred blocks to the disk, and
+// calls reportProgress after each.
+func (w *Writer) FlushBlocks(reportProgress func() error) (err error) {
+	for step := int64(w.store.config.BlockSize); err == nil && w.writebackSize+step <= w.size; {
+		if err = w.writeBack(w.writebackSize + step); err == nil {
+			err = reportProgress()
+		}
+	}
+	return err
+}
+
 // Seal makes the appended bytes a durable, pending blob. The caller vouches that they match
 // key.Fingerprint. A further call with a new key.ID creates another blob from the same bytes, even
 // if the first was deleted.

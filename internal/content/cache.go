@@ -72,9 +72,15 @@ func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, e
 	if key.size > cache.capacity {
 		cache.evictBlock(blockKey{key.fingerprint, key.size, index - cache.capacity/cacheWindowDivisor/f.layout.BlockSize})
 	}
+	start := time.Now()
 	block, isLeader := cache.lookUpBlock(ctx, key, true)
 	if block != nil {
 		return block, nil
+	}
+	if !isLeader { // the wait for the failed flight counts toward readTimeout
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, start.Add(readTimeout))
+		defer cancel()
 	}
 	block, err := f.fetchBlock(ctx, index)
 	if isLeader {

@@ -12,8 +12,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// refreshDelay is how long a read waits for silent replicas before it suspects stale locations.
-const refreshDelay = 2 * time.Second
+const (
+	// refreshDelay is how long a read waits for silent replicas before it suspects stale locations.
+	refreshDelay = 2 * time.Second
+	// readTimeout bounds all attempts for one block, and the refresh between them.
+	readTimeout = 12 * time.Second
+	// refreshTimeout counts from the first attempt too, so that it leaves time for a slow replica.
+	refreshTimeout = 8 * time.Second
+)
 
 var errNoReplicas = fmt.Errorf("%w: the list of replicas is empty", core.ErrContentMissing)
 
@@ -66,12 +72,14 @@ type replicaOperation[Result any] struct {
 
 // run tries the known replicas. If all fail, it refreshes them and tries once more.
 func (o replicaOperation[Result]) run(ctx context.Context, f *fetcher) (Result, error) {
-	replicas := f.replicas.Load()
+	start, replicas := time.Now(), f.replicas.Load()
 	result, err := o.tryReplicas(ctx, f, *replicas, refreshDelay)
 	if err == nil || ctx.Err() != nil {
 		return result, err
 	}
-	refreshErr := f.refreshReplicas(ctx, replicas)
+	ctx, cancel := context.WithDeadline(ctx, start.Add(readTimeout))
+	defer cancel()
+	refreshErr := f.refreshReplicas(ctx, start.Add(refreshTimeout), replicas)
 	// Deleted content fails the refresh, yet a replica that was only slow may still pin it.
 	if !isMissing(err) || f.replicas.Load() != replicas {
 		result, err = o.tryReplicas(ctx, f, *f.replicas.Load(), progressTimeout-refreshDelay)
@@ -111,8 +119,14 @@ func (o replicaOperation[Result]) tryReplicas(ctx context.Context, f *fetcher, r
 }
 
 // refreshReplicas replaces the list stale, unless a concurrent call has done so.
-func (f *fetcher) refreshReplicas(ctx context.Context, stale *[]core.Location) error {
-	f.refreshLock <- struct{}{}
+func (f *fetcher) refreshReplicas(ctx context.Context, deadline time.Time, stale *[]core.Location) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	select {
+	case f.refreshLock <- struct{}{}:
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", core.ErrUnavailable, ctx.Err())
+	}
 	defer func() { <-f.refreshLock }()
 	if f.refresh == nil || f.replicas.Load() != stale {
 		return nil

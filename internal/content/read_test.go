@@ -134,3 +134,32 @@ func TestPullStormSpreadsOverPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestIsolatedReaderFailsWithinReadTimeout(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.preferSecondNode()
+		content := c.saveData(c.generateData(largeSize))
+		refresh := func(ctx context.Context) (core.Content, error) {
+			core.Sleep(ctx, 10*time.Second)
+			return core.Content{}, core.ErrUnavailable
+		}
+		var readers []io.Reader
+		for range 2 {
+			reader, err := c.nodes[2].Open(t.Context(), content, 0, largeSize, refresh)
+			require.NoError(t, err)
+			defer reader.Close()
+			readers = append(readers, reader)
+		}
+		c.network.Pause(c.nodes[2].address)
+		start := time.Now()
+		var reads errgroup.Group
+		for _, reader := range readers {
+			reads.Go(func() error {
+				_, err := io.Copy(io.Discard, reader)
+				return err
+			})
+		}
+		require.ErrorIs(t, reads.Wait(), core.ErrUnavailable)
+		require.Less(t, time.Since(start), 15*time.Second)
+	})
+}

@@ -71,6 +71,9 @@ func (s *Service) executeOperation(ctx context.Context, writer *blob.Writer, op 
 	case commandAppend:
 		return 0, writer.AppendBlock(op.block.data, command.Checkpoint)
 	case commandSeal:
+		if err := writer.FlushBlocks(reportProgress); err != nil {
+			return 0, err
+		}
 		return writer.Seal(command.Key, command.Size)
 	case commandPull:
 		writer.BypassPageCache() // a copy is never a duplicate, and should not evict what clients read

@@ -111,11 +111,12 @@ func (s *session) sealBlob(ctx context.Context, fingerprint core.Fingerprint, si
 	return sealedBlob{location: core.Location{Node: s.node, Blob: key.ID}, epoch: epoch, session: s}, err
 }
 
-// runOperations executes the queue, and pings the host so that it keeps a slow upload.
+// runOperations executes the queue, and pings the host so that it keeps a slow upload. It ends the
+// session when an operation makes no progress for progressTimeout.
 func (s *session) runOperations(execute executor) error {
 	keepalive := time.NewTicker(keepaliveInterval)
 	defer keepalive.Stop()
-	watchdog := time.AfterFunc(idleTimeout, func() { s.cancel(errSessionStalled) })
+	watchdog := time.AfterFunc(progressTimeout, func() { s.cancel(errSessionStalled) })
 	defer watchdog.Stop()
 	reportProgress := func() error {
 		watchdog.Reset(progressTimeout)
@@ -130,15 +131,13 @@ func (s *session) runOperations(execute executor) error {
 			op.command.Kind = commandPing
 		case op = <-s.queue:
 		}
-		if op.command.Kind == commandPull {
-			watchdog.Reset(progressTimeout)
-		}
+		watchdog.Reset(progressTimeout)
 		epoch, err := execute(&op, reportProgress)
 		op.block.release()
 		if err != nil {
 			return err
 		}
-		watchdog.Reset(idleTimeout)
+		watchdog.Stop()
 		if op.result != nil {
 			op.result <- epoch
 		}

@@ -162,3 +162,15 @@ func TestUploadOfSilentCoordinatorIsRemoved(t *testing.T) {
 		require.Zero(t, c.nodes[1].store.GetUsage())
 	})
 }
+
+func TestSealWithoutProgressIsRefused(t *testing.T) {
+	runWithEachSize(t, 2, func(t *testing.T, c *testCluster, data []byte) {
+		upload := c.stageBody(bytes.NewReader(data), int64(len(data)))
+		defer upload.Close()
+		c.network.Pause(c.nodes[1].address)
+		start := time.Now()
+		_, _, err := upload.Seal(t.Context())
+		require.ErrorIs(t, err, core.ErrUnavailable)
+		require.LessOrEqual(t, time.Since(start), progressTimeout)
+	})
+}
