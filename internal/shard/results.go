@@ -90,15 +90,16 @@ func pruneResults(ctx context.Context, leader *Leader) {
 // ReadQuorumTime returns a time that the clocks of a majority of the voters have reached. Whatever
 // expires by it is not expired early by one clock that jumps ahead.
 func (l *Leader) ReadQuorumTime(ctx context.Context) (core.Timestamp, error) {
-	r := l.replica
-	return callReplica(ctx, r, func() core.Timestamp {
-		times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
-		for _, member := range r.state.Descriptor.Replicas {
-			if !member.IsLearner && member.ID != r.state.Self {
-				times = append(times, r.getPeer(member.ID).time)
-			}
+	return callReplica(ctx, l.replica, l.replica.computeQuorumTime)
+}
+
+func (r *replica) computeQuorumTime() core.Timestamp {
+	times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
+	for _, member := range r.state.Descriptor.Replicas {
+		if !member.IsLearner && member.ID != r.state.Self {
+			times = append(times, r.getPeer(member.ID).time)
 		}
-		slices.Sort(times)
-		return max(times[(len(times)-1)/2], 0)
-	})
+	}
+	slices.Sort(times)
+	return max(times[(len(times)-1)/2], 0)
 }

@@ -104,7 +104,8 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 }
 
 func (r *replica) proposeBatch(batch []*submission) {
-	proposed := proposal{Time: core.NewTimestamp(r.store.config.Clock())}
+	// A leader whose clock is behind would otherwise date new files so that retention deletes them.
+	proposed := proposal{Time: max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())}
 	for _, submitted := range batch {
 		proposed.Operations = append(proposed.Operations, submitted.operations...)
 	}

@@ -25,7 +25,8 @@ func newTransaction(db *pebble.DB, state *state) *Transaction {
 	return &Transaction{Reader: Reader{source: batch, descriptor: &state.Descriptor}, batch: batch, state: state}
 }
 
-// Time returns the leader's wall-clock time when it proposed the command.
+// Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
+// of the voters if that was later.
 func (t *Transaction) Time() core.Timestamp { return t.time }
 
 // Epoch returns the epoch that the command carries.

@@ -171,3 +171,21 @@ func TestSlowSmallSaveRenewsNoClaim(t *testing.T) {
 		require.ErrorIs(c, err, core.ErrContentMissing, "the link waited for a claim")
 	})
 }
+
+func TestOneLateClockDoesNotAgeNewFiles(t *testing.T) {
+	var lateAddress atomic.Value
+	runCluster(t, func(c testCluster) {
+		for _, address := range c.Addresses {
+			lateAddress.Store(address)
+			time.Sleep(5 * time.Second)
+			require.WithinDuration(t, time.Now(), c.putFile(0, "file", nil).File.Modified.Time(), 5*time.Second)
+		}
+	}, func(config *node.Config) {
+		config.Clock = func() time.Time {
+			if lateAddress.Load() == config.Address {
+				return time.Now().AddDate(-1, 0, 0)
+			}
+			return time.Now()
+		}
+	})
+}
