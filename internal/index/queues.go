@@ -43,31 +43,27 @@ func NewReclaimTask(getDueEpoch func() core.Epoch) shard.Task {
 
 type repairCall = shard.Call[core.CommandID, codec.Empty]
 
-// NewRepairTask returns a task that passes the requested repairs to repair until it reports them done.
-func NewRepairTask(repair func(context.Context, []core.Fingerprint) (isDone []bool)) shard.Task {
-	return func(ctx context.Context, leader *shard.Leader) {
-		shard.Queue[repairCall]{
-			Table: repairTable, IsSerial: true,
-			Decode: func(reader *shard.Reader, row shard.Row, value []byte) repairCall {
-				call := repairCall{Header: shard.Header{Key: row.Key}}
-				reader.Decode(value, &call.Request)
-				return call
-			},
-			Process: func(ctx context.Context, calls []repairCall) {
-				fingerprints := make([]core.Fingerprint, len(calls))
-				for index := range calls {
-					fingerprints[index] = DecodeKey(calls[index].Key)
-				}
-				var finished []repairCall
-				for index, isDone := range repair(ctx, fingerprints) {
-					if isDone {
-						finished = append(finished, calls[index])
-					}
-				}
-				finishRepairCommand.CallBatch(ctx, leader.Router(), finished)
-			},
-		}.Run(ctx, leader)
-	}
+// RepairRequest is a queued check of the replicas of one entry.
+type RepairRequest struct {
+	Fingerprint core.Fingerprint
+	id          core.CommandID
+}
+
+// NewRepairTask returns a task that passes the queued requests to process, until FinishRepair.
+func NewRepairTask(process func(context.Context, []RepairRequest)) shard.Task {
+	return shard.Queue[RepairRequest]{
+		Table: repairTable, Process: process, IsSerial: true,
+		Decode: func(reader *shard.Reader, row shard.Row, value []byte) RepairRequest {
+			request := RepairRequest{Fingerprint: DecodeKey(row.Key)}
+			reader.Decode(value, &request.id)
+			return request
+		},
+	}.Run
+}
+
+// FinishRepair dequeues request, unless the entry has a newer one. After a failure it stays queued.
+func (c *Client) FinishRepair(ctx context.Context, request RepairRequest) {
+	_, _ = finishRepairCommand.Call(ctx, c.router, shard.Header{Key: EncodeKey(request.Fingerprint)}, &request.id)
 }
 
 // ListContentOnNodes returns the referenced content of the leader's shard that has a replica on one

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/blob"
 	"github.com/wutong-build/dedupvol/internal/codec"
@@ -11,8 +10,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/index"
 	"github.com/wutong-build/dedupvol/internal/shard"
 )
-
-const deletionTimeout = 10 * time.Second
 
 // deliverReleases performs the namespace's outbox rows.
 func (s *Service) deliverReleases(ctx context.Context, rows []shard.OutboxRow) []bool {
@@ -42,8 +39,6 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.OutboxRow) 
 		}
 		positionsByNode[node] = append(positionsByNode[node], position)
 	}
-	ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
-	defer cancel()
 	isDone := make([]bool, len(rows))
 	var deletions sync.WaitGroup
 	for node, positions := range positionsByNode {
@@ -52,8 +47,7 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.OutboxRow) 
 			for _, position := range positions {
 				keys = append(keys, blob.Key{Fingerprint: index.DecodeKey(rows[position].Key), ID: rows[position].ID})
 			}
-			member, _ := s.config.Members.GetMember(node)
-			isDeleted := member.Role == core.Removed || (member.Liveness == core.Alive && s.config.Content.Delete(ctx, node, keys) == nil)
+			isDeleted := s.deleteBlobs(ctx, node, keys)
 			for _, position := range positions {
 				isDone[position] = isDeleted
 			}
@@ -61,4 +55,37 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.OutboxRow) 
 	}
 	deletions.Wait()
 	return isDone
+}
+
+// deleteBlobs reports whether the blobs are gone from node. After a failure it skips node until that
+// completes an empty deletion, so that the node's timeouts do not delay the rows for other nodes.
+func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob.Key) bool {
+	if member, _ := s.config.Members.GetMember(node); member.Role == core.Removed {
+		return true
+	}
+	if _, isFailing := s.failingNodes.Load(node); isFailing || !s.isAlive(node) {
+		return false
+	}
+	if s.config.Content.Delete(ctx, node, keys) == nil {
+		return true
+	}
+	if _, isFailing := s.failingNodes.LoadOrStore(node, nil); !isFailing {
+		go s.waitForDeletions(ctx, node)
+	}
+	return false
+}
+
+// waitForDeletions removes node from failingNodes once it accepts deletions or is no longer alive.
+func (s *Service) waitForDeletions(ctx context.Context, node core.NodeID) {
+	defer s.failingNodes.Delete(node)
+	for core.Sleep(ctx, retryInterval) && s.isAlive(node) {
+		if s.config.Content.Delete(ctx, node, nil) == nil {
+			return
+		}
+	}
+}
+
+func (s *Service) isAlive(node core.NodeID) bool {
+	member, _ := s.config.Members.GetMember(node)
+	return member.Liveness == core.Alive
 }

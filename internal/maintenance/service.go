@@ -57,6 +57,8 @@ type Service struct {
 	repairer *repair.Repairer
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
+	// failingNodes has the core.NodeID of each node whose last deletion failed.
+	failingNodes sync.Map
 }
 
 // New returns a Service. Pass NewMachines to the shard store, then call Run.

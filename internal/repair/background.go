@@ -19,17 +19,18 @@ const retryInterval = 3 * time.Second
 func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID) (isDone []bool) {
 	queued := &contribution{total: &r.Progress.QueuedCount}
 	defer queued.setValue(0)
-	return r.runPass(ctx, fingerprints, evacuated, queued)
+	return r.runPass(ctx, fingerprints, evacuated, queued, func() bool { return false })
 }
 
 // runPass is RepairAll for a task that retries: failed repairs stay in queued until its next pass.
-func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID, queued *contribution) (isDone []bool) {
+// It starts no further repair once isObsolete returns true.
+func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID, queued *contribution, isObsolete func() bool) (isDone []bool) {
 	isDone = make([]bool, len(fingerprints))
 	var running sync.WaitGroup
 	var logOnce sync.Once
 	queued.setValue(len(fingerprints))
 	for position, fingerprint := range fingerprints {
-		if r.backgroundSlots.Acquire(ctx, 1) != nil {
+		if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
 			break
 		}
 		running.Go(func() {
@@ -47,14 +48,16 @@ func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint,
 	return isDone
 }
 
-func (r *Repairer) repairRequested(ctx context.Context, fingerprints []core.Fingerprint) []bool {
-	queued := &contribution{total: &r.Progress.QueuedCount}
-	defer queued.setValue(0)
-	isDone := r.runPass(ctx, fingerprints, 0, queued)
-	if !slices.Contains(isDone, true) {
-		core.Sleep(ctx, retryInterval)
+// listDepartingNodes returns the dead or removed members, and the draining ones that still run.
+func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
+	for _, member := range members {
+		if member.Role == core.Draining && member.Liveness != core.Dead {
+			draining = append(draining, member.ID)
+		} else if member.NeedsReplacement() {
+			lost = append(lost, member.ID)
+		}
 	}
-	return isDone
+	return lost, draining
 }
 
 // evacuateNodes is the task that replaces the replicas on dead, draining and removed nodes. A
@@ -65,15 +68,8 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 	defer degradedShards.setValue(0)
 	for ctx.Err() == nil {
 		members, membersChanged := r.config.Members.ListMembers()
-		var lost, draining []core.NodeID
+		lost, draining := listDepartingNodes(members)
 		var shardChanged <-chan struct{}
-		for _, member := range members {
-			if member.Role == core.Draining && member.Liveness != core.Dead {
-				draining = append(draining, member.ID)
-			} else if member.NeedsReplacement() {
-				lost = append(lost, member.ID)
-			}
-		}
 		if len(lost)+len(draining) > 0 {
 			// A late commit or a new ref can still put referenced content on such a node.
 			shardChanged = leader.Changed()
@@ -81,7 +77,12 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 		degraded, lostErr := index.ListContentOnNodes(leader, lost)
 		moving, drainingErr := index.ListContentOnNodes(leader, draining)
 		degradedShards.setValue(min(len(degraded), 1))
-		isDone := r.runPass(ctx, slices.Concat(degraded, moving), 0, queued)
+		// A pass can take hours, and the content of a node that dies meanwhile must not wait for it.
+		isDone := r.runPass(ctx, slices.Concat(degraded, moving), 0, queued, func() bool {
+			currentMembers, _ := r.config.Members.ListMembers()
+			currentLost, _ := listDepartingNodes(currentMembers)
+			return !slices.Equal(currentLost, lost)
+		})
 		if !slices.Contains(isDone[:len(degraded)], false) {
 			degradedShards.setValue(0)
 		}

@@ -17,8 +17,11 @@ type plan struct {
 }
 
 // computePlan chooses among present, the verified replicas on distinct hosts. It does not keep the
-// replica on evacuated, which may be zero.
+// replica on evacuated, which may be zero, if another node can take it.
 func computePlan(members core.Membership, entry *index.Entry, present []core.Location, evacuated core.NodeID) plan {
+	if evacuated != 0 && !hasSpareNode(members, present, evacuated) {
+		evacuated = 0
+	}
 	var keep []core.Location
 	zoneRanks, zoneCounts := map[core.Location]int{}, map[string]int{}
 	for _, location := range present {
@@ -32,6 +35,20 @@ func computePlan(members core.Membership, entry *index.Entry, present []core.Loc
 	requiredCount := entry.CountRequiredReplicas(CountUsableHosts(members))
 	keep = keep[:min(len(keep), requiredCount)]
 	return plan{keep: keep, missingCount: requiredCount - len(keep)}
+}
+
+// hasSpareNode reports whether a node other than evacuated is on a host without another of present.
+func hasSpareNode(members core.Membership, present []core.Location, evacuated core.NodeID) bool {
+	var usedHosts []string
+	for _, location := range present {
+		if member, _ := members.GetMember(location.Node); location.Node != evacuated {
+			usedHosts = append(usedHosts, member.Host)
+		}
+	}
+	all, _ := members.ListMembers()
+	return slices.ContainsFunc(all, func(member core.Member) bool {
+		return member.ID != evacuated && member.AcceptsReplicas() && !slices.Contains(usedHosts, member.Host)
+	})
 }
 
 // CountUsableHosts returns the number of hosts that can hold replicas, up to one more than

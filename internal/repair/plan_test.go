@@ -24,11 +24,11 @@ func listLocations(nodes ...core.NodeID) (locations []core.Location) {
 
 func TestComputePlan(t *testing.T) {
 	members := memberList{
-		{Host: "1", Zone: "east"},
-		{Host: "2", Zone: "east"},
-		{Host: "3", Zone: "west"},
-		{Host: "4", Role: core.Draining},
-		{Host: "1", Zone: "east"},
+		{ID: 1, Host: "1", Zone: "east"},
+		{ID: 2, Host: "2", Zone: "east"},
+		{ID: 3, Host: "3", Zone: "west"},
+		{ID: 4, Host: "4", Role: core.Draining},
+		{ID: 5, Host: "1", Zone: "east"},
 	}
 	for name, test := range map[string]struct {
 		members   memberList
@@ -43,6 +43,7 @@ func TestComputePlan(t *testing.T) {
 		"surplus in one zone":   {members, 1, listLocations(1, 2, 3), 0, plan{listLocations(1, 3), 0}},
 		"draining node":         {members, 1, listLocations(4, 2), 0, plan{listLocations(2), 1}},
 		"evacuated node":        {members, 1, listLocations(1, 2), 1, plan{listLocations(2), 1}},
+		"no node to move to":    {members[:2], 1, listLocations(1, 2), 1, plan{listLocations(1, 2), 0}},
 		"two nodes on one host": {members, 1, listLocations(1, 5), 0, plan{listLocations(1), 1}},
 	} {
 		present := SelectDistinctHosts(test.members, test.present)

@@ -61,7 +61,7 @@ func New(config Config, machine *shard.Machine) *Repairer {
 		urgentJobs: make(chan *job), jobs: map[core.Fingerprint]*job{},
 	}
 	repairQuery.Handle(machine, r.serveRepair)
-	machine.Tasks = append(machine.Tasks, r.runUrgentJobs, r.evacuateNodes, index.NewRepairTask(r.repairRequested))
+	machine.Tasks = append(machine.Tasks, r.runUrgentJobs, r.evacuateNodes, r.repairRequested)
 	return r
 }
 
