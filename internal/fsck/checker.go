@@ -1,6 +1,9 @@
-// Package fsck audits a running cluster without changing it. It follows every pointer of the
-// protocol in both directions (link and ref, ref and entry, entry and blob), page by page, so its
-// memory does not grow with the data.
+// Package fsck audits a running cluster. It follows every pointer of the protocol in both
+// directions (link and ref, ref and entry, entry and blob), page by page, so its memory does not
+// grow with the data.
+//
+// Its only write is the one that a failed read also makes: it marks a damaged blob as corrupt, which
+// causes its repair.
 package fsck
 
 import (
