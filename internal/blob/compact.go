@@ -32,13 +32,6 @@ func (u segmentUsage) getGarbageRatio() float64 {
 	return float64(u.GarbageBytes) / float64(u.GarbageBytes+u.LiveBytes)
 }
 
-func (s *Store) triggerCompaction() {
-	select {
-	case s.compactionTrigger <- struct{}{}:
-	default:
-	}
-}
-
 func (s *Store) runCompactor(ctx context.Context) {
 	for {
 		select {

@@ -111,7 +111,7 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
-	s.triggerCompaction()
+	core.Notify(s.compactionTrigger)
 	s.background.Go(func() { s.runCompactor(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
 	return s, nil
@@ -171,7 +171,7 @@ func (s *Store) Delete(keys []Key) error {
 	if err := s.syncCatalog(); err != nil {
 		return err
 	}
-	s.triggerCompaction()
+	core.Notify(s.compactionTrigger)
 	return s.unlinkFiles(files)
 }
 

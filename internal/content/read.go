@@ -123,7 +123,7 @@ func openBlockIterator(ctx context.Context, f *fetcher, fetchBlock blockFetchFun
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := f.service.bindContext(ctx)
+	ctx, cancel := f.service.group.BindContext(ctx)
 	iterator.ctx, iterator.release = ctx, func() { cancel(); unpin() }
 	return iterator, nil
 }

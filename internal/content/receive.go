@@ -90,7 +90,7 @@ func (s *Service) executeOperation(ctx context.Context, writer *blob.Writer, op 
 
 // pullBlocks calls consume with each verified block of source, in order. It bypasses the cache.
 func (s *Service) pullBlocks(ctx context.Context, source pullSource, consume func(data []byte, end blob.Checkpoint) error) error {
-	ctx, cancel := s.bindContext(ctx)
+	ctx, cancel := s.group.BindContext(ctx)
 	defer cancel()
 	fetcher := s.newFetcher(source.Content, nil)
 	layout := fetcher.layout

@@ -111,13 +111,6 @@ func (s *Service) serveDelete(_ context.Context, request *keysRequest) (*codec.E
 	return &codec.Empty{}, s.store.Delete(request.Keys)
 }
 
-// bindContext returns a child of ctx that also ends on Close.
-func (s *Service) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(s.group.Context(), cancel)
-	return ctx, func() { stop(); cancel() }
-}
-
 // serverStream is a stream that is closed by Service.Close, or when idleTimer expires.
 type serverStream struct {
 	*rpc.Stream

@@ -68,7 +68,7 @@ func (s *Service) serveHeartbeat(ctx context.Context, request *syncRequest) erro
 	case needsRegistration(recorded, request.Sender):
 		return s.registerMember(ctx, request.Sender, &request.Report.Usage)
 	case recorded.Liveness != request.Report.getLiveness():
-		notify(active.livenessChanged)
+		core.Notify(active.livenessChanged)
 	}
 	if len(current.readChanges(request.Cursor).Records) > 0 {
 		return nil

@@ -34,7 +34,7 @@ func (v *view) findMember(id core.NodeID) (core.Member, bool) {
 func (m *Mirror) GetMember(id core.NodeID) (core.Member, bool) {
 	member, ok := m.view.Load().findMember(id)
 	if !ok {
-		notify(m.refreshRequested)
+		core.Notify(m.refreshRequested)
 	} else if hint, hasHint := m.addressHints.Load(id); hasHint {
 		member.Address = hint.(addressHint).address
 	}

@@ -28,7 +28,7 @@ func newRefreshRound() *refreshRound { return &refreshRound{done: make(chan stru
 // Refresh returns once the mirror has every change that was acknowledged before the call.
 func (m *Mirror) Refresh(ctx context.Context) error {
 	round := m.nextRefresh.Load()
-	notify(m.refreshRequested)
+	core.Notify(m.refreshRequested)
 	select {
 	case <-round.done:
 		return round.err
@@ -65,12 +65,4 @@ func (s *Service) readControlShard(ctx context.Context) error {
 	return s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
 		return changesQuery.Call(ctx, s.config.Router, shard.Header{}, &since)
 	})
-}
-
-// notify makes a channel of capacity one readable.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

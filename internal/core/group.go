@@ -30,6 +30,13 @@ func NewGroup() *Group {
 // Context returns a context that ends with Cancel or Close.
 func (g *Group) Context() context.Context { return g.ctx }
 
+// BindContext returns a child of ctx that also ends with Cancel or Close.
+func (g *Group) BindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(g.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
 // Enter adds the caller to the group, or returns false after Cancel. The caller must then Leave.
 func (g *Group) Enter() bool {
 	g.mu.RLock()

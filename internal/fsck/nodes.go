@@ -115,9 +115,8 @@ func (c *Checker) servePresence(_ context.Context, asked *keyList) (*keyList, er
 }
 
 func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Report, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := c.group.BindContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(c.group.Context(), cancel)()
 	files, err := c.config.Blobs.Audit(ctx, request.VerifyBytes)
 	if err != nil {
 		return nil, err

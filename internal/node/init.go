@@ -43,7 +43,7 @@ func (n *Node) serveCreateToken(ctx context.Context, token *auth.Token) (*codec.
 	if n.Endpoint.Cluster() == 0 {
 		return nil, fmt.Errorf("%w: node %s belongs to no cluster", core.ErrPrecondition, n.ID())
 	}
-	ctx, cancel := n.bindContext(ctx)
+	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
 	n.config.Logger.Warn("creating a token for a holder of the cluster secret", "token_id", token.ID)
 	token.Created = core.NewTimestamp(n.config.Clock())
@@ -58,7 +58,7 @@ func (n *Node) serveInit(ctx context.Context, root *auth.Token) (*codec.Empty, e
 // core.ErrPrecondition if this node or a reachable join address already has an initialized cluster.
 // An interrupted call can be repeated, and so can a successful one with the same token.
 func (n *Node) Init(ctx context.Context, root auth.Token) error {
-	ctx, cancel := n.bindContext(ctx)
+	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
 	if err := n.createCluster(ctx); err != nil {
 		return err

@@ -152,16 +152,6 @@ func (n *Node) addCloser(closeLayer func()) {
 
 func (n *Node) startLoop(loop func(context.Context)) { n.group.Go(func() { loop(n.group.Context()) }) }
 
-// bindContext returns a context that also ends when the node closes.
-func (n *Node) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	bound, cancel := context.WithCancel(n.group.Context())
-	stop := context.AfterFunc(ctx, cancel)
-	return bound, func() {
-		stop()
-		cancel()
-	}
-}
-
 func (n *Node) describeNode() (control.Usage, []shard.Status) {
 	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
 	return control.Usage{

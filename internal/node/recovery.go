@@ -105,7 +105,7 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 	if err := n.Mirror.DeclareLost(request.Lost); err != nil || !request.RestartsShards {
 		return &declareLostResponse{}, err
 	}
-	ctx, cancel := n.bindContext(ctx)
+	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
 	restarted, err := n.Shards.DeclareLost(ctx, request.Lost)
 	return &declareLostResponse{RestartedCount: len(restarted)}, err

@@ -35,7 +35,7 @@ type Transport interface {
 
 // Handler is the receiving side of a Transport. It owns the slices that it is given.
 type Handler interface {
-	// ServeCall may block. Its ctx need not end when the caller gives up, so it bounds its own waits.
+	// ServeCall may block. Its ctx need not end when the caller cancels, so it bounds its own waits.
 	ServeCall(ctx context.Context, request []byte) []byte
 	// ServeMessage does not block.
 	ServeMessage(message []byte)

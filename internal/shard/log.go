@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
@@ -79,7 +81,7 @@ func (w *logWriter) enqueue(write *logWrite) {
 	w.mu.Lock()
 	w.queue = append(w.queue, write)
 	w.mu.Unlock()
-	notify(w.wake)
+	core.Notify(w.wake)
 }
 
 // flush returns when all earlier writes to the Pebble store are durable, or the Store has stopped.

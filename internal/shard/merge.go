@@ -15,7 +15,7 @@ import (
 // A merge needs no common replicas, because only nearly empty shards are merged and their rows
 // travel through the left neighbor's log:
 //
-//  1. The right shard freezes. It serves nothing from then on, and never thaws.
+//  1. The right shard freezes. It never serves a key again.
 //  2. Its leader, whichever that is, sends the rows to the shard on its left until that has them.
 //     state.Next makes this idempotent.
 //  3. Each right replica removes itself when it sees the left shard's new descriptor.

@@ -92,16 +92,8 @@ func (r *replica) enqueue(add func(*inbox)) bool {
 		add(&r.inbox)
 	}
 	r.mu.Unlock()
-	notify(r.wake)
+	core.Notify(r.wake)
 	return isOpen
-}
-
-// notify makes a channel of capacity one readable.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 // callReplica runs function on the goroutine of r and returns its value.
