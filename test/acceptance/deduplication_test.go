@@ -80,6 +80,7 @@ func TestLastDeleteRacesNewLink(t *testing.T) {
 	t.Parallel()
 	cluster, ctx, raceCount := testcluster.Start(t, testcluster.Config{}), t.Context(), selectSize(600, 10_000)
 	generateContent := func(index int) []byte { return testcluster.GenerateContent(fmt.Sprint(index), 1000) }
+	const delayStep = int64(4 * time.Millisecond)
 	var linkFirstCount, reclaimFirstCount, linkDelay atomic.Int64
 	require.NoError(t, testcluster.RunParallel(raceCount, 64, func(index int) error {
 		content, oldPath := generateContent(index), fmt.Sprint("old/", index)
@@ -89,16 +90,15 @@ func TestLastDeleteRacesNewLink(t *testing.T) {
 		var race errgroup.Group
 		race.Go(func() error { return cluster.GetNode(index/4).DeleteFile(ctx, oldPath) })
 		race.Go(func() error {
-			delay := linkDelay.Load()
-			time.Sleep(time.Duration(delay))
+			time.Sleep(time.Duration(linkDelay.Load()))
 			isUploaded, err := cluster.GetNode(index/16).PutDigestFirst(ctx, fmt.Sprint("new/", index), testcluster.HashContent(content), content)
 			// The delay converges on the point at which both orders are equally likely.
 			if isUploaded {
 				reclaimFirstCount.Add(1)
-				linkDelay.Add(-delay / 32)
+				linkDelay.Add(-delayStep)
 			} else {
 				linkFirstCount.Add(1)
-				linkDelay.Add(delay/32 + int64(100*time.Microsecond))
+				linkDelay.Add(delayStep)
 			}
 			return err
 		})

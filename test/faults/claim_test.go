@@ -59,26 +59,31 @@ func TestWaitersReplaceFailedClaimHolder(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 4)
 	var contents [][]byte
-	for name, failHolder := range map[string]func(*heldClaim){
-		"dead-agent":       func(c *heldClaim) { c.holder.closeConnection() },
-		"dead-coordinator": func(c *heldClaim) { c.coordinator.Kill() },
-		"stalled":          func(*heldClaim) {},
-		"trickling": func(c *heldClaim) {
+	for _, failure := range []struct {
+		name       string
+		failHolder func(*heldClaim)
+	}{
+		{"wrong-hash", func(c *heldClaim) {
+			c.holder.remaining.Reset(make([]byte, c.holder.remaining.Len()))
+			require.ErrorContains(t, c.holder.finishBody(), "hash_mismatch")
+		}},
+		{"dead-agent", func(c *heldClaim) { c.holder.closeConnection() }},
+		{"trickling", func(c *heldClaim) {
 			go func() {
 				for c.holder.sendBytes(4<<10) == nil {
 					core.Sleep(t.Context(), 200*time.Millisecond)
 				}
 			}()
-		},
-		"wrong-hash": func(c *heldClaim) {
-			c.holder.remaining.Reset(make([]byte, c.holder.remaining.Len()))
-			require.ErrorContains(t, c.holder.finishBody(), "hash_mismatch")
-		},
+		}},
+		{"stalled", func(*heldClaim) {}},
+		// This is last, because leaders move after a restart, which ends a claim early.
+		{"dead-coordinator", func(c *heldClaim) { c.coordinator.Kill() }},
 	} {
+		name := failure.name
 		claim := takeClaim(t, cluster, name, 4<<20)
 		start, wait := time.Now(), claim.startWaiters()
 		time.Sleep(300 * time.Millisecond)
-		failHolder(claim)
+		failure.failHolder(claim)
 		uploadCount := wait()
 		t.Logf("%s: %d of %d waiters uploaded, and all finished in %s", name, uploadCount, waiterCount, time.Since(start))
 		require.Positive(t, uploadCount, name)

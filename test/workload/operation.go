@@ -88,6 +88,9 @@ func (w *Workload) Execute(driver Driver, operation Operation) history.Outcome {
 		observed = w.verifyRead(operation, received)
 	}
 	finish(received, observed)
+	if driver.getName() == w.Client.getName() && (received.outcome == history.Refused || received.outcome == history.Unknown) {
+		w.t.Logf("the Go client gave up: %v", received.err)
+	}
 	return received.outcome
 }
 
