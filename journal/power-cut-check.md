@@ -9,3 +9,23 @@ simulation drops unsynced writes, but on Pebble's in-memory file system: it runs
 nor `sync_file_range`, `fallocate` or `fdatasync`. One VM has one page cache, so it cannot drop the
 unsynced writes of one node while the other nodes and the recording client continue. The smallest
 cluster that can is four servers, so that one is not a voter of each shard, and one client.
+
+## Result
+
+Four 2-core servers ran the production binary with `--epoch-interval 1s --reclaim-delay 0s
+--dead-timeout 10s --content-cache 0`, and a fifth VM ran `TestExternalCluster` for 150 s. Each power
+cut discarded the writes without an fsync, and the node restarted a second later.
+
+| Measure | Value |
+|---|---|
+| Power cuts | 9 of one node, 8 of all four |
+| File operations, all linearizable and with correct bytes | 65,716 |
+| Operations on which the Go client gave up | 0 of 24,235 |
+| `fsck --verify` passed | 3.4 s after the load |
+| `physical_bytes` reached 0 | 39.5 s after the deletes began |
+
+As a control, a binary whose file syncs did nothing got one power cut of all nodes. None of the four
+could open its metadata store again, so the cuts do discard unsynced writes.
+
+These cuts tear no 4 KiB block, and any fsync on that file system also persists earlier creates and
+renames. A missing directory sync is therefore visible only in the simulation.
