@@ -37,7 +37,7 @@ func TestConcurrentSavesShareOneEntry(t *testing.T) {
 	}{"declared hash": {6 << 20, 1, true}, "unknown hash": {1000, 120, false}} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(c testCluster) {
-				data := generateData(1, test.size)
+				data := generateData(test.size)
 				fingerprint := sha256.Sum256(data)
 				var savers errgroup.Group
 				var uploadCount atomic.Int64
@@ -68,7 +68,7 @@ func TestConcurrentSavesShareOneEntry(t *testing.T) {
 
 func TestRejectedSaveLeavesNothing(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(1, 2<<20)
+		data := generateData(2<<20)
 		for expected, corrupt := range map[error]func(*volume.PutRequest){
 			core.ErrHashMismatch: func(r *volume.PutRequest) { r.Fingerprint[0] = 1 },
 			core.ErrSizeMismatch: func(r *volume.PutRequest) { r.Size++ },
@@ -109,7 +109,7 @@ func TestRetriedSaveDoesNotApplyAgain(t *testing.T) {
 
 func TestCachedLocationDoesNotSkipBytes(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(1, 100)
+		data := generateData(100)
 		for index := range c.Nodes {
 			c.putFile(index, "a", data)
 		}
@@ -124,7 +124,7 @@ func TestCachedLocationDoesNotSkipBytes(t *testing.T) {
 
 func TestLinkRepairsBeforeItAcknowledges(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(1, 100)
+		data := generateData(100)
 		c.putFile(3, "a", data)
 		c.StopNode(3)
 		_, err := c.getVolume(0).Link(c.Context(), newLink("b", data))
@@ -136,7 +136,7 @@ func TestLinkRepairsBeforeItAcknowledges(t *testing.T) {
 
 func TestDuplicateUploadHealsLostContent(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(1, 100)
+		data := generateData(100)
 		c.putFile(0, "a", data)
 		for _, n := range c.Nodes {
 			infos, err := n.Blobs.Scan(blob.Key{}, 1)
@@ -157,7 +157,7 @@ func TestDuplicateUploadHealsLostContent(t *testing.T) {
 
 func TestSlowSmallSaveRenewsNoClaim(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(1, 900<<10)
+		data := generateData(900<<10)
 		request, link := newPut("slow", data), newLink("other", data)
 		request.Body, request.Fingerprint, link.Claimant = slowReader{request.Body}, link.Fingerprint, "other"
 		var saver errgroup.Group

@@ -31,9 +31,9 @@ func runCluster(t *testing.T, test func(c testCluster), options ...nodetest.Opti
 	})
 }
 
-func generateData(seed byte, size int) []byte {
+func generateData(size int) []byte {
 	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(data)
 	return data
 }
 
@@ -84,7 +84,7 @@ func (c testCluster) waitForConvergence() (report *fsck.Report) {
 func TestSaveDeduplicateReadDeleteReclaim(t *testing.T) {
 	runCluster(t, func(c testCluster) {
 		for _, size := range []int{0, 1, 3<<20 + 1} {
-			data := generateData(1, size)
+			data := generateData(size)
 			require.False(c, c.putFile(0, "a", data).Deduplicated)
 			require.Equal(c, size > 0, c.putFile(1, "b", data).Deduplicated)
 			_, err := c.getVolume(2).Copy(c.Context(), "a", func(core.File) (volume.Target, error) { return volume.Target{Path: "c"}, nil })
@@ -130,7 +130,7 @@ func TestExpiredFileIsDeletedUnlessOverwritten(t *testing.T) {
 
 func TestRepeatedConcatenationReadsNoParts(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(1, 2<<20)
+		data := generateData(2<<20)
 		parts := []core.File{c.putFile(0, "1", data[:100]).File, c.putFile(1, "2", data[100:]).File}
 		for index, path := range []core.Path{"first", "second"} {
 			result, err := c.getVolume(index).Concatenate(c.Context(), volume.Target{Path: path}, parts)
