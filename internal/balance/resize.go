@@ -14,6 +14,8 @@ const (
 	maxMergeRows       = 1000
 	// quietChecksToMerge is how many consecutive checks must find a shard nearly empty and not busy.
 	quietChecksToMerge = 6
+	// minSplitRateFraction is the lowest fraction of Thresholds.SplitRate at which a shard splits.
+	minSplitRateFraction = 1.0 / 16
 )
 
 // ListInitialSplitKeys returns the shard boundaries of a new cluster. Merges keep them.
@@ -35,6 +37,8 @@ type measurement struct {
 	// hasSpareHost means that the cluster has more hosts than busy shards of this kind. Beyond
 	// that, a split only makes the batches of each node smaller.
 	hasSpareHost bool
+	// shardCount covers the shards of this kind.
+	shardCount, hostCount int
 }
 
 // resize is a change of a shard's range. The zero value is none.
@@ -59,9 +63,9 @@ type resizePlanner struct {
 // concurrent builds with increasing numbers, whose range is split again as it advances.
 func (p *resizePlanner) planResize(m measurement) resize {
 	rate := float64(m.load.OperationCount-p.operationCount) / m.elapsed.Seconds()
-	keys, previous := m.load.RecentKeys, p.candidate
-	p.operationCount, p.isBusy, p.candidate = m.load.OperationCount, rate >= p.SplitRate/4, ""
-	if rate >= p.SplitRate && len(keys) > 0 {
+	keys, previous, splitRate := m.load.RecentKeys, p.candidate, p.computeSplitRate(m)
+	p.operationCount, p.isBusy, p.candidate = m.load.OperationCount, rate >= splitRate/4, ""
+	if rate >= splitRate && len(keys) > 0 {
 		p.candidate = keys[len(keys)/2]
 	}
 	if p.quietCheckCount++; p.isBusy || m.rowCount > min(maxMergeRows, p.SplitRows/8) {
@@ -79,6 +83,15 @@ func (p *resizePlanner) planResize(m measurement) resize {
 		return resize{mergesLeft: true}
 	}
 	return resize{}
+}
+
+// computeSplitRate lowers the rate while a large cluster has fewer shards than hosts. A slow host
+// saturates below SplitRate, and would otherwise limit a cluster in which most hosts lead nothing.
+func (p *resizePlanner) computeSplitRate(m measurement) float64 {
+	if m.hostCount < p.LargeClusterHosts || m.hostCount <= m.shardCount {
+		return p.SplitRate
+	}
+	return p.SplitRate * max(float64(m.shardCount)/float64(m.hostCount), minSplitRateFraction)
 }
 
 // isValidBoundary rejects the routing keys of scans, which need not be keys of rows.

@@ -48,3 +48,10 @@ func TestPlanResize(t *testing.T) {
 		require.Equal(t, test.expected, actual, name)
 	}
 }
+
+func TestLargeClusterWithFewShardsSplitsAtLowerRate(t *testing.T) {
+	planner := resizePlanner{Thresholds: Thresholds{SplitRate: 1600, LargeClusterHosts: 12}}
+	for _, test := range []struct{ shardCount, hostCount, expectedRate int }{{1, 8, 1600}, {1, 64, 100}, {16, 64, 400}, {500, 64, 1600}} {
+		require.EqualValues(t, test.expectedRate, planner.computeSplitRate(measurement{shardCount: test.shardCount, hostCount: test.hostCount}), test)
+	}
+}

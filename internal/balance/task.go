@@ -179,6 +179,7 @@ func (t *task) resizeShard(ctx context.Context) error {
 	busyCount := countFunc(t.mirror.ListDirectory(), func(entry control.DirectoryEntry) bool { return entry.IsBusy && entry.Descriptor.Kind == kind })
 	planned := t.resizer.planResize(measurement{
 		descriptor: status.Descriptor, rowCount: status.Counters.Rows, load: t.leader.GetLoad(), elapsed: elapsed, hasSpareHost: busyCount < hostCount,
+		shardCount: len(t.leader.Router().Map().List(kind)), hostCount: hostCount,
 	})
 	var err error
 	if planned.splitsAtMedian {
