@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/codec"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/database"
 )
 
@@ -104,6 +105,7 @@ func (s *Store) startReplica(loaded state, recovery recovery) (*replica, error) 
 	s.mu.Lock()
 	s.replicas[r.id] = r
 	s.mu.Unlock()
+	core.Notify(s.activated)
 	r.post(r.startHandshake)
 	if !s.group.Go(r.run) {
 		r.closeInbox()

@@ -56,6 +56,8 @@ type Store struct {
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
+	// activated signals that a replica has started, or is no longer idle.
+	activated chan struct{}
 
 	// group has the goroutines and RPC handlers that may use config.DB.
 	group *core.Group
@@ -73,6 +75,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
 		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),
+		activated: make(chan struct{}, 1),
 	}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
 	for _, machine := range config.Machines {

@@ -20,21 +20,39 @@ const (
 )
 
 // runTicker ticks all replicas at once, so that their heartbeats share writes to the network.
+// The fast ticker stops while every replica is idle, because each wake-up of the process costs CPU.
 func (s *Store) runTicker() {
-	ticker := time.NewTicker(s.config.TickInterval)
-	defer ticker.Stop()
-	for tickCount := 0; ; tickCount++ {
+	activeTicker, idleTicker := time.NewTicker(s.config.TickInterval), time.NewTicker(idleTickDivisor*s.config.TickInterval)
+	defer activeTicker.Stop()
+	defer idleTicker.Stop()
+	for hasActive := true; ; {
 		select {
-		case <-ticker.C:
+		case <-activeTicker.C:
+			if hasActive = s.tickReplicas(false); !hasActive {
+				activeTicker.Stop()
+			}
+		case <-idleTicker.C:
+			s.tickReplicas(true)
+		case <-s.activated:
+			if !hasActive {
+				hasActive = true
+				activeTicker.Reset(s.config.TickInterval)
+			}
 		case <-s.group.Context().Done():
 			return
 		}
-		for _, r := range s.listReplicas() {
-			if !r.isIdle.Load() || tickCount%idleTickDivisor == 0 {
-				r.enqueue(func(queued *inbox) { queued.hasTick = true })
-			}
+	}
+}
+
+// tickReplicas ticks the idle or the active replicas, and reports whether there are any.
+func (s *Store) tickReplicas(isIdle bool) (hasAny bool) {
+	for _, r := range s.listReplicas() {
+		if r.isIdle.Load() == isIdle {
+			hasAny = true
+			r.enqueue(func(queued *inbox) { queued.hasTick = true })
 		}
 	}
+	return hasAny
 }
 
 func (r *replica) tick() {
@@ -112,7 +130,9 @@ func (r *replica) transferLeadership(minIndex uint64) {
 
 func (r *replica) markActive() {
 	r.quietTickCount = 0
-	r.isIdle.Store(false)
+	if r.isIdle.Swap(false) {
+		core.Notify(r.store.activated)
+	}
 }
 
 // trackActivity makes a follower idle when its leader is, and wakes any replica on other traffic.
