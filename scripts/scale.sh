@@ -3,7 +3,7 @@
 #
 #   scale.sh storm SECONDS [KILL_SECOND]   5,000 saves of one layer; kills its index leader
 #   scale.sh idle                          start-up time, balance, and the cost of an idle node
-#   scale.sh pull [BENCH_OPTION...]        5,000 reads of one file; the copies that nodes send to peers
+#   scale.sh pull MIB [READ_COUNT]         5,000 reads of one file; the copies that nodes send to peers
 #   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
 #
@@ -113,10 +113,15 @@ measure_idle() {
 }
 
 measure_pull() {
-  local traffic size=$((16 << 20))
+  local traffic size=$(($1 << 20)) start
   start_cluster
   traffic=$(list_peer_traffic)
-  "$dedupvol" bench --size $size --keep "$@" pull
+  start=$SECONDS
+  "$dedupvol" bench --size $size --clients "${2:-5000}" --keep pull
+  if ((SECONDS - start >= 30)); then
+    echo "peer connections close after 30 s and lose their counters; use a size below $1 MiB" >&2
+    return 1
+  fi
   list_peer_traffic | subtract_counters "$traffic" $size | summarize_values 'copies sent to peers'
 }
 
