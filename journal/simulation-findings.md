@@ -8,7 +8,7 @@ the symptom; one or two seeds of each symptom were traced to their cause.
 |---|---|---|---|
 | A shard lost its quorum for good | 39 of 5,000 | On three hosts, the balancer removed a voter that was only cut off. One of the other two then lost its disk. | Dead hosts never reduce a shard below 3 voters. |
 | | | It promoted a replacement beside a voter whose disk was gone. Of those 4 voters, none could fail. | Remove such a voter before the promotion. |
-| The same, with most disks intact | 6 of about 4,000 | A voter missed a split and got the left half by snapshot. The right half needed its vote, and only a leader sent snapshots. | A candidate sends one too: applied state is committed. |
+| The same, with most disks intact | 5 of 3,000 | A voter missed a split and got the left half by snapshot. The right half needed its vote, and only a leader sent snapshots. | A candidate sends one too: applied state is committed. |
 | | | A removal was committed, and the removed replica deleted itself. A power cut then dropped the others' unsynced commit index, and the leader's disk was lost. | A descriptor names its log entry, and so proves the commit. |
 | A seed never finished | 2 of 5,000 | Raft answered a rolled-back follower's rejection with the same append, without pause. Duplicated messages made that grow exponentially. | Ignore the rejection of an acknowledged entry. |
 | A shard ran on 2 of its 3 voters, unnoticed | 1 of about 25,000 | An old disk deleted its earlier replica. The tombstone was the current descriptor, so the new replica's snapshot was refused as stale. | Accept a snapshot for a replica that the tombstone lists. |

@@ -34,7 +34,8 @@ var allFaults = []fault{
 	{"full disk", func(h *host) { holdUntil(&h.fullUntil) }},
 	{"failed fsync", func(h *host) { setTemporarily(&h.failsNextSync, true) }},
 	{"clock jump", func(h *host) {
-		setTemporarily(&h.victim.clockOffset, choose[time.Duration](-1, 1)*drawDuration(time.Second, 1000*time.Hour))
+		offset := drawDuration(time.Second, 1000*time.Hour)
+		setTemporarily(&h.victim.clockOffset, choose(offset, -offset))
 	}},
 	{"old disk", restoreAnyImage},
 	{"old disk beside a lagging host", restoreImageBesideLaggingHost},
