@@ -177,8 +177,12 @@ func (t *task) resizeShard(ctx context.Context) error {
 	members, _ := t.mirror.ListMembers()
 	hostCount := CountAcceptingHosts(members)
 	busyCount := countFunc(t.mirror.ListDirectory(), func(entry control.DirectoryEntry) bool { return entry.IsBusy && entry.Descriptor.Kind == kind })
+	rowCount := status.Counters.Rows
+	if rowCount > maxMergeRows && rowCount <= t.SplitRows/8 && !t.leader.HasMoreRows(maxMergeRows) {
+		rowCount = maxMergeRows
+	}
 	planned := t.resizer.planResize(measurement{
-		descriptor: status.Descriptor, rowCount: status.Counters.Rows, load: t.leader.GetLoad(), elapsed: elapsed, hasSpareHost: busyCount < hostCount,
+		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed, hasSpareHost: busyCount < hostCount,
 		shardCount: len(t.leader.Router().Map().List(kind)), hostCount: hostCount,
 	})
 	var err error

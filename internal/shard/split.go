@@ -34,6 +34,20 @@ func (l *Leader) FindMedianKey() (Key, error) {
 	return median, err
 }
 
+// HasMoreRows reports whether the shard has more than limit rows, or cannot be read. Its counters
+// are only an estimate after a split, because writes continue while Split counts.
+func (l *Leader) HasMoreRows(limit int64) bool {
+	machine := l.replica.machine
+	err := l.Read(func(reader *Reader) {
+		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable}) {
+			if limit -= machine.Measure(reader, row.Key, value).Rows; limit < 0 {
+				return
+			}
+		}
+	})
+	return err != nil || limit < 0
+}
+
 // Split moves the keys from key onward to a new shard on the same nodes. No row is rewritten.
 func (l *Leader) Split(ctx context.Context, key Key) error {
 	machine := l.replica.machine

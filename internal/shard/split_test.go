@@ -161,3 +161,15 @@ func TestLateMergeKeepsRowsOfNewerShard(t *testing.T) {
 		c.requireCounter("z", 2)
 	})
 }
+
+func TestHasMoreRowsCountsOnlyOwnRange(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		for _, key := range []Key{"a", "b", "c"} {
+			_, err := incrementCommand.Call(c.Context(), c.router, Header{Key: key}, &codec.Empty{})
+			require.NoError(c, err)
+		}
+		require.NoError(c, c.findLeader("a").Split(c.Context(), "b"))
+		require.True(c, c.findLeader("b").HasMoreRows(1))
+		require.False(c, c.findLeader("b").HasMoreRows(2))
+	})
+}
