@@ -5,3 +5,70 @@
 Eight nodes on one 32-core VM reach 57% of the design peak and 28,000 batched saves a second. They
 share one disk, one kernel and the cores with the load generator. That cannot show whether throughput
 per host holds from 8 to 64 hosts, whether 128 cores hold the peak, nor how fast many disks repair one.
+
+The answers, with their method, are in [docs/sizing.md](../docs/sizing.md). Apart from the comparison
+of the queues, each figure here is from one run. The 32-core runs and the 20 million paths used 06f44e6,
+and the design peak and the 8 one-core hosts 7fe94f9. The other results include the fixes to the split
+rate and the ticker.
+
+## A large cluster of slow hosts never split
+
+| One-core hosts | Saves/s per host | Shards |
+|---|---|---|
+| 8 | 184–208 | 6 |
+| 64, fixed split rate | 35–40 | 6, for all of the 90 s |
+| 64, rate in proportion to shards per host | 87–93 after two minutes | 37 |
+
+The leaders saturated at about 2,400 saves a second in all, below the split rate of 5,000, while 34
+hosts held no replica. A lower constant would split small clusters too, where it only shrinks batches,
+so the rate is lowered only from 12 hosts on. Splitting on a leader's queue delay would need no
+constant, but would also split under a slow disk; it was not tried.
+
+That leaves 47% of the rate of 8 hosts. The hosts were then at about 100% CPU, of which a profile of
+one gave dedupvol 29%. Their network is a user-space tunnel on the same core. The likely causes of the
+gap are 5 voters instead of 3, and fewer messages per packet with 63 peers; they were not separated.
+
+## Queues fell behind
+
+The guess was that one batch of 256 rows at a time is too slow. Eight nodes on a 32-core VM saved
+300,000 paths in 11 s and deleted them in 8 s. The table has the index rows (90,000 entries, and the
+refs not yet released) right after the last delete, in three alternating runs.
+
+| Queue | Rows left | Refs released by then |
+|---|---|---|
+| Serial (87cc998) | 366,625; 374,081; 369,354 | 5–8% |
+| One more batch for each second of the pass, up to 16 (06f44e6) | 333,656; 351,487; 330,181 | 13–20% |
+
+The rates of the saves and deletes did not differ beyond their spread. The second commit also keeps
+scans from crossing the tombstones of other shards; the two gains were not separated. At 38,000
+deletes a second the outbox still grows. At the design peak it stayed under 5,000 rows.
+
+## Claim renewals amplified an overload
+
+A goroutine dump of a starved node showed 460 calls renewing claims beside 423 adding refs. Every save
+with a declared hash started to renew after 400 ms, even a 16-byte one that held no claim. Such saves
+no longer renew. The gain was not measured by itself; without an overload there is none.
+
+## The Raft ticker woke idle nodes
+
+The median idle node of 10 used 1.35% of a core, and that of 100, with no replica at all, 0.95%.
+Stopping the 100 ms ticker while every replica is idle gave 0.85% and 0.65%, on a build that also had
+other changes. Heartbeats, keepalives and two maintenance loops still wake a node each second.
+
+## An empty shard could not merge
+
+After a mass delete, two empty neighbors reported −7,221 and 7,221 rows. A split counts its right half
+outside the log, so writes during the count are credited to the wrong half. The sum stays exact, but
+the second shard was above the merge limit of 1,000 rows for good, and remained while six others merged.
+Counting in the log would stall the shard for a scan of half a million rows. The balancer instead
+checks a small counter by reading at most 1,001 rows (e7ed12f). That fix was not run at this scale, and
+a shard's `row_count` in `status` remains an estimate that can be negative.
+
+## Failures
+
+- 400 processes on one 8-core VM did not become ready in 95 s. All had registered, but heartbeats timed
+  out at a load average of 500. On 96 cores they were ready in 2 s.
+- A pull of 16 MiB outlasted the 30 s after which idle connections close, and so counted no traffic.
+  The script now refuses such a run.
+- The first kill in a 60 s storm delayed no request. The script had chosen its victim 35 s earlier, and
+  the leadership had presumably moved. It now looks the leader up just before the kill.

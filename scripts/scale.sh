@@ -83,10 +83,9 @@ print_backlog() { call_api /v1/fsck | jq -c --argjson second $SECONDS '{$second,
 kill_index_leader() {
   local sha256 host
   until sha256=$(call_api '/v1/files?prefix=bench/&limit=1' | grep -oE '[0-9a-f]{64}'); do sleep 0.01; done
-  sleep "$1" "$2" &
+  sleep "$1" "$2"
   host=$(call_api /v1/status | jq -r --arg sha256 "$sha256" '
     ([.shards[] | select(.kind == "index" and .start <= $sha256)] | last.leader) as $leader | .nodes[] | select(.id == $leader).host')
-  wait $!
   kill -KILL "$(<"$directory/$host/pid")"
   echo "killed $host at second $2"
 }
