@@ -47,6 +47,10 @@ func (c *claim) acquire(now time.Time, request *claimRequest) bool {
 	if reserved != nil && request.IsReentrant {
 		return true
 	}
+	if request.ShouldWait && len(c.holders) == 0 {
+		// A previous leader told this caller to wait, so a holder is about to renew its claim.
+		c.holders[""] = &holder{deadline: now.Add(claimTimeout / 2)}
+	}
 	if isTakeover := request.HasBody && reserved != nil && !reserved.hasStarted; !isTakeover {
 		if !now.Before(c.getDeadline()) {
 			c.vacancyCount = max(1, 1<<min(c.roundCount, 20)/2)

@@ -52,3 +52,9 @@ func TestOnlyProgressExtendsClaim(t *testing.T) {
 		require.Equal(t, !test.isExtended, tested.acquire(claimStart.Add(claimTimeout), &claimRequest{Claimant: "waiter"}), name)
 	}
 }
+
+func TestNewLeaderKeepsWaitersUntilHolderRenews(t *testing.T) {
+	tested, waiter := newClaim(), &claimRequest{Claimant: "waiter", ShouldWait: true}
+	require.False(t, tested.acquire(claimStart, waiter))
+	require.True(t, tested.acquire(claimStart.Add(claimTimeout), waiter))
+}
