@@ -68,7 +68,7 @@ func TestConcurrentSavesShareOneEntry(t *testing.T) {
 
 func TestRejectedSaveLeavesNothing(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(2<<20)
+		data := generateData(2 << 20)
 		for expected, corrupt := range map[error]func(*volume.PutRequest){
 			core.ErrHashMismatch: func(r *volume.PutRequest) { r.Fingerprint[0] = 1 },
 			core.ErrSizeMismatch: func(r *volume.PutRequest) { r.Size++ },
@@ -157,7 +157,7 @@ func TestDuplicateUploadHealsLostContent(t *testing.T) {
 
 func TestSlowSmallSaveRenewsNoClaim(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(900<<10)
+		data := generateData(900 << 10)
 		request, link := newPut("slow", data), newLink("other", data)
 		request.Body, request.Fingerprint, link.Claimant = slowReader{request.Body}, link.Fingerprint, "other"
 		var saver errgroup.Group

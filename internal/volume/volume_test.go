@@ -130,7 +130,7 @@ func TestExpiredFileIsDeletedUnlessOverwritten(t *testing.T) {
 
 func TestRepeatedConcatenationReadsNoParts(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(2<<20)
+		data := generateData(2 << 20)
 		parts := []core.File{c.putFile(0, "1", data[:100]).File, c.putFile(1, "2", data[100:]).File}
 		for index, path := range []core.Path{"first", "second"} {
 			result, err := c.getVolume(index).Concatenate(c.Context(), volume.Target{Path: path}, parts)

@@ -95,8 +95,8 @@ func (h *harness) chooseVictim() *testcluster.Node {
 
 // holdFault usually outlasts an election, and sometimes the dead timeout.
 func (h *harness) holdFault() {
-	seconds := []time.Duration{2, 4, 1, 3, 5, 13}
-	time.Sleep(seconds[h.random.IntN(len(seconds))] * time.Second)
+	seconds := []int{2, 4, 1, 3, 5, 13}
+	time.Sleep(time.Duration(seconds[h.random.IntN(len(seconds))]) * time.Second)
 }
 
 func findLeader(t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key string) (leader *testcluster.Node) {

@@ -100,9 +100,9 @@ func forwardConnections(listener net.Listener, address string, limit int64) {
 	}
 }
 
-func (h *harness) shiftClock(sign time.Duration) {
+func (h *harness) shiftClock(sign int) {
 	victim := h.chooseVictim()
-	offset := sign * []time.Duration{10 * time.Minute, 30 * time.Hour, 10 * 365 * 24 * time.Hour}[h.random.IntN(3)]
+	offset := time.Duration(sign) * []time.Duration{10 * time.Minute, 30 * time.Hour, 10 * 365 * 24 * time.Hour}[h.random.IntN(3)]
 	readCount := victim.GetReport().ShiftedClockReadCount
 	h.load.RecordEvent("clock offset", "offset", fmt.Sprint(offset))
 	victim.SetFaults(faultinject.Settings{ClockOffset: offset})

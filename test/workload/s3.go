@@ -72,15 +72,15 @@ func (d *s3Driver) uploadParts(ctx context.Context, operation Operation) reply {
 	if err := d.fetchXML(ctx, http.MethodPost, operation.Path+"?uploads", &upload, tagHeader, operation.Value.Tag); err != nil {
 		return reply{outcome: history.Refused, err: err}
 	}
-	parts := ""
+	var parts []byte
 	for index, part := range slices.Collect(slices.Chunk(operation.Content.Generate(), s3PartSize)) {
 		response, err := d.sendRequest(ctx, http.MethodPut, fmt.Sprint(upload.formatTarget(), "&partNumber=", index+1), part)
 		if err != nil {
 			return reply{outcome: history.Refused, err: err}
 		}
-		parts += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, response.Header.Get("ETag"))
+		parts = fmt.Appendf(parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, response.Header.Get("ETag"))
 	}
-	body := []byte("<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>")
+	body := []byte("<CompleteMultipartUpload>" + string(parts) + "</CompleteMultipartUpload>")
 	response, err := d.sendRequest(ctx, http.MethodPost, upload.formatTarget(), body, listHeaders(operation)...)
 	if err == nil && !bytes.Contains(response.Body, []byte("</CompleteMultipartUploadResult>")) {
 		err = fmt.Errorf("error after status 200: %s", response.Body)
