@@ -21,3 +21,18 @@ On that disk, `dd` wrote 1.9 GB/s with O_DIRECT, and made 4 KiB durable in 0.16 
 The baseline already has group commit, batched proposals and reads, the
 [lean transport](peer-transport.md), [segments](small-blobs.md) and the content cache. Of those, only
 the transport and the segments were measured against an alternative.
+
+## After the first round of changes
+
+Three alternating runs of each on another VM of that kind, whose host was busy during the baseline's first.
+
+| Workload | Baseline | Commit 41015ba |
+|---|---|---|
+| `small-new`, saves/s | 4,604; 4,843; 5,641 | 6,543; 5,181; 6,351 |
+| its p99, ms | 38; 30; 27 | 17; 20; 18 |
+| `small-duplicate`, saves/s | 4,262; 6,053; 7,918 | 8,465; 7,010; 7,471 |
+| `serial`, saves/s | 242; 321; 284 | 286; 237; 274 |
+| `read`, reads/s | 21,875; 20,815; 28,373 | 30,530; 26,815; 30,775 |
+
+Only the p99 of new saves improved beyond the noise. Hashing in the background in the client was not
+timed by itself: single 4 GiB reads on different VMs gave 460 MB/s before it and 901 MB/s after.
