@@ -21,7 +21,9 @@ cases, timer ties and map iteration to chance.
 - **Random numbers.** `runtime.rand` feeds maps, `select`, timers and `math/rand`. Only the bubble
   advances it. `crypto/rand.Reader` is replaced for IDs and Raft's election timeouts.
 - **Addresses.** A context cancels its children in the order of a map keyed by pointers, and
-  addresses depend on the environment. Such keys get a constant hash.
+  addresses depend on the environment. Such keys get a constant hash. A `select` also arms its timers
+  in the order of their addresses. That was missed at first, and made 53 of about 5,000 replays
+  diverge; recording the stack of every random draw located it. Channels now have sequence numbers.
 - **Real time.** `sync.Mutex` switches to starvation mode by the real clock. `synctest` also stops
   time while a goroutine waits for a mutex, and Pebble holds mutexes across fsyncs.
 - **Logging.** Formatting a record iterates over maps and locks a mutex, both of which draw random
@@ -48,3 +50,22 @@ A seed costs 0.3 to 0.7 s of CPU, depending on the processor.
   caught it.
 - A mutation changes the schedule, so it can be "caught" by an unrelated bug. Several were at first.
   Its result means something only when the unmutated seeds pass, and when the verdict fits it.
+- Two faults were outside the model, and failed 2 of about 100,000 seeds each: a graceful restart of
+  a node that was already closed, and a drain that left two hosts, one of which lost its disk.
+
+## Mutations that no seed caught
+
+They were removed from the list. The reasons come from reading the code.
+
+| Mutation | Seeds tried | Presumed reason |
+|---|---|---|
+| No fsync of the catalog in a blob deletion | 2,000 | The audit after a start deletes the row again. |
+| No fsync of the node ID and epoch | 2,000 | Joining syncs the same log, and peers restore the epoch. |
+| No fsync of the control mirror | 2,000 | It is fetched again. |
+| No fsync of a replica's removal | 2,000 | The replica removes itself again. |
+| No log flush before a snapshot is ingested | 6 minutes on 8 cores | The shared log is synced every few milliseconds, so the window is small. |
+| A recovering replica may vote twice in a term | 6 minutes on 8 cores | It needs a rollback between two requests for votes in one term. |
+| A trim keeps the first replicas, verified or not | about 5 minutes on 8 cores | It needs a damaged replica in a list of three. |
+
+The last three are gaps in coverage, not evidence that the code is unnecessary. The fsyncs of cluster
+creation, joining and forced recovery were not mutated.

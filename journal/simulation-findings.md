@@ -1,6 +1,6 @@
 # Bugs that the simulation found
 
-None of these failed a unit test or the protocol model. None lost or misreported a file in a run,
+None of these failed a unit test or the protocol model. None in the table lost or misreported a file in a run,
 but the last could have. Each now has a regression test. Counts are from the run that first showed
 the symptom; one or two seeds of each symptom were traced to their cause.
 
@@ -22,3 +22,12 @@ finish its handshake and vote.
 Reading the code for the dropped repair showed a related gap that no seed had hit: a delayed `Commit`
 can list a blob after an old disk has finished its audit. A second audit now follows 3 minutes after
 each start.
+
+## The run of 100,000 seeds
+
+With those fixes, 100,008 seeds on 36 8-core VMs injected 845,981 faults into 9.3 million puts and
+deletes, at 0.51 s of CPU each. No file was lost, no read was wrong, nothing leaked, no replay
+diverged, and all 38 mutations were caught, the last at seed 1,813.
+
+One seed failed. A `Link` applied, its idempotency key expired before the coordinator had an answer,
+and the coordinator's own retry was told "key expired", which promises that nothing changed.

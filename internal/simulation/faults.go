@@ -93,6 +93,9 @@ func cutAllPower(target *host) {
 
 func restartGracefully(h *host) {
 	p := h.process
+	if p == nil || p.isClosing {
+		return
+	}
 	// As after SIGTERM, a process that takes too long is killed.
 	_ = h.callNode(func(ctx context.Context, n *node.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -196,8 +199,9 @@ func joinHost(h *host) {
 	}
 }
 
+// drainHost leaves three hosts that have joined, because a cluster of two survives no lost disk.
 func drainHost(h *host) {
-	if h.drained == nil && len(h.hosts) > 3 {
+	if h.drained == nil && h.joinedHostCount > 3 {
 		h.drained = h
 		// removeDrainedHost repeats a call that fails.
 		_ = h.callNode(func(ctx context.Context, n *node.Node) error { return n.DrainMember(ctx, n.ID()) })

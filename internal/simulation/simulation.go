@@ -40,6 +40,8 @@ type simulation struct {
 	victim *host
 	// drained is the host that the operator has begun to drain in the current round, if any.
 	drained *host
+	// joinedHostCount is the number of hosts at the start of the current round.
+	joinedHostCount int
 	// steps receives a host at each of its calls and fsyncs, while a fault waits for one.
 	steps                 chan *host
 	hostCount, writeCount int
@@ -100,7 +102,7 @@ func (s *simulation) createCluster() {
 
 // runRound runs clients under faults, and then requires that the cluster repairs itself.
 func (s *simulation) runRound() {
-	s.victim = choose(s.hosts...)
+	s.victim, s.joinedHostCount = choose(s.hosts...), len(s.hosts)
 	s.logger.Info("round starts", "victim", s.victim.name)
 	s.victim.saveImage()
 	ctx, cancel := context.WithTimeout(context.Background(), s.roundDuration)
