@@ -17,7 +17,7 @@ type Header struct {
 	// command fails with core.ErrFenced, or with core.ErrOutcomeUnknown once results are pruned.
 	Epoch core.Epoch
 	// Expires, if nonzero, keeps the result until that time, whatever the epoch of a repeat.
-	// After it the command fails with core.ErrKeyExpired.
+	// After it the command fails with core.ErrOutcomeUnknown, since an earlier attempt may have applied.
 	Expires core.Timestamp
 }
 

@@ -16,16 +16,16 @@ const expiryPeriod = 10_000
 // refused for good, or runs and records its result.
 func (a *application) applyOnce(command *operation) result {
 	row := Row{Table: resultTable, Partition: uint64(command.Epoch), Key: command.Key, ID: command.ID}
-	prunedBelow, errPruned := a.state.ResultFloor, core.ErrOutcomeUnknown
+	prunedBelow := a.state.ResultFloor
 	if command.Expires != 0 {
 		row.Table, row.Partition = expiringResultTable, uint64(command.Expires/expiryPeriod)
-		prunedBelow, errPruned = a.state.ExpiryFloor, core.ErrKeyExpired
+		prunedBelow = a.state.ExpiryFloor
 	}
 	var recorded result
 	switch {
 	case a.Get(row, &recorded):
 	case row.Partition < prunedBelow:
-		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age", errPruned))
+		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age", core.ErrOutcomeUnknown))
 	case command.Epoch < a.state.Floor:
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))
 	default:

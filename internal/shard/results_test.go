@@ -49,7 +49,7 @@ func TestExpiringResultOutlivesEpochsAndOneWrongClock(t *testing.T) {
 		c.requireIncrement(header, 1, nil)
 
 		time.Sleep(time.Minute)
-		c.requireIncrement(header, 0, core.ErrKeyExpired)
+		c.requireIncrement(header, 0, core.ErrOutcomeUnknown)
 		c.requireCounter("a", 1)
 	})
 }
