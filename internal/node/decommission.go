@@ -13,6 +13,10 @@ import (
 
 // DrainMember makes the cluster move all blobs and shard replicas off member id.
 func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
+	// The mirror may lack a drain that another node has just acknowledged.
+	if err := n.Mirror.Refresh(ctx); err != nil {
+		return err
+	}
 	members, _ := n.Mirror.ListMembers()
 	others := slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return member.ID == id || member.NeedsReplacement() })
 	if hostCount := balance.CountHosts(others); hostCount < 2 {
