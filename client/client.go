@@ -20,7 +20,7 @@ import (
 
 // Config describes a cluster and the credentials for it.
 type Config struct {
-	// Endpoints holds the URLs of one or more nodes, such as "https://node1:9000".
+	// Endpoints holds the URLs of one or more nodes, such as "https://store-1.example.com:7400".
 	Endpoints []string
 	// Token is the bearer token.
 	Token string
