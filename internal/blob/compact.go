@@ -26,6 +26,12 @@ const (
 	highGarbageRatio  = 0.5
 	lowGarbageRatio   = 0.06
 	storeGarbageRatio = 0.015
+
+	// Residual garbage, which is below these ratios, costs many copied bytes per freed byte. After
+	// each compaction of it the store waits residualDelay, and residualDelayPerSegment for each
+	// SegmentSize bytes copied. See journal/residual-garbage.md.
+	residualDelay           = 10 * time.Second
+	residualDelayPerSegment = 5 * time.Minute
 )
 
 func (u segmentUsage) getGarbageRatio() float64 {
@@ -33,34 +39,59 @@ func (u segmentUsage) getGarbageRatio() float64 {
 }
 
 func (s *Store) runCompactor(ctx context.Context) {
+	residualTimer := time.NewTimer(residualDelay)
+	defer residualTimer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.compactionTrigger:
-		}
-		for delay := compactionDelay; core.Sleep(ctx, delay); {
-			start := time.Now()
-			removedCount, err := s.compactSegments()
-			delay = time.Since(start) // leaves at least half of the disk's time to clients
-			if err != nil {
-				s.config.Logger.Warn("segment compaction failed", "error", err)
-				delay = compactionRetryDelay
-			} else if removedCount == 0 {
-				break
-			}
+			s.compactExcessGarbage(ctx)
+		case <-residualTimer.C:
+			residualTimer.Reset(residualDelay + s.compactResidualGarbage())
 		}
 	}
 }
 
+// compactExcessGarbage compacts until every segment is below the garbage threshold.
+func (s *Store) compactExcessGarbage(ctx context.Context) {
+	for delay := compactionDelay; core.Sleep(ctx, delay); {
+		start, threshold := time.Now(), highGarbageRatio
+		if totals := s.getState().Totals; float64(totals.GarbageBytes) > storeGarbageRatio*float64(totals.ContentBytes) {
+			threshold = lowGarbageRatio
+		}
+		removedCount, _, err := s.compactSegments(threshold)
+		delay = time.Since(start) // leaves at least half of the disk's time to clients
+		if err != nil {
+			s.config.Logger.Warn("segment compaction failed", "error", err)
+			delay = compactionRetryDelay
+		} else if removedCount == 0 {
+			return
+		}
+	}
+}
+
+// compactResidualGarbage runs one compaction without a threshold, and returns the delay for its copy.
+func (s *Store) compactResidualGarbage() time.Duration {
+	if s.getState().Totals.GarbageBytes == 0 {
+		return 0
+	}
+	_, liveBytes, err := s.compactSegments(0)
+	if err != nil {
+		s.config.Logger.Warn("compaction of residual garbage failed", "error", err)
+		return 0
+	}
+	return time.Duration(float64(residualDelayPerSegment) * float64(liveBytes) / float64(s.config.SegmentSize))
+}
+
 // compactSegments merges the segments with the most garbage into one, and returns how many it
-// removed. A failure at any step leaves every live record readable.
-func (s *Store) compactSegments() (removedCount int, err error) {
+// removed and their live bytes. A failure at any step leaves every live record readable.
+func (s *Store) compactSegments(threshold float64) (removedCount int, liveBytes int64, err error) {
 	s.compactionLock.acquire()
 	defer s.compactionLock.release()
-	sources, err := s.planCompaction()
+	sources, liveBytes, err := s.planCompaction(threshold)
 	if len(sources) == 0 {
-		return 0, err
+		return 0, 0, err
 	}
 	s.log.lock.acquire()
 	if slices.Contains(sources, s.log.segment) {
@@ -68,35 +99,30 @@ func (s *Store) compactSegments() (removedCount int, err error) {
 	}
 	s.log.lock.release()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	moveErr := s.moveRecords(sources)
 	removedCount, err = s.removeEmptySegments(sources)
-	return removedCount, errors.Join(moveErr, err)
+	return removedCount, liveBytes, errors.Join(moveErr, err)
 }
 
-// planCompaction selects segments whose live records fit into one segment and into half of the
-// free space. That includes the reserve, so compaction proceeds on a disk that refuses new blobs.
-func (s *Store) planCompaction() ([]uint64, error) {
+// planCompaction selects segments with a garbage ratio of at least threshold, whose live records fit
+// into one segment and into half of the free space. That includes the reserve, so compaction
+// proceeds on a disk that refuses new blobs.
+func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize int64, _ error) {
 	availableBytes := int64(math.MaxInt64)
 	if disk, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
 		availableBytes = int64(disk.AvailBytes / 2)
 	}
 	s.mu.Lock()
-	threshold := highGarbageRatio
-	if totals := s.state.Totals; float64(totals.GarbageBytes) > storeGarbageRatio*float64(totals.ContentBytes) {
-		threshold = lowGarbageRatio
-	}
 	candidates := map[uint64]segmentUsage{}
 	for segment, usage := range s.segments {
-		if usage.getGarbageRatio() >= threshold {
+		if usage.GarbageBytes > 0 && usage.getGarbageRatio() >= threshold {
 			candidates[segment] = usage
 		}
 	}
 	s.mu.Unlock()
 
-	var sources []uint64
-	var outputSize int64
 	for _, segment := range slices.SortedFunc(maps.Keys(candidates), func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(candidates[b].getGarbageRatio(), candidates[a].getGarbageRatio()), cmp.Compare(a, b))
 	}) {
@@ -106,9 +132,9 @@ func (s *Store) planCompaction() ([]uint64, error) {
 		}
 	}
 	if len(sources) == 0 && len(candidates) > 0 {
-		return nil, fmt.Errorf("%w: the live records of no segment fit into %d bytes", core.ErrNoSpace, availableBytes)
+		return nil, 0, fmt.Errorf("%w: the live records of no segment fit into %d bytes", core.ErrNoSpace, availableBytes)
 	}
-	return sources, nil
+	return sources, outputSize, nil
 }
 
 // moveRecords copies the live records of sources to a new segment, and points the catalog at it.

@@ -118,6 +118,20 @@ func TestCompactionMeetsSpaceGoal(t *testing.T) {
 	}
 }
 
+func TestGarbageBelowThresholdsIsCompactedAtLimitedRate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const recordSize = headerSize + smallSize
+		recordsPerSegment := int(f.config.SegmentSize/recordSize) + 1
+		keys := f.addBlobs(2*recordsPerSegment, smallSize)
+		require.NoError(t, f.Delete([]Key{keys[0], keys[recordsPerSegment]}))
+		time.Sleep(residualDelayPerSegment / 2)
+		require.EqualValues(t, recordSize, f.GetUsage().GarbageBytes, "exactly one of the two segments is compacted")
+		time.Sleep(residualDelayPerSegment)
+		require.EqualValues(t, (len(keys)-2)*recordSize, f.sumFileSizes())
+		require.Len(t, f.requireConsistent(), len(keys)-2)
+	})
+}
+
 func TestDeleteDuringCompaction(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := f.addBlobs(10, smallSize)
