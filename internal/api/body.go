@@ -9,13 +9,8 @@ import (
 	"time"
 )
 
-const (
-	// BodyStallTimeout bounds the wait for the next byte of a request body.
-	BodyStallTimeout = time.Minute
-	// writeStallTimeout bounds one write of a response, about 1 MiB, so that a client that stopped
-	// reading does not pin a deleted blob.
-	writeStallTimeout = 4 * time.Minute
-)
+// BodyStallTimeout bounds the wait for a client to send or accept the next byte of a body.
+const BodyStallTimeout = time.Minute
 
 // WrapBody returns the body of r. A read fails with ErrIncompleteBody if the body is truncated or
 // yields no byte for BodyStallTimeout; the total time is unlimited. Nothing is read, and so no
@@ -54,12 +49,4 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		b.err = fmt.Errorf("%w: %s after %d bytes", ErrIncompleteBody, err.Error(), b.byteCount)
 	}
 	return count, b.err
-}
-
-// responseBody applies writeStallTimeout to each write.
-type responseBody struct{ writer http.ResponseWriter }
-
-func (b responseBody) Write(data []byte) (int, error) {
-	_ = http.NewResponseController(b.writer).SetWriteDeadline(time.Now().Add(writeStallTimeout))
-	return b.writer.Write(data)
 }

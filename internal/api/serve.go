@@ -45,7 +45,7 @@ func ServeFile(w http.ResponseWriter, r *http.Request, source Volume, path core.
 	if body == nil {
 		return nil
 	}
-	if count, err := io.Copy(responseBody{w}, body); err != nil {
+	if count, err := io.Copy(w, body); err != nil {
 		RecordError(w, fmt.Errorf("response aborted after %d bytes: %w", count, err))
 		panic(http.ErrAbortHandler)
 	}

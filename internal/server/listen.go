@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -112,14 +111,10 @@ func limitStalls(handler http.Handler, timeout time.Duration) http.HandlerFunc {
 				_ = controller.SetReadDeadline(time.Now().Add(timeout))
 			}
 		}
-		limitWrite := func() { _ = controller.SetWriteDeadline(time.Now().Add(timeout)) }
 		limitRead()
-		if strings.HasPrefix(r.URL.Path, "/-/") {
-			limitWrite()
-		}
 		handler.ServeHTTP(w, r)
 		limitRead()
-		limitWrite()
+		_ = controller.SetWriteDeadline(time.Now().Add(timeout))
 	}
 }
 

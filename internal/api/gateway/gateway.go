@@ -1,5 +1,6 @@
 // Package gateway is the root handler of the client port. It routes each request to a front end by
-// its path, which it never normalizes, and adds request IDs, metrics and a log of failures.
+// its path, which it never normalizes, and adds request IDs, write deadlines, metrics and a log of
+// failures.
 package gateway
 
 import (

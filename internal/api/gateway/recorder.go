@@ -5,10 +5,16 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api"
 )
 
 // statusClientClosed labels a request that failed after its client disconnected, as in nginx.
 const statusClientClosed = 499
+
+// writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
+const writeTimeoutPerByte = 200 * time.Microsecond
 
 // defaultOperations bounds the values of the operation label.
 var defaultOperations = map[string]string{
@@ -48,7 +54,11 @@ func (r *recorder) WriteHeader(status int) {
 	r.ResponseWriter.WriteHeader(status)
 }
 
+// Write has a deadline, so that a client that stopped reading pins neither a response in memory nor
+// a deleted blob. Setting it fails only on a closed connection.
 func (r *recorder) Write(data []byte) (int, error) {
+	timeout := api.BodyStallTimeout + time.Duration(len(data))*writeTimeoutPerByte
+	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(timeout))
 	count, err := r.ResponseWriter.Write(data)
 	r.sentBytes += int64(count)
 	return count, err
