@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 func encodeMD5(data []byte) string {
@@ -108,6 +109,31 @@ func TestInvalidUploadChangesNothing(t *testing.T) {
 	f.requireRefusal("KeyTooLongError", http.MethodPut, "/artifacts/"+strings.Repeat("k", 1024), "")
 	f.requireRefusal("InvalidURI", http.MethodPut, "/%FFs3/bucket/hidden/", "")
 	f.requireObject("key", original)
+}
+
+// The volume checks the size of the attributes before the body, and so before a trailer is known.
+func TestTrailerKeepsAttributesWithinLimit(t *testing.T) {
+	f := newFixture(t)
+	const name = "X-Amz-Meta-Large"
+	checksum, largest := encodeSHA256([]byte("abc")), strings.Repeat("x", 7<<10-len(name))
+	// The base64 decoder skips carriage returns.
+	body := "3\r\nabc\r\n0\r\nx-amz-checksum-sha256:" + checksum[:4] + strings.Repeat("\r", 3000) + checksum[4:] + "\r\n"
+	headers := []string{"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer", "x-amz-checksum-sha256",
+		"X-Amz-Checksum-Crc32", "NSRBwg==", "Content-MD5", encodeMD5([]byte("abc")), name, largest}
+	f.requireRefusal("MetadataTooLarge", http.MethodPut, "/artifacts/key", body, append(headers, name, largest+"x")...)
+	f.requireRefusal("InvalidRequest", http.MethodPut, "/artifacts/key", body+"x-amz-meta-late:1\r\n", headers...)
+	f.requireRefusal("NotImplemented", http.MethodPut, "/artifacts/key", "0\r\nx-amz-meta-late:1\r\n", append(headers, "X-Amz-Trailer", "x-amz-meta-late")...)
+	status, response := f.sendSigned(http.MethodPut, "/artifacts/key", body, headers...)
+	require.Equal(t, http.StatusOK, status, response)
+
+	file, err := f.cluster.Nodes[1].Volume.Stat(t.Context(), "artifacts/key")
+	require.NoError(t, err)
+	require.Len(t, file.Attributes.Metadata, 4)
+	size := len(file.Attributes.ContentType)
+	for key, value := range file.Attributes.Metadata {
+		size += len(key) + len(value)
+	}
+	require.LessOrEqual(t, size, core.MaxAttributesSize)
 }
 
 func TestMetadataRangesAndCopies(t *testing.T) {
