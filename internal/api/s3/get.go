@@ -23,7 +23,16 @@ func (c *call) getObject() error {
 	if err := c.resolveETags(); err != nil {
 		return err
 	}
-	err := api.ServeFile(c.writer, c.request, c.Volume, c.path, c.amendObjectHeader)
+	computed, err := c.resolveMissingMD5()
+	if err != nil {
+		return err
+	}
+	err = api.ServeFile(c.writer, c.request, c.Volume, c.path, func(header http.Header, file core.File) {
+		c.amendObjectHeader(header, file)
+		if file.Fingerprint == computed.fingerprint {
+			header[md5Key] = []string{computed.value}
+		}
+	})
 	// A response to HEAD has no error code, so it need not distinguish a missing bucket.
 	if errors.Is(err, core.ErrNotFound) && c.request.Method == http.MethodGet {
 		return cmp.Or(c.checkBucketExists(), err)
