@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
@@ -37,8 +38,9 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume,
 	})
-	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger})
-	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
+	budget := &api.BodyBudget{}
+	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Budget: budget, Logger: logger})
+	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Budget: budget, Logger: logger}
 	tasks.Go(func() error {
 		for core.Sleep(ctx, sweepEpochCount*local.Endpoint.Epochs().Interval()) {
 			if !slices.ContainsFunc(local.Shards.ListStatuses(), isSweepingLeader) {
@@ -53,7 +55,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return gateway.New(gateway.Config{
-		Native:     native.NewHandler(local.Volume, local.Mirror),
+		Native:     native.NewHandler(local.Volume, local.Mirror, budget),
 		OCI:        registry,
 		S3:         s3.NewHandler(s3Config),
 		Admin:      administration,

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"regexp"
 	"sync"
@@ -15,9 +14,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
-
-// maxBatchMemory bounds the total size of the batch bodies that a node buffers.
-const maxBatchMemory = 256 << 20
 
 var errBatchTooLarge = fmt.Errorf("%w: a batch holds at most %d operations and %d bytes",
 	core.ErrTooLarge, wire.MaxBatchOperations, wire.MaxBatchBytes)
@@ -40,23 +36,13 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
 		return fmt.Errorf("%w: a batch takes no If-Match or If-None-Match", core.ErrInvalid)
 	}
-	if r.ContentLength > wire.MaxBatchBytes {
-		return errBatchTooLarge
-	}
-	source, reservedBytes := io.LimitReader(api.WrapBody(w, r), wire.MaxBatchBytes+1), r.ContentLength
-	if reservedBytes < 0 {
-		reservedBytes = wire.MaxBatchBytes
-	}
-	if !h.batchMemory.TryAcquire(reservedBytes) {
-		_, _ = io.Copy(io.Discard, source) // A client that is still sending would get a reset instead of the 429.
-		return fmt.Errorf("%w: the batches in progress would exceed %d bytes", core.ErrOverloaded, maxBatchMemory)
-	}
-	defer h.batchMemory.Release(reservedBytes)
-	body := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
-	if _, err := body.ReadFrom(source); err != nil {
+	memory := api.Reservation{Budget: h.budget}
+	defer memory.Release()
+	body, err := memory.ReadBody(api.WrapBody(w, r), r.ContentLength, api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errBatchTooLarge, MemoryFactor: 1})
+	if err != nil {
 		return err
 	}
-	requests, err := parseBatch(body.Bytes())
+	requests, err := parseBatch(body)
 	if err != nil {
 		return err
 	}
@@ -85,9 +71,6 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 
 // parseBatch decodes a batch body. White space between operations is ignored.
 func parseBatch(body []byte) ([]*writeRequest, error) {
-	if len(body) > wire.MaxBatchBytes {
-		return nil, errBatchTooLarge
-	}
 	var requests []*writeRequest
 	seenPaths := map[string]bool{}
 	for {

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/auth"
@@ -16,12 +14,11 @@ import (
 )
 
 // NewHandler returns the handler of /v1/files and /v1/batch.
-func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
-	batchMemory := semaphore.NewWeighted(maxBatchMemory)
+func NewHandler(volume api.Volume, tokens auth.TokenSource, budget *api.BodyBudget) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		token, err := api.Authenticate(r, tokens)
 		if err == nil {
-			err = handler{volume: volume, token: token, batchMemory: batchMemory}.routeRequest(w, r)
+			err = handler{volume: volume, token: token, budget: budget}.routeRequest(w, r)
 		}
 		if err != nil {
 			api.WriteError(w, err)
@@ -31,9 +28,9 @@ func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
 
 // handler serves one authenticated request. A method that returns an error has sent nothing.
 type handler struct {
-	volume      api.Volume
-	token       *auth.Token
-	batchMemory *semaphore.Weighted
+	volume api.Volume
+	token  *auth.Token
+	budget *api.BodyBudget
 }
 
 func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {

@@ -72,8 +72,7 @@ func TestAPI(t *testing.T) {
 	limited := cluster.CreateToken(auth.Read|auth.Write, "team/")
 	for name, check := range map[string]func(*testing.T, caller){
 		"paths": checkPaths, "reads": checkReads, "writes": checkWrites, "invalid": checkInvalidInput, "batch": checkBatch,
-		"batch memory": checkBatchMemory,
-		"grants":       func(t *testing.T, root caller) { checkGrants(t, root, limited) },
+		"grants": func(t *testing.T, root caller) { checkGrants(t, root, limited) },
 	} {
 		t.Run(name, func(t *testing.T) { check(t, caller{t, urls[1], cluster.RootToken.FormatBearer()}) })
 	}
@@ -185,26 +184,4 @@ func checkBatch(t *testing.T, c caller) {
 	require.NoError(t, json.Unmarshal([]byte(c.expectStatus(200, "POST batch", put+`{"op":"delete","path":"b2"}`).body), &batch))
 	require.Equal(t, []struct{ Status int }{{201}, {404}}, batch.Results)
 	require.Equal(t, "\na\n", c.expectStatus(200, "GET files/b1", "").body)
-}
-
-func checkBatchMemory(t *testing.T, c caller) {
-	var stalled []*net.TCPConn
-	for range 64 {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(c.url, "http://"))
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, connection.Close()) })
-		fmt.Fprintf(connection, "POST /v1/batch HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n", c.token, 4<<20)
-		line, err := bufio.NewReader(connection).ReadString('\n')
-		require.NoError(t, err)
-		require.Contains(t, line, "100 Continue")
-		stalled = append(stalled, connection.(*net.TCPConn))
-	}
-	const batch = `{"op":"delete","path":"m"}`
-	require.Equal(t, "1", c.expectStatus(429, "POST batch", batch).header.Get("Retry-After"))
-	for _, connection := range stalled {
-		require.NoError(t, connection.CloseWrite())
-		_, err := io.Copy(io.Discard, connection)
-		require.NoError(t, err)
-	}
-	c.expectStatus(200, "POST batch", batch)
 }

@@ -24,6 +24,7 @@ const (
 type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
+	Budget *api.BodyBudget
 	Logger *slog.Logger
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 
@@ -19,6 +18,11 @@ const (
 	// maxTagParameters limits the "tag" query parameters of one manifest push.
 	maxTagParameters = 100
 )
+
+var manifestLimit = api.BodyLimit{
+	MaxSize: maxManifestSize, MemoryFactor: api.DocumentMemoryFactor,
+	ErrTooLarge: fmt.Errorf("%w: a manifest has at most %d bytes", core.ErrTooLarge, maxManifestSize),
+}
 
 func isDigest(reference string) bool { return strings.Contains(reference, ":") }
 
@@ -78,7 +82,9 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 			return fmt.Errorf("%w: tag %.200q does not match %s", errManifestInvalid, tag, tagPattern)
 		}
 	}
-	m, err := c.receiveManifest()
+	memory := api.Reservation{Budget: c.handler.config.Budget}
+	defer memory.Release()
+	m, err := c.receiveManifest(&memory)
 	if err != nil {
 		return err
 	}
@@ -97,16 +103,10 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 }
 
 // receiveManifest reads the request body and checks it against a digest in the URL.
-func (c *call) receiveManifest() (*manifest, error) {
-	var content []byte
-	var err error
-	if c.request.ContentLength <= maxManifestSize {
-		if content, err = io.ReadAll(io.LimitReader(api.WrapBody(c.response, c.request), maxManifestSize+1)); err != nil {
-			return nil, err
-		}
-	}
-	if max(c.request.ContentLength, int64(len(content))) > maxManifestSize {
-		return nil, fmt.Errorf("%w: a manifest has at most %d bytes", core.ErrTooLarge, maxManifestSize)
+func (c *call) receiveManifest(memory *api.Reservation) (*manifest, error) {
+	content, err := memory.ReadBody(api.WrapBody(c.response, c.request), c.request.ContentLength, manifestLimit)
+	if err != nil {
+		return nil, err
 	}
 	declared := digest.FromBytes(content)
 	if isDigest(c.reference) && c.reference != declared.String() {

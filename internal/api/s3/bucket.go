@@ -38,7 +38,7 @@ func (c *call) createBucket() error {
 		var configuration struct {
 			XMLName xml.Name `xml:"CreateBucketConfiguration"`
 		}
-		if err := decodeXML(c.openChecksummedPayload, &configuration); err != nil {
+		if err := c.decodeXML(c.openChecksummedPayload, &configuration); err != nil {
 			return err
 		}
 	}

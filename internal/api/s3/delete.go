@@ -56,7 +56,7 @@ func (c *call) deleteObjects() error {
 		Quiet   bool
 		Objects []objectIdentifier `xml:"Object"`
 	}
-	if err := decodeXML(c.openChecksummedPayload, &request); err != nil {
+	if err := c.decodeXML(c.openChecksummedPayload, &request); err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {

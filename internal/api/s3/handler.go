@@ -25,6 +25,7 @@ const statePrefix = core.HiddenPrefix + "s3/"
 type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
+	Budget *api.BodyBudget
 	Logger *slog.Logger
 }
 
@@ -45,6 +46,7 @@ type call struct {
 	ctx     context.Context
 	writer  http.ResponseWriter
 	request *http.Request
+	memory  api.Reservation
 	query   url.Values
 	bucket  string
 	key     string
@@ -53,7 +55,8 @@ type call struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
+	c := &call{handler: h, ctx: r.Context(), writer: w, request: r, memory: api.Reservation{Budget: h.Budget}}
+	defer c.memory.Release()
 	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
 	if err := c.serve(); err != nil {
 		c.writeError(err)

@@ -35,7 +35,7 @@ func (p listedPart) getChecksum(algorithm *checksumAlgorithm) string {
 
 func (c *call) readPartList() (list partList, err error) {
 	// The x-amz-checksum-* headers of this request describe the object, not the body.
-	if err := decodeXML(c.openPayload, &list); err != nil {
+	if err := c.decodeXML(c.openPayload, &list); err != nil {
 		return list, err
 	}
 	if count := len(list.Parts); count == 0 || count > maxPartNumber {

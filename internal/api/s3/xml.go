@@ -18,23 +18,22 @@ const (
 	maxXMLSize = 4 << 20
 )
 
+var xmlLimit = api.BodyLimit{
+	MaxSize: maxXMLSize, MemoryFactor: api.DocumentMemoryFactor,
+	ErrTooLarge: messageTooLong.errorf("the XML body exceeds the limit of %d bytes", maxXMLSize),
+}
+
 // decodeXML reads and verifies the whole body, then decodes it into document.
-func decodeXML(openBody func() (*payload, error), document any) error {
+func (c *call) decodeXML(openBody func() (*payload, error), document any) error {
 	body, err := openBody()
 	if err != nil {
 		return err
 	}
-	errTooLong := messageTooLong.errorf("the XML body exceeds the limit of %d bytes", maxXMLSize)
-	if body.size > maxXMLSize {
-		return errTooLong
-	}
-	data, err := io.ReadAll(io.LimitReader(body, maxXMLSize+1))
-	switch {
-	case err != nil:
+	data, err := c.memory.ReadBody(body, body.size, xmlLimit)
+	if err != nil {
 		return err
-	case len(data) > maxXMLSize:
-		return errTooLong
-	case !body.fingerprint.IsZero() && body.fingerprint != sha256.Sum256(data):
+	}
+	if !body.fingerprint.IsZero() && body.fingerprint != sha256.Sum256(data) {
 		return contentHashMismatch.errorf("the XML body does not have the declared SHA-256 %s", body.fingerprint)
 	}
 	if err := xml.Unmarshal(data, document); err != nil {
