@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/urfave/cli/v3"
 
@@ -20,6 +21,10 @@ import (
 )
 
 const maxSymlinkSize = 4096
+
+type copyBuffer [256 << 10]byte
+
+var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 
 func newGetCommand() *cli.Command {
 	return &cli.Command{
@@ -96,7 +101,7 @@ func getTree(ctx context.Context, command *cli.Command, worker transferWorker, p
 		return err
 	}
 	defer root.Close()
-	tree := treeWriter{root: root, prefix: prefix, symlinks: map[string]string{}}
+	tree := treeWriter{directories: directoryCache{root: root, entries: map[string]*cachedDirectory{}}, prefix: prefix, symlinks: map[string]string{}}
 	if err := runTransfers(ctx, command, worker, worker.progress.expectFiles(listTree(ctx, worker.remote, prefix)), tree.writeEntry); err != nil {
 		return err
 	}
@@ -109,9 +114,9 @@ func getTree(ctx context.Context, command *cli.Command, worker transferWorker, p
 }
 
 type treeWriter struct {
-	root   *os.Root
-	prefix string
-	mutex  sync.Mutex
+	directories directoryCache
+	prefix      string
+	mutex       sync.Mutex
 	// symlinks maps local names to targets.
 	symlinks map[string]string
 }
@@ -127,25 +132,24 @@ func (t *treeWriter) writeEntry(ctx context.Context, worker *transferWorker, fil
 	case err != nil:
 		return fmt.Errorf("get %q: %q is not a valid name inside the target directory", file.Path, relativePath)
 	case isDirectoryMarker:
-		return t.root.MkdirAll(name, 0o777)
+		return t.directories.root.MkdirAll(name, 0o777)
 	}
-	if err := t.root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+	return t.directories.useDirectory(filepath.Dir(name), func(directory *os.Root) error {
+		reader, err := worker.remote.Get(ctx, file.Path, nil)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		if reader.Metadata[fileTypeKey] != symlinkType || reader.Size > maxSymlinkSize {
+			return writeRegularFile(directory, filepath.Base(name), reader, worker.progress)
+		}
+		var target strings.Builder
+		err = copyContent(&target, reader, worker.progress)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.symlinks[name] = target.String()
 		return err
-	}
-	reader, err := worker.remote.Get(ctx, file.Path, nil)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	if reader.Metadata[fileTypeKey] != symlinkType || reader.Size > maxSymlinkSize {
-		return writeRegularFile(t.root, name, reader, worker.progress)
-	}
-	var target strings.Builder
-	err = copyContent(&target, reader, worker.progress)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.symlinks[name] = target.String()
-	return err
+	})
 }
 
 func writeRegularFile(root *os.Root, name string, reader *client.Reader, counters *progress) error {
@@ -157,7 +161,8 @@ func writeRegularFile(root *os.Root, name string, reader *client.Reader, counter
 		mode |= mode & 0o444 >> 2
 	}
 	return replaceAtomically(root, name, func(temporary string) error {
-		file, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+		// O_NONBLOCK has no effect on a regular file, but without it package os makes four fcntl calls.
+		file, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, mode)
 		if err != nil {
 			return err
 		}
@@ -177,12 +182,15 @@ func replaceAtomically(root *os.Root, name string, create func(temporary string)
 	}
 	if err != nil {
 		_ = root.Remove(temporary)
+		return fmt.Errorf("write %q: %w", filepath.Join(root.Name(), name), err)
 	}
-	return err
+	return nil
 }
 
 func copyContent(destination io.Writer, reader *client.Reader, counters *progress) error {
-	_, err := io.CopyBuffer(io.MultiWriter(destination, counters), reader, make([]byte, min(reader.Size+1, 256<<10)))
+	buffer := copyBuffers.Get().(*copyBuffer)
+	defer copyBuffers.Put(buffer)
+	_, err := io.CopyBuffer(io.MultiWriter(destination, counters), reader, buffer[:])
 	counters.fileCount.Add(1)
 	return err
 }
