@@ -51,7 +51,8 @@ func (s *Service) DeleteRule(ctx context.Context, prefix core.Path) error {
 	return submit(ctx, s, deleteCommand, &record{Name: rulePrefix + string(prefix)})
 }
 
-// SetRole changes the role of a member. The role core.Removed is final.
+// SetRole changes the role of a member. The role core.Removed is final, and core.Draining fails with
+// core.ErrPrecondition if fewer than two usable hosts would remain.
 func (s *Service) SetRole(ctx context.Context, node core.NodeID, role core.Role) error {
 	return submit(ctx, s, setRoleCommand, &roleChange{Node: node, Role: role})
 }

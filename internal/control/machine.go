@@ -104,11 +104,27 @@ func applySetRole(tx *shard.Transaction, change *roleChange) error {
 		removeMember(tx, stored, removedByOperator)
 	case stored.Member.Role == core.Removed:
 		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, change.Node)
+	case change.Role == core.Draining && !hasTwoOtherHosts(tx, change.Node):
+		return fmt.Errorf("%w: draining node %s would leave fewer than the 2 hosts that a file needs; add a host first", core.ErrPrecondition, change.Node)
 	default:
 		stored.Member.Role = change.Role
 		putRecord(tx, stored)
 	}
 	return nil
+}
+
+// hasTwoOtherHosts reports whether two hosts have an active member, other than excluded, that is not dead.
+func hasTwoOtherHosts(tx *shard.Transaction, excluded core.NodeID) bool {
+	hosts := map[string]bool{}
+	for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
+		if other.Member == nil || len(hosts) == 2 {
+			break
+		}
+		if other.Member.ID != excluded && !other.Member.NeedsReplacement() {
+			hosts[other.Member.Host] = true
+		}
+	}
+	return len(hosts) == 2
 }
 
 // applyDeclareLost expels nodes and suspends reclamation in one entry, on which Mirror.DeclareLost

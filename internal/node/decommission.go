@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/index"
 	"github.com/wutong-build/dedupvol/internal/shard"
@@ -13,15 +11,6 @@ import (
 
 // DrainMember makes the cluster move all blobs and shard replicas off member id.
 func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
-	// The mirror may lack a drain that another node has just acknowledged.
-	if err := n.Mirror.Refresh(ctx); err != nil {
-		return err
-	}
-	members, _ := n.Mirror.ListMembers()
-	others := slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return member.ID == id || member.NeedsReplacement() })
-	if hostCount := balance.CountHosts(others); hostCount < 2 {
-		return fmt.Errorf("%w: draining node %s would leave %d of the 2 hosts that a file needs; add a host first", core.ErrPrecondition, id, hostCount)
-	}
 	return n.Control.SetRole(ctx, id, core.Draining)
 }
 

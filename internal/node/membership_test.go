@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,12 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/node/nodetest"
 	"github.com/wutong-build/dedupvol/internal/rpc"
+	"github.com/wutong-build/dedupvol/internal/rpc/rpctest"
 	"github.com/wutong-build/dedupvol/internal/shard"
 )
 
@@ -36,6 +39,42 @@ func TestDrainAndRemoveMember(t *testing.T) {
 		requireFiles(t, staying, "a")
 		waitForConvergence(t, cluster, staying)
 	})
+}
+
+// heartbeatDelayer makes the mirror of every node but the control leader lag.
+type heartbeatDelayer struct{ rpc.Transport }
+
+func (d heartbeatDelayer) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	if bytes.Contains(request, []byte("control.sync")) {
+		defer core.Sleep(ctx, 200*time.Millisecond)
+	}
+	return d.Transport.Call(ctx, address, request)
+}
+
+func isControlLeader(member *node.Node) bool {
+	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool { return status.IsLeader && status.Descriptor.Kind == shard.Control })
+}
+
+func TestOnlyOneOfTwoDrainsIsAccepted(t *testing.T) {
+	for name, concurrency := range map[string]int{"consecutive": 1, "simultaneous": 2} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Transport = heartbeatDelayer{config.Transport} })
+				time.Sleep(time.Minute)
+				cluster.Network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
+				var drains errgroup.Group
+				drains.SetLimit(concurrency)
+				// Each node drains itself, so the mirror of the second lacks the first drain.
+				for _, member := range slices.DeleteFunc(slices.Clone(cluster.Nodes), isControlLeader) {
+					drains.Go(func() error { return member.DrainMember(t.Context(), member.ID()) })
+				}
+				require.ErrorContains(t, drains.Wait(), "add a host first")
+				require.NoError(t, cluster.Nodes[0].Mirror.Refresh(t.Context()))
+				members, _ := cluster.Nodes[0].Mirror.ListMembers()
+				require.Len(t, slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return member.Role == core.Active }), 1)
+			})
+		})
+	}
 }
 
 func TestRemoveIsRefusedForTheOnlyCopies(t *testing.T) {
