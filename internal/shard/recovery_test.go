@@ -41,6 +41,44 @@ func TestOldDiskDoesNotElectStaleLeader(t *testing.T) {
 	}
 }
 
+// Nodes 1 and 3 are candidates in one term. Node 2 votes for node 3, and then forgets that vote.
+func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(time.Second)
+		status, oldDisk := c.findLeader("").GetStatus(), c.copyDisk(2)
+		for _, store := range c.stores {
+			store.isDraining.Store(true) // suppresses real elections
+		}
+		runOnReplica := func(node core.NodeID, function func(r *replica) bool) bool {
+			r := c.stores[node].findReplica(status.Descriptor.ID)
+			result, err := callReplica(c.Context(), r, func() bool { return function(r) })
+			require.NoError(c, err)
+			return result
+		}
+		requestVote := func(node core.NodeID, term uint64) (isGranted bool) {
+			candidate, _ := status.Descriptor.FindReplica(node)
+			require.True(c, runOnReplica(node, func(r *replica) bool {
+				r.adoptTerm(term)
+				return r.raft.BasicStatus().GetTerm() == term
+			}), "node %d has passed term %d", node, term)
+			return runOnReplica(2, func(r *replica) bool {
+				r.adoptTerm(term) // ends the lease of the previous leader
+				r.receive(node, &message{
+					Type: int32(raftpb.MsgVote), From: candidate.ID, To: r.state.Self, Term: term, LogTerm: status.Applied.Term, Index: status.Applied.Index,
+				})
+				return r.raft.BasicStatus().GetVote() == uint64(candidate.ID)
+			})
+		}
+		require.True(c, requestVote(3, status.Term+1))
+		c.crashNode(2)
+		c.disks[2] = oldDisk
+		c.startNode(2)
+		c.waitUntil("the handshake has finished", func() bool { return runOnReplica(2, (*replica).hasRequiredLog) })
+		require.False(c, requestVote(1, status.Term+1))
+		require.True(c, requestVote(1, status.Term+2))
+	})
+}
+
 func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		oldDisk := c.copyDisk(2)

@@ -33,13 +33,10 @@ func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, strea
 	if err := stream.SendMessage(&codec.Empty{}); err != nil {
 		return err
 	}
-	path := s.config.FS.PathJoin(s.config.SnapshotDirectory, rand.Text())
-	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	table, err := s.createSnapshotTable()
 	if err != nil {
 		return err
 	}
-	table := &snapshotTable{path: path, Writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file),
-		sstable.WriterOptions{TableFormat: s.config.DB.TableFormat(), FilterPolicy: bloom.FilterPolicy(10)})}
 	defer table.discard(s.config.FS)
 	for {
 		var batch rowBatch
@@ -125,6 +122,17 @@ type snapshotTable struct {
 	*sstable.Writer
 	path     string
 	isClosed bool
+}
+
+func (s *Store) createSnapshotTable() (*snapshotTable, error) {
+	path := s.config.FS.PathJoin(s.config.SnapshotDirectory, rand.Text())
+	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	table := &snapshotTable{path: path, Writer: sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+		sstable.WriterOptions{TableFormat: s.config.DB.TableFormat(), FilterPolicy: bloom.FilterPolicy(10)})}
+	return table, nil
 }
 
 // finish adds the new state and the deletion of what the stopped replica previous, if any, had

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/database"
 )
 
 func TestAcknowledgedCommandsSurvivePowerLoss(t *testing.T) {
@@ -72,6 +75,35 @@ func TestLaggingReplicaCatchesUpBySnapshot(t *testing.T) {
 		c.moveLeader("a", 3)
 		c.requireCounter("a", 201)
 	})
+}
+
+// Pebble makes an ingestion durable without its WAL. If an earlier write such as a split were lost,
+// the replica with the old range would overlap the ingested one.
+func TestSnapshotIsNotDurableBeforeEarlierWrites(t *testing.T) {
+	for name, node := range map[string]core.NodeID{"replaced replica": 2, "new replica": 3} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 2, func(c *testCluster) {
+				time.Sleep(time.Second)
+				c.isolateNode(node)
+				store, incoming := c.stores[node], c.stores[2].listReplicas()[0].view.Load().state
+				incoming.Applied.Index++
+				incoming.Truncated = incoming.Applied
+				table, err := store.createSnapshotTable()
+				require.NoError(c, err)
+				// Pebble syncs by itself if the table overlaps the memtable, so that holds only a later key.
+				earlierKey := []byte{0xff}
+				require.NoError(c, store.config.DB.Flush())
+				require.NoError(c, store.config.DB.Set(earlierKey, codec.Encode(new(counter)), pebble.NoSync))
+				require.NoError(c, store.installSnapshot(c.Context(), &incoming, table))
+				c.crashNode(node)
+				c.startNode(node)
+				require.Equal(c, incoming.Applied, c.stores[node].ListStatuses()[0].Applied)
+				exists, err := database.Get(c.stores[node].config.DB, earlierKey, new(counter))
+				require.NoError(c, err)
+				require.True(c, exists)
+			})
+		})
+	}
 }
 
 func TestRemovedReplicaDeletesItsRows(t *testing.T) {
