@@ -103,6 +103,16 @@ func (c *Client) RequestRepairs(ctx context.Context, fingerprints []core.Fingerp
 	return err
 }
 
+// FenceShards raises the floor of every index shard above epoch. Each shard names the start of the
+// next, so a stale shard map cannot omit one.
+func (c *Client) FenceShards(ctx context.Context, epoch core.Epoch) (err error) {
+	for header := (shard.Header{}); ; {
+		if header.Key, err = fenceCommand.Call(ctx, c.router, header, &epoch); err != nil || header.Key == "" {
+			return err
+		}
+	}
+}
+
 // ScanEntries yields all entries in fingerprint order.
 func (c *Client) ScanEntries(ctx context.Context) iter.Seq2[[]shard.Record[Entry], error] {
 	return shard.ScanTable[Entry](ctx, c.router, shard.Index, entryTable)

@@ -48,6 +48,7 @@ var (
 	setReplicasCommand   = shard.NewCommand[setReplicasRequest, codec.Empty](shard.Index, 5)
 	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
 	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
+	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
 	lookupQuery          = shard.NewQuery[codec.Empty, Entry](shard.Index, 8)
 	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()

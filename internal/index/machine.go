@@ -26,6 +26,10 @@ func NewMachine() *shard.Machine {
 	setReplicasCommand.Handle(machine, applySetReplicas)
 	requestRepairCommand.Handle(machine, applyRequestRepair)
 	finishRepairCommand.Handle(machine, applyFinishRepair)
+	fenceCommand.Handle(machine, func(tx *shard.Transaction, _ shard.Key, epoch *core.Epoch) (shard.Key, error) {
+		tx.Fence(*epoch)
+		return tx.Descriptor().End, nil
+	})
 	lookupQuery.Handle(machine, serveLookup)
 	refQuery.Handle(machine, serveRef)
 	rankingQuery.Handle(machine, serveRanking)

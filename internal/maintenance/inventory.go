@@ -3,34 +3,39 @@ package maintenance
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/blob"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/index"
 )
 
-const lateCommitDelay = 3 * time.Minute
+// fenceDelayEpochs lets the cluster pass the epochs of the blobs that this node sealed before its
+// start, even if its clock was ahead then. See journal/late-commits.md.
+const fenceDelayEpochs = 18
 
 // auditInventory compares the local blobs with the index's list for this node, in both directions,
 // after every start and then at intervals. An old disk differs in both.
 func (s *Service) auditInventory(ctx context.Context) {
 	for isDue := true; isDue; isDue = s.waitForAudit(ctx) {
-		s.retryComparison(ctx, s.reportMissingBlobs)
-		s.retryComparison(ctx, s.removeUnlistedBlobs)
+		s.retryAuditStep(ctx, s.reportMissingBlobs)
+		s.retryAuditStep(ctx, s.removeUnlistedBlobs)
 	}
 }
 
 // auditLateCommits finds the blobs that an old disk lacks although they were sealed before this
-// start, and that a delayed command listed only after the first audit.
+// start, and that a delayed command listed only after the first audit. It fences such commands
+// first, so each has either applied before this audit or never applies.
 func (s *Service) auditLateCommits(ctx context.Context) {
-	if core.Sleep(ctx, lateCommitDelay) {
-		s.retryComparison(ctx, s.reportMissingBlobs)
+	if core.Sleep(ctx, fenceDelayEpochs*s.epochs.Interval()) {
+		s.retryAuditStep(ctx, func(ctx context.Context) error {
+			return s.index.FenceShards(ctx, s.getEpochBefore(pendingEpochCount+1))
+		})
+		s.retryAuditStep(ctx, s.reportMissingBlobs)
 	}
 }
 
-func (s *Service) retryComparison(ctx context.Context, compare func(context.Context) error) {
-	for err := compare(ctx); err != nil && core.Sleep(ctx, retryInterval); err = compare(ctx) {
+func (s *Service) retryAuditStep(ctx context.Context, step func(context.Context) error) {
+	for err := step(ctx); err != nil && core.Sleep(ctx, retryInterval); err = step(ctx) {
 		s.config.Logger.Debug("inventory audit failed", "error", err)
 	}
 }

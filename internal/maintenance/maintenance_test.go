@@ -78,6 +78,46 @@ func TestBlobListedAfterTheFirstAuditIsRepaired(t *testing.T) {
 	})
 }
 
+func TestCommitDelayedPastTheSecondAuditIsFenced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		time.Sleep(4 * time.Minute)
+		lostBlob := core.Location{Node: cluster.Nodes[0].ID(), Blob: core.NewID[core.BlobID]()}
+		sealedEpoch := cluster.Nodes[0].Endpoint.Epochs().Now()
+		cluster.StopNode(0)
+		require.NoError(t, cluster.StartNode(0))
+		time.Sleep(4 * time.Minute)
+		for firstByte := range 256 {
+			ref := index.Ref{Fingerprint: core.Fingerprint{byte(firstByte)}, ID: core.NewID[core.RefID](), Path: "late", Epoch: sealedEpoch}
+			_, err := index.NewClient(cluster.Nodes[1].Router).Commit(t.Context(), ref, fileSize, []core.Location{lostBlob})
+			require.ErrorIs(t, err, core.ErrFenced)
+		}
+	})
+}
+
+func TestTrimKeepsOnlyVerifiedReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		first := cluster.Nodes[0]
+		putFile(t, first, 1)
+		for number := range 99 {
+			target := volume.Target{Path: core.Path(fmt.Sprint("link/", number))}
+			_, err := first.Volume.Link(t.Context(), volume.LinkRequest{Target: target, Fingerprint: computeFingerprint(1), Size: fileSize})
+			require.NoError(t, err)
+		}
+		waitForBlobCount(t, cluster, 3)
+		before, err := index.NewClient(first.Router).Lookup(t.Context(), loseOnlyBlob(t, first))
+		require.NoError(t, err)
+		require.Equal(t, first.ID(), before.Replicas[0].Node)
+
+		require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "1"}))
+		time.Sleep(10 * time.Second)
+		after, err := index.NewClient(first.Router).Lookup(t.Context(), computeFingerprint(1))
+		require.NoError(t, err)
+		require.Equal(t, before.Replicas[1:], after.Replicas)
+	})
+}
+
 func TestRequestedRepairCoversAnEntryWithoutRefs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Maintenance.ReclaimDelay = time.Hour })
