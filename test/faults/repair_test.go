@@ -60,7 +60,12 @@ func TestDeadHostIsReplacedAndTrimmedOnReturn(t *testing.T) {
 	cluster.WaitUntilHealthy()
 	require.Equal(t, initial.PhysicalBytes, cluster.WaitForConvergence().PhysicalBytes)
 	for _, content := range files {
-		cluster.WaitForHolders(content, 2)
+		for _, holder := range cluster.WaitForHolders(content, 2) {
+			testcluster.WaitUntil(t, func() error {
+				count := len(holder.FindReplicas(content))
+				return testcluster.Checkf(count == 1, "%s has %d copies of content %s, expected 1", holder.Host, count, testcluster.HashContent(content))
+			})
+		}
 	}
 	files.verifyThrough(t, dead)
 }

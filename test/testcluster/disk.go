@@ -38,8 +38,8 @@ type Replica struct {
 func (n *Node) FindReplicas(content []byte) (replicas []Replica) {
 	_ = filepath.WalkDir(filepath.Join(n.DataDirectory, "blobs"), func(path string, _ fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path) // empty for a directory or a removed file
-		if offset := bytes.Index(data, content); offset >= 0 {
-			replicas = append(replicas, Replica{path, int64(offset)})
+		for _, rest, isFound := bytes.Cut(data, content); isFound; _, rest, isFound = bytes.Cut(rest, content) {
+			replicas = append(replicas, Replica{path, int64(len(data) - len(rest) - len(content))})
 		}
 		return nil
 	})
