@@ -14,8 +14,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/shard"
 )
 
-// lowSpacePercent is the free share of a disk below which the status reports it.
-const lowSpacePercent = 2
+const (
+	// lowSpacePercent is the free share of a disk below which the status reports it.
+	lowSpacePercent = 2
+	// minUsableBytes is the free space below which a node counts as full.
+	minUsableBytes = 1 << 20
+)
 
 // diagnoseProblems lists the problems, the most urgent first.
 func (b *statusBuilder) diagnoseProblems() {
@@ -27,12 +31,12 @@ func (b *statusBuilder) diagnoseProblems() {
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)
-		if isAlive(&node) && node.Role == core.Active.String() {
+		if isAlive(&node) && node.Role == core.Active.String() && node.FreeBytes >= min(minUsableBytes, node.CapacityBytes) {
 			hosts[node.Host] = true
 		}
 	}
 	if len(hosts) < 2 {
-		b.addProblem("too_few_hosts", "fewer than 2 hosts take data, so saves are refused", "start a node on another host")
+		b.addProblem("too_few_hosts", "fewer than 2 active hosts answer and have free space, so saves are refused", "start a node on another host, or free space")
 	}
 	if b.ReclamationSuspended {
 		b.addProblem("reclamation_suspended", "reclamation is suspended after a forced recovery, so deletes free no space",
