@@ -36,7 +36,7 @@ func isSweepingLeader(status shard.Status) bool {
 // newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
 func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, logger *slog.Logger) http.Handler {
 	administration := admin.NewHandler(admin.Config{
-		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume,
+		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
 	})
 	budget := &api.BodyBudget{}
 	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Budget: budget, Logger: logger})

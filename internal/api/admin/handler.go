@@ -3,9 +3,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 
@@ -35,6 +37,7 @@ type Config struct {
 	Router     *shard.Router
 	Fsck       *fsck.Checker
 	Volume     api.Volume
+	Logger     *slog.Logger
 }
 
 // Handler serves the administration routes.
@@ -90,6 +93,12 @@ func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handl
 			return
 		}
 		w.Header().Set("Cache-Control", "no-store")
+		if grants == auth.Admin && r.Method != http.MethodGet {
+			// A failure is logged under the same request ID. The path is omitted: it may hold a pasted secret.
+			id, _ := auth.SplitBearer(r.PathValue("id"))
+			h.config.Logger.Info("administrative request", "request_id", w.Header().Get(api.RequestIDHeader),
+				"token", token.ID, "client", r.RemoteAddr, "route", pattern, "target", cmp.Or(id, r.URL.Query().Get("prefix")))
+		}
 		handler.ServeHTTP(w, r)
 	})
 }

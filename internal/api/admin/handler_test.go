@@ -3,6 +3,7 @@ package admin_test
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -25,6 +26,7 @@ type fixture struct {
 	*nodetest.Cluster
 	t      *testing.T
 	bearer string
+	log    strings.Builder
 }
 
 func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *fixture)) {
@@ -40,6 +42,7 @@ func (f *fixture) sendRequest(line string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequestWithContext(f.t.Context(), parts[0], parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+f.bearer)
 	config := admin.Config{Operations: first, Control: first.Control, Mirror: first.Mirror, Router: first.Router, Fsck: first.Fsck, Volume: first.Volume}
+	config.Logger = slog.New(slog.NewTextHandler(&f.log, nil))
 	admin.NewHandler(config).ServeHTTP(response, request)
 	return response
 }
@@ -85,6 +88,19 @@ func TestStatusSeesEveryAcknowledgedWrite(t *testing.T) {
 		require.NoError(t, f.Nodes[2].Volume.Delete(t.Context(), volume.DeleteRequest{Path: "1"}))
 		require.EqualValues(t, 99, fetchJSON[schema.Status](f, "GET /v1/status").FileCount)
 		require.Contains(t, f.requireCode(http.StatusOK, "GET /v1/fsck?verify=true"), `"link_count":99`)
+	})
+}
+
+func TestChangesAreLoggedWithTheirToken(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+		f.requireCode(http.StatusOK, "GET /v1/tokens")
+		require.Empty(t, f.log.String())
+		revoked := f.CreateToken(auth.Read)
+		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=builds/&max_age=1d")
+		f.requireCode(http.StatusNoContent, "DELETE /v1/tokens/"+revoked.ID)
+		require.Regexp(t, "token="+f.RootToken.ID+` .* route="PUT /v1/retention" target=builds/\n.* target=`+revoked.ID, f.log.String())
+		f.sendRequest("DELETE /v1/tokens/" + revoked.FormatBearer())
+		require.NotContains(t, f.log.String(), revoked.Secret)
 	})
 }
 
