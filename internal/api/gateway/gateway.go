@@ -66,7 +66,7 @@ func newProbe(check func(context.Context) error) http.HandlerFunc {
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(api.RequestIDHeader, strconv.FormatUint(rand.Uint64()|1<<63, 16))
-	frontEnd, handler := g.selectFrontEnd(r.URL.Path)
+	frontEnd, handler := g.selectFrontEnd(r)
 	record, start, isAborted := newRecorder(w, r), time.Now(), true
 	g.metrics.inFlight.Inc()
 	defer func() {
@@ -87,8 +87,10 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	isAborted = false
 }
 
-func (g *gateway) selectFrontEnd(path string) (name string, handler http.Handler) {
-	switch {
+func (g *gateway) selectFrontEnd(r *http.Request) (name string, handler http.Handler) {
+	switch path := r.URL.Path; {
+	case path == "/" && r.URL.RawQuery == "" && r.Header["Authorization"] == nil && strings.Contains(r.Header.Get("Accept"), "text/html"):
+		return "ui", http.RedirectHandler("/-/ui", http.StatusFound)
 	case isUnder(path, wire.FilesRoute), path == wire.BatchRoute:
 		return "native", g.Native
 	case isUnder(path, "/v1"):

@@ -40,7 +40,7 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 	}
 	for path, expected := range map[string]string{
 		"/v1/files": "native", "/v1/files/a//../b": "native", "/v1/batch": "native", "/v1/filesystem": "admin",
-		"/v2/": "oci", "/-/ui/app.js": "ui", "/v10/key": "s3", "/bucket/../v1/status": "s3",
+		"/v2/": "oci", "/-/ui/app.js": "ui", "/": "s3", "/v10/key": "s3", "/bucket/../v1/status": "s3",
 	} {
 		require.Equal(t, expected+" "+path, send(path).Body.String())
 	}
@@ -48,6 +48,11 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, send("/-/ready").Code)
 	require.Equal(t, http.StatusNotFound, send("/-/unknown").Code)
 	require.Empty(t, log.String())
+
+	navigation, redirect := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+	navigation.Header.Set("Accept", "text/html,*/*;q=0.8")
+	handler.ServeHTTP(redirect, navigation)
+	require.Equal(t, "/-/ui", redirect.Header().Get("Location"))
 
 	failure := send("/bucket/key?signature=secret")
 	require.Equal(t, "1", failure.Header().Get("Retry-After"))
