@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -26,7 +27,7 @@ func newStatusCommand() *cli.Command {
 
 func printStatus(w io.Writer, status *schema.Status) {
 	health := map[bool]string{true: "healthy", false: "NOT healthy"}[status.Healthy]
-	fmt.Fprintf(w, "Cluster\t%s, %s, %d nodes, %d shards\n", status.ClusterID, health, len(status.Nodes), len(status.Shards))
+	fmt.Fprintf(w, "Cluster\t%s, %s, %s, %d shards\n", status.ClusterID, health, english.Plural(len(status.Nodes), "node", ""), len(status.Shards))
 	fmt.Fprintf(w, "Files\t%s (%s distinct)\n", humanize.Comma(status.FileCount), humanize.Comma(status.ContentCount))
 	fmt.Fprintf(w, "Logical\t%s\nDistinct\t%s", formatSize(status.LogicalBytes), formatSize(status.DistinctBytes))
 	if status.LogicalBytes > status.DistinctBytes && status.DistinctBytes > 0 {
@@ -61,10 +62,13 @@ func newFsckCommand() *cli.Command {
 		Action: func(ctx context.Context, command *cli.Command) error {
 			var report fsckReport
 			err := printResponse(ctx, command, http.MethodGet, fmt.Sprint("/v1/fsck?verify=", command.Bool("verify")), nil, &report, printFsckReport)
-			if err == nil && !report.Converged {
-				return errors.New("the cluster has not converged; pending, queued and unreclaimed items clear by themselves")
+			switch {
+			case err != nil || report.Converged:
+				return err
+			case report.Problems["lost_entries"].Count > 0 || report.Problems["dangling_links"].Count > 0:
+				return errors.New("some files may be unreadable; start any node that is down, then save again or delete the paths that remain in lost_entries and dangling_links")
 			}
-			return err
+			return errors.New("the cluster has not converged; pending, queued and unreclaimed items clear by themselves")
 		},
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -40,6 +41,9 @@ func newTokenCommand() *cli.Command {
 }
 
 func createToken(ctx context.Context, command *cli.Command) error {
+	if command.IsSet("expires-in") && command.String("expires-in") == "" { // An unset shell variable must not remove the expiry.
+		return errors.New("--expires-in is empty; omit it for a token that never expires")
+	}
 	request := schema.TokenRequest{
 		Name: command.Args().First(), Grants: strings.Split(command.String("grants"), ","),
 		Prefixes: command.StringSlice("prefix"), ExpiresIn: command.String("expires-in"),

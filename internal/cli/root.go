@@ -35,7 +35,10 @@ func newRootCommand() *cli.Command {
 	root := &cli.Command{
 		Name: "dedupvol", Usage: "a distributed, deduplicating file volume", Version: getVersion(),
 		EnableShellCompletion: true,
-		Flags:                 newConnectionFlags(),
+		ConfigureShellCompletionCommand: func(command *cli.Command) {
+			command.Hidden, command.Usage = false, "print a completion script for bash, zsh, fish or pwsh"
+		},
+		Flags: newConnectionFlags(),
 		Commands: slices.Concat(
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
 			newAdminCommands(),

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func useFixedResponse(t *testing.T, body string) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, body) }))
+	t.Cleanup(server.Close)
+	t.Setenv("DEDUPVOL_ENDPOINTS", server.URL)
+	t.Setenv(tokenVariable, "test")
+}
+
+func TestEmptyLifetimeCreatesNoToken(t *testing.T) {
+	useFixedResponse(t, "{}")
+	requireSuccess(t, "token create name")
+	requireFailure(t, "token create --expires-in  name", "--expires-in is empty")
+}
+
+func TestFsckSaysWhetherProblemsClearByThemselves(t *testing.T) {
+	for problem, expected := range map[string]string{"pending_blobs": "clear by themselves", "lost_entries": "unreadable", "dangling_links": "unreadable"} {
+		useFixedResponse(t, `{"problems": {"`+problem+`": {"count": 1}}}`)
+		requireFailure(t, "fsck", expected)
+	}
+}
+
+func TestHelpListsCompletion(t *testing.T) {
+	require.Regexp(t, `\n +completion `, requireSuccess(t, "--help"))
+}
