@@ -314,8 +314,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -341,6 +341,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsReclaimSuspended)
 	o = msgp.AppendBool(o, z.IsStopping)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -414,6 +415,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -432,7 +441,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -1310,10 +1319,192 @@ func (z *roleChange) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z subtreeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.Timeout)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *subtreeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z subtreeRequest) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *subtreeUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changed)))
+	for za0001 := range z.Changed {
+		if z.Changed[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Changed[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Changed", za0001)
+				return
+			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
+	for za0002 := range z.Removed {
+		o, err = z.Removed[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendUint64(o, z.Checksum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *subtreeUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
+		}
+		if cap(z.Changed) >= int(zb0002) {
+			z.Changed = (z.Changed)[:zb0002]
+		} else {
+			z.Changed = make([]*Report, zb0002)
+		}
+		for za0001 := range z.Changed {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Changed[za0001] = nil
+			} else {
+				if z.Changed[za0001] == nil {
+					z.Changed[za0001] = new(Report)
+				}
+				bts, err = z.Changed[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changed", za0001)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed")
+			return
+		}
+		if cap(z.Removed) >= int(zb0003) {
+			z.Removed = (z.Removed)[:zb0003]
+		} else {
+			z.Removed = make([]core.NodeID, zb0003)
+		}
+		for za0002 := range z.Removed {
+			bts, err = z.Removed[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *subtreeUpdate) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Changed {
+		if z.Changed[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Changed[za0001].Msgsize()
+		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Removed {
+		s += z.Removed[za0002].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Sender.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sender")
@@ -1333,6 +1524,17 @@ func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.MaxWait)
+	o, err = z.Subtree.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Subtree")
+		return
+	}
+	o, err = z.Leader.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leader")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsForRelay)
 	return
 }
 
@@ -1414,6 +1616,30 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Subtree.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subtree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Leader.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsForRelay, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForRelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1434,15 +1660,15 @@ func (z *syncRequest) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + z.Subtree.Msgsize() + z.Leader.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Responder.Node.MarshalMsg(o)
@@ -1462,6 +1688,12 @@ func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasUnrecordedLoss)
+	o, err = z.Leader.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leader")
+		return
+	}
+	o = msgp.AppendBool(o, z.NeedsSubtree)
 	return
 }
 
@@ -1532,6 +1764,22 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Leader.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsSubtree, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsSubtree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1546,6 +1794,6 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncResponse) Msgsize() (s int) {
-	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize() + msgp.BoolSize + z.Leader.Msgsize() + msgp.BoolSize
 	return
 }

@@ -37,6 +37,15 @@ type detector struct {
 type heartbeat struct {
 	report     *Report
 	receivedAt time.Time
+	// isRelayed means that a relay still receives the heartbeats, and passes on only their changes.
+	isRelayed bool
+}
+
+func (h heartbeat) getAge(now time.Time) time.Duration {
+	if h.isRelayed {
+		return 0
+	}
+	return now.Sub(h.receivedAt)
 }
 
 func (r *Report) getLiveness() core.Liveness {
@@ -56,10 +65,45 @@ func newDetector(suspectTimeout, deadTimeout time.Duration, deposed <-chan struc
 func (d *detector) recordHeartbeat(report *Report, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if previous := d.heartbeats[report.Node].report; previous != nil {
-		d.traffic.AddIncrease(now, &previous.Traffic, &report.Traffic)
+	d.storeHeartbeat(heartbeat{report: report, receivedAt: now})
+}
+
+// recordSubtree records the relayed reports. The silence of a node starts when it leaves the subtree,
+// which gives the descendants of a failed relay the whole suspect timeout to bypass it.
+func (d *detector) recordSubtree(heard *subtree, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for node, last := range d.heartbeats {
+		if last.isRelayed {
+			d.heartbeats[node] = heartbeat{report: last.report, receivedAt: now}
+		}
 	}
-	d.heartbeats[report.Node] = heartbeat{report: report, receivedAt: now}
+	for node, report := range heard.reports {
+		if _, isChild := heard.descendantCounts[node]; isChild {
+			continue
+		}
+		if last := d.heartbeats[node].report; report.isOlderThan(last) {
+			report = last
+		}
+		d.storeHeartbeat(heartbeat{report: report, receivedAt: now, isRelayed: true})
+	}
+}
+
+func (d *detector) storeHeartbeat(next heartbeat) {
+	if previous := d.heartbeats[next.report.Node].report; previous != nil && previous != next.report {
+		d.traffic.AddIncrease(next.receivedAt, &previous.Traffic, &next.report.Traffic)
+	}
+	d.heartbeats[next.report.Node] = next
+}
+
+// recordObservation notes that this node is running. A gap between two calls restarts all timeouts.
+func (d *detector) recordObservation(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now.Sub(d.checkedAt) > d.suspectTimeout*3/5 {
+		d.observingSince = now
+	}
+	d.checkedAt = now
 }
 
 // getLastReport returns nil if node has sent no heartbeat in this term.
@@ -72,14 +116,11 @@ func (d *detector) getLastReport(node core.NodeID) *Report {
 // listUpdates returns the members whose records need to change, with their new values. Only a
 // heartbeat improves a member's liveness, and only silence that this node observed worsens it.
 func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Member {
+	d.recordObservation(now)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if now.Sub(d.checkedAt) > d.suspectTimeout*3/5 {
-		d.observingSince = now
-	}
-	d.checkedAt = now
 	measureSilence := func(member core.Member) time.Duration {
-		return min(now.Sub(d.heartbeats[member.ID].receivedAt), now.Sub(d.observingSince))
+		return min(d.heartbeats[member.ID].getAge(now), now.Sub(d.observingSince))
 	}
 	hosts, silentHosts := map[string]bool{}, map[string]bool{}
 	for _, member := range members {
@@ -101,10 +142,9 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 			updated.Liveness = core.Dead
 		case silence >= d.suspectTimeout:
 			updated.Liveness = max(member.Liveness, core.Suspect)
-		case now.Sub(last.receivedAt) < d.suspectTimeout:
+		case last.getAge(now) < d.suspectTimeout:
 			updated.Liveness = last.report.getLiveness()
-			usage := &last.report.Usage
-			if low, high := min(usage.FreeBytes, member.FreeBytes), max(usage.FreeBytes, member.FreeBytes); high-low > high/freeSpaceSteps {
+			if usage := &last.report.Usage; differsByStep(usage.FreeBytes, member.FreeBytes, freeSpaceSteps) {
 				updated.CapacityBytes, updated.FreeBytes = usage.CapacityBytes, usage.FreeBytes
 			}
 		}
@@ -114,3 +154,6 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 	}
 	return updates
 }
+
+// differsByStep reports whether a and b differ by more than the larger one divided by stepCount.
+func differsByStep(a, b, stepCount int64) bool { return max(a, b)-min(a, b) > max(a, b)/stepCount }

@@ -3,9 +3,10 @@
 //
 // One shard that never splits orders all changes and stamps each record with a version. Every node
 // keeps a durable Mirror of all records and answers lookups from it, so reads and saves continue
-// while that shard has no quorum. A node's Service holds one long-polling heartbeat open to the
-// control leader, which carries its Report one way and new records the other. Only while it reaches
-// no leader does it exchange records with other nodes.
+// while that shard has no quorum. A node's Service holds one long-polling heartbeat open to its
+// parent in a tree whose root is the control leader. Changed Reports travel up the tree and new
+// records down, so an idle node's cost does not depend on the size of the cluster. A node whose
+// parent fails calls the leader itself, and one that reaches no leader exchanges records with others.
 //
 // Invariants:
 //   - A mirror at cursor C has every record whose latest version is at most C.

@@ -13,6 +13,7 @@ import (
 
 //msgp:vartuple record DirectoryEntry RetentionRule cursor changes memberList nodeList roleChange
 //msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
+//msgp:vartuple subtreeUpdate subtreeRequest
 
 // departure is the reason why a member has the role core.Removed.
 type departure uint8
@@ -94,15 +95,39 @@ type syncRequest struct {
 	Cursor cursor
 	// Report is set in a heartbeat.
 	Report *Report
-	// MaxWait is how long the control leader may wait for a change before it responds.
+	// MaxWait is how long the receiver may wait for a change before it responds.
 	MaxWait time.Duration
+	Subtree subtreeUpdate
+	// Leader is the control leader that the sender knows, or zero.
+	Leader core.NodeID
+	// IsForRelay means that the receiver need not lead the control shard.
+	IsForRelay bool
+}
+
+// subtreeUpdate holds the changes among the sender's descendants since its previous heartbeat.
+type subtreeUpdate struct {
+	Changed []*Report
+	Removed []core.NodeID
+	// IsComplete means that Changed covers all descendants.
+	IsComplete bool
+	// Checksum is the sum of the versions of all descendants' reports.
+	Checksum uint64
+}
+
+// subtreeRequest asks for new reports of a node and of the descendants that answer within Timeout.
+type subtreeRequest struct {
+	Timeout time.Duration
 }
 
 type syncResponse struct {
 	Responder Identity
 	Changes   changes
-	// HasUnrecordedLoss means that the responder is part of an unfinished forced recovery.
+	// HasUnrecordedLoss means that the responder, or its parent, is part of an unfinished forced recovery.
 	HasUnrecordedLoss bool
+	// Leader is the control leader that a heartbeat reaches through the responder, or zero.
+	Leader core.NodeID
+	// NeedsSubtree asks for a complete subtreeUpdate.
+	NeedsSubtree bool
 }
 
 // Report is a node's description of itself.
@@ -114,6 +139,8 @@ type Report struct {
 	Replicas           []ReplicaReport
 	IsReclaimSuspended bool
 	IsStopping         bool
+	// Version is set in heartbeats. It is random when a process starts, and grows with each change.
+	Version uint64
 }
 
 // Usage holds the totals of a node's blob store, and of the repairs that the node directs.

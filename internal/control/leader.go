@@ -3,12 +3,15 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/shard"
 )
+
+var errNotLeader = fmt.Errorf("%w: the node does not lead the control shard", core.ErrUnavailable)
 
 // lead is the control leader's Task. It copies each applied change to the local mirror, from which
 // the heartbeats are answered, and records changes of health.
@@ -31,38 +34,48 @@ func (s *Service) lead(ctx context.Context, leader *shard.Leader) {
 	}
 }
 
+// detectFailures passes over the members only after a change, or while one is silent but not yet dead.
 func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 	active := newDetector(s.suspectTimeout, s.config.DeadTimeout, ctx.Done())
 	defer s.detector.CompareAndSwap(active, nil)
-	ticker := time.NewTicker(s.suspectTimeout / 5)
-	defer ticker.Stop()
+	var settledSubtree *subtree
+	var settledView *view
 	for ctx.Err() == nil {
 		// The task of the previous term may have overwritten the pointer before it ended.
 		s.detector.Store(active)
-		if updates := active.listUpdates(s.listPresentMembers(), time.Now()); len(updates) > 0 {
-			for _, update := range updates {
-				if known, _ := s.mirror.GetMember(update.ID); known.Liveness != update.Liveness {
-					s.config.Logger.Info("liveness changed", "member", update.ID, "host", update.Host, "liveness", update.Liveness)
-				}
+		now := time.Now()
+		active.recordObservation(now)
+		if heard, current := s.children.getSubtree(now), s.mirror.view.Load(); heard != settledSubtree || current != settledView {
+			active.recordSubtree(heard, now)
+			isOverdue := func(member core.Member) bool { return member.Liveness != core.Dead && heard.reports[member.ID] == nil }
+			if updates := active.listUpdates(current.presentMembers, now); len(updates) > 0 {
+				leader.LogFailure(ctx, "record liveness", s.recordHealth(ctx, updates))
+			} else if !slices.ContainsFunc(current.presentMembers, isOverdue) {
+				settledSubtree, settledView = heard, current
 			}
-			leader.LogFailure(ctx, "record liveness", submit(ctx, s, setHealthCommand, &memberList{Members: updates}))
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(core.ComputeTickDelay(s.suspectTimeout / 5)):
 		case <-active.livenessChanged:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// serveHeartbeat records a heartbeat, and waits until the sender's mirror is out of date.
-func (s *Service) serveHeartbeat(ctx context.Context, request *syncRequest) error {
-	errNotLeader := fmt.Errorf("%w: node %s does not lead the control shard", core.ErrUnavailable, s.config.Self.ID)
-	active, current := s.detector.Load(), s.mirror.view.Load()
-	if active == nil {
-		return errNotLeader
+func (s *Service) recordHealth(ctx context.Context, updates []core.Member) error {
+	for _, update := range updates {
+		if known, _ := s.mirror.GetMember(update.ID); known.Liveness != update.Liveness {
+			s.config.Logger.Info("liveness changed", "member", update.ID, "host", update.Host, "liveness", update.Liveness)
+		}
 	}
+	return submit(ctx, s, setHealthCommand, &memberList{Members: updates})
+}
+
+// serveAsLeader is the leader's part of serveHeartbeat.
+func (s *Service) serveAsLeader(ctx context.Context, active *detector, request *syncRequest, response *syncResponse) error {
+	current := s.mirror.view.Load()
 	active.recordHeartbeat(request.Report, time.Now())
+	response.Leader = s.config.Self.ID
 	switch recorded, _ := current.findMember(request.Sender.ID); {
 	case s.mirror.CheckAdmission(request.Sender.ID) != nil: // the sender finds that out from the changes
 	case needsRegistration(recorded, request.Sender):
@@ -70,17 +83,15 @@ func (s *Service) serveHeartbeat(ctx context.Context, request *syncRequest) erro
 	case recorded.Liveness != request.Report.getLiveness():
 		core.Notify(active.livenessChanged)
 	}
-	if len(current.readChanges(request.Cursor).Records) > 0 {
-		return nil
+	if !response.NeedsSubtree && request.Leader == response.Leader {
+		s.waitForChange(ctx, current, request, active.deposed)
 	}
 	select {
 	case <-active.deposed:
 		return errNotLeader
-	case <-current.replaced:
-	case <-time.After(request.MaxWait):
-	case <-ctx.Done():
+	default:
+		return nil
 	}
-	return nil
 }
 
 // registerMember first calls member back, because a wrong address would evict the node that has it.

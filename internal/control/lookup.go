@@ -22,8 +22,10 @@ type addressHint struct {
 	receivedAt time.Time
 }
 
+func compareMemberID(member core.Member, id core.NodeID) int { return cmp.Compare(member.ID, id) }
+
 func (v *view) findMember(id core.NodeID) (core.Member, bool) {
-	index, ok := slices.BinarySearchFunc(v.members, id, func(member core.Member, id core.NodeID) int { return cmp.Compare(member.ID, id) })
+	index, ok := slices.BinarySearchFunc(v.members, id, compareMemberID)
 	if !ok {
 		return core.Member{}, false
 	}

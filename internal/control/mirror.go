@@ -52,7 +52,8 @@ type view struct {
 	cursor cursor
 	// history holds the latest version of every record, in version order.
 	history []*record
-	members []core.Member
+	// members is in ID order, and presentMembers omits the removed ones.
+	members, presentMembers []core.Member
 	// replaced is closed when any record changes, and membersChanged when a member does.
 	replaced       chan struct{}
 	membersChanged chan struct{}
@@ -150,10 +151,14 @@ func (m *Mirror) publishView(position cursor, records []record) {
 	}
 	history = slices.DeleteFunc(history, func(r *record) bool { return cmp.Or(latest[r.Name], r) != r })
 
-	next := &view{cursor: position, history: history, members: previous.members, replaced: make(chan struct{}), membersChanged: previous.membersChanged}
+	next := &view{
+		cursor: position, history: history, members: previous.members, presentMembers: previous.presentMembers,
+		replaced: make(chan struct{}), membersChanged: previous.membersChanged,
+	}
 	if hasMemberChange {
 		next.members, next.membersChanged = collectValues(next, func(r *record) *core.Member { return r.Member }), make(chan struct{})
 		slices.SortFunc(next.members, func(a, b core.Member) int { return cmp.Compare(a.ID, b.ID) })
+		next.presentMembers = slices.DeleteFunc(slices.Clone(next.members), func(member core.Member) bool { return member.Role == core.Removed })
 		defer close(previous.membersChanged)
 	}
 	m.view.Store(next)

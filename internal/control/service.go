@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,8 @@ import (
 const DefaultDeadTimeout = 3 * time.Minute
 
 const (
-	maxSuspectTimeout = 5 * time.Second
+	defaultHeartbeatFanout = 8
+	maxSuspectTimeout      = 5 * time.Second
 	// peerTimeout bounds a call that the peer answers from memory.
 	peerTimeout = 2 * time.Second
 	// isolationTimeout is how long a node that reaches no other member stays ready.
@@ -43,6 +45,8 @@ type Config struct {
 	JoinAddresses []string
 	// DeadTimeout is the silence after which this node, as the control leader, marks a member dead.
 	DeadTimeout time.Duration
+	// HeartbeatFanout is the number of children of a node in the heartbeat tree (8).
+	HeartbeatFanout int
 	// AdoptCluster durably makes the node part of a cluster, or fails if it is part of another.
 	AdoptCluster func(context.Context, core.ClusterID) error
 	// DescribeNode returns the contents of the node's Report without blocking.
@@ -61,15 +65,18 @@ type Service struct {
 	endpoint          *rpc.Endpoint
 	suspectTimeout    time.Duration
 	heartbeatInterval time.Duration
+	heartbeatTimeout  time.Duration
 	startedAt         time.Time
+	children          *childTable
 
-	// leader is the core.NodeID that answered the last heartbeat, or zero if that failed.
-	leader atomic.Uint64
+	leader atomic.Pointer[leaderView]
 	// syncedAt is the time of the last exchange with a member, or nil before the first.
 	syncedAt atomic.Pointer[time.Time]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
 
+	lastReport            atomic.Pointer[Report]
+	reportVersion         atomic.Uint64
 	peerHasUnrecordedLoss atomic.Bool
 	isStopping            atomic.Bool
 }
@@ -77,11 +84,16 @@ type Service struct {
 // NewService returns a Service and registers its handlers.
 func NewService(config Config) *Service {
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, DefaultDeadTimeout)
+	config.HeartbeatFanout = cmp.Or(config.HeartbeatFanout, defaultHeartbeatFanout)
 	suspectTimeout := min(config.DeadTimeout, maxSuspectTimeout)
 	s := &Service{
 		config: config, mirror: config.Mirror, endpoint: config.Router.Endpoint(),
 		suspectTimeout: suspectTimeout, heartbeatInterval: suspectTimeout * 3 / 10, startedAt: time.Now(),
 	}
+	s.heartbeatTimeout = s.heartbeatInterval + max(s.heartbeatInterval, time.Second)
+	s.children = newChildTable(s.heartbeatTimeout - s.heartbeatInterval/2)
+	s.reportVersion.Store(rand.Uint64())
+	s.leader.Store(&leaderView{replaced: make(chan struct{})})
 	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) { return new(s.getIdentity()), nil })
 	surveyMethod.Handle(s.endpoint, func(ctx context.Context, _ *codec.Empty) (*Survey, error) { return s.pollMembers(ctx), nil })
 	syncMethod.Handle(s.endpoint, s.serveSync)
@@ -92,6 +104,7 @@ func NewService(config Config) *Service {
 // Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
 func (s *Service) Run(ctx context.Context) {
 	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) { return s.buildReport(), nil })
+	subtreeMethod.Handle(s.endpoint, s.serveSubtree)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRefreshes(ctx) })
 	loops.Go(func() { s.runPeerSyncs(ctx) })
@@ -135,8 +148,8 @@ func (s *Service) WaitForMembership(ctx context.Context) error {
 	}
 }
 
-// HasLeader reports whether a control leader answered the last heartbeat.
-func (s *Service) HasLeader() bool { return s.leader.Load() != 0 }
+// HasLeader reports whether the last heartbeat reached a control leader, directly or through relays.
+func (s *Service) HasLeader() bool { return s.leader.Load().node != 0 }
 
 // IsReclaimSuspended reports whether nothing may be reclaimed. That holds after a forced recovery,
 // and after every start until the node has had the chance to learn of one.

@@ -2,7 +2,7 @@ package control
 
 import (
 	"context"
-	"slices"
+	"reflect"
 	"sync"
 	"time"
 
@@ -11,9 +11,17 @@ import (
 	"github.com/wutong-build/dedupvol/internal/rpc"
 )
 
+// subtreeLevelTimeout is the time for one level of the heartbeat tree in a survey, which descends
+// through at most maxSurveyDepth of them.
+const (
+	subtreeLevelTimeout = 200 * time.Millisecond
+	maxSurveyDepth      = 4
+)
+
 var (
-	reportMethod = rpc.NewMethod[codec.Empty, Report]("control.report")
-	surveyMethod = rpc.NewMethod[codec.Empty, Survey]("control.survey")
+	subtreeMethod = rpc.NewMethod[subtreeRequest, Survey]("control.subtree")
+	reportMethod  = rpc.NewMethod[codec.Empty, Report]("control.report")
+	surveyMethod  = rpc.NewMethod[codec.Empty, Survey]("control.survey")
 )
 
 func (s *Service) buildReport() *Report {
@@ -36,10 +44,26 @@ func (s *Service) buildReport() *Report {
 	return report
 }
 
+// buildVersionedReport repeats the previous report unless something has changed. The free space of
+// a shared file system always does, so its small changes do not count.
+func (s *Service) buildVersionedReport() *Report {
+	report := s.buildReport()
+	if previous := s.lastReport.Load(); previous != nil {
+		masked := *report
+		masked.Version, masked.Usage.FreeBytes = previous.Version, previous.Usage.FreeBytes
+		if reflect.DeepEqual(&masked, previous) && !differsByStep(report.Usage.FreeBytes, previous.Usage.FreeBytes, freeSpaceSteps*freeSpaceSteps) {
+			return previous
+		}
+	}
+	report.Version = s.reportVersion.Add(1)
+	s.lastReport.Store(report)
+	return report
+}
+
 // CollectSurvey returns reports that were made after the call began. The control leader collects
-// them, because it is connected to every member; without one, this node does.
+// them, because it is the root of the heartbeat tree; without one, this node does.
 func (s *Service) CollectSurvey(ctx context.Context) *Survey {
-	if leader := core.NodeID(s.leader.Load()); leader != 0 {
+	if leader := s.leader.Load().node; leader != 0 {
 		callCtx, cancel := context.WithTimeout(ctx, peerTimeout+time.Second)
 		defer cancel()
 		if survey, err := surveyMethod.Call(callCtx, s.endpoint, leader, &codec.Empty{}); err == nil {
@@ -64,7 +88,39 @@ func (s *Service) GetHeartbeatSurvey() *Survey {
 	return survey
 }
 
+// pollSubtrees returns new reports of the children with at least minDescendantCount descendants, and
+// of those descendants. It opens connections only to children.
+func (s *Service) pollSubtrees(ctx context.Context, timeout time.Duration, minDescendantCount int) (reports []Report) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for node, descendantCount := range s.children.getSubtree(time.Now()).descendantCounts {
+		if timeout <= 0 || descendantCount < minDescendantCount {
+			continue
+		}
+		calls.Go(func() {
+			if part, err := subtreeMethod.Call(ctx, s.endpoint, node, &subtreeRequest{Timeout: timeout - subtreeLevelTimeout}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				reports = append(reports, part.Reports...)
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+func (s *Service) serveSubtree(ctx context.Context, request *subtreeRequest) (*Survey, error) {
+	return &Survey{Reports: append(s.pollSubtrees(ctx, request.Timeout, 0), *s.buildReport())}, nil
+}
+
+// pollMembers calls directly only the members that the heartbeat tree does not reach.
 func (s *Service) pollMembers(ctx context.Context) *Survey {
+	relayed := map[core.NodeID]*Report{}
+	for _, report := range s.pollSubtrees(ctx, maxSurveyDepth*subtreeLevelTimeout, 1) {
+		relayed[report.Node] = &report
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	active, members := s.detector.Load(), s.listPresentMembers()
@@ -72,7 +128,10 @@ func (s *Service) pollMembers(ctx context.Context) *Survey {
 	var calls sync.WaitGroup
 	for index, member := range members {
 		// Only the leader's view of liveness is current enough to skip a member.
-		if active == nil || member.Liveness == core.Alive {
+		if active != nil && member.Liveness != core.Alive {
+			continue
+		}
+		if reports[index] = relayed[member.ID]; reports[index] == nil {
 			calls.Go(func() { reports[index], _ = reportMethod.Call(ctx, s.endpoint, member.ID, &codec.Empty{}) })
 		}
 	}
@@ -97,7 +156,4 @@ func (s *Survey) addReport(node core.NodeID, report *Report, isSilent bool) {
 	}
 }
 
-// listPresentMembers returns the members that are not removed.
-func (s *Service) listPresentMembers() []core.Member {
-	return slices.DeleteFunc(slices.Clone(s.mirror.view.Load().members), func(member core.Member) bool { return member.Role == core.Removed })
-}
+func (s *Service) listPresentMembers() []core.Member { return s.mirror.view.Load().presentMembers }

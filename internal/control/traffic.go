@@ -19,7 +19,7 @@ var (
 
 // FetchTraffic returns the cluster's traffic since the control leader was elected.
 func (s *Service) FetchTraffic(ctx context.Context) (*traffic.Series, error) {
-	leader := core.NodeID(s.leader.Load())
+	leader := s.leader.Load().node
 	if leader == 0 {
 		return nil, errNoHistory
 	}

@@ -37,9 +37,10 @@ type Config struct {
 	Zone          string
 	JoinAddresses []string
 
-	EpochInterval time.Duration
-	DeadTimeout   time.Duration
-	Balance       balance.Thresholds
+	EpochInterval   time.Duration
+	DeadTimeout     time.Duration
+	HeartbeatFanout int
+	Balance         balance.Thresholds
 
 	// These hold the tunables of each layer. Open sets their dependencies.
 	Database    database.Config

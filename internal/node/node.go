@@ -100,7 +100,7 @@ func (n *Node) openControl() error {
 	n.Control = control.NewService(control.Config{
 		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses, DeadTimeout: c.DeadTimeout, Logger: c.Logger,
 		Self:         core.Member{ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint, Host: c.Host, Zone: c.Zone},
-		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode,
+		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode, HeartbeatFanout: c.HeartbeatFanout,
 	})
 	return n.Mirror.CheckAdmission(stored.Node)
 }

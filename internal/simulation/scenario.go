@@ -53,6 +53,7 @@ func drawScenario() *scenario {
 func drawTunables() (c node.Config) {
 	c.EpochInterval = drawDuration(150*time.Millisecond, 2*time.Second)
 	c.DeadTimeout = choose(2*time.Second, 4*time.Second, time.Minute)
+	c.HeartbeatFanout = choose(1, 2, 8)
 	c.Balance = balance.Thresholds{
 		SplitRows: choose[int64](3, 8, 1000), LargeClusterHosts: choose(5, 12),
 		CheckInterval: drawDuration(300*time.Millisecond, 3*time.Second), LearnerTimeout: 5 * time.Second,
