@@ -68,7 +68,7 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 func (s *Service) watchBlobs(ctx context.Context) {
 	var resolvedEpoch core.Epoch
 	var reportedCount int64
-	for core.Sleep(ctx, min(s.epochs.Interval(), time.Second)) {
+	for core.Sleep(ctx, core.ComputeTickDelay(min(s.epochs.Interval(), time.Second))) {
 		usage, dueEpoch := s.config.Blobs.GetUsage(), s.getResolveEpoch()
 		isNewEpoch := dueEpoch != resolvedEpoch
 		if usage.CorruptCount > 0 && (isNewEpoch || usage.CorruptCount > reportedCount) {

@@ -125,7 +125,7 @@ func (s *Service) waitForAudit(ctx context.Context) bool {
 		} else if !time.Now().Before(deadline) {
 			return true
 		}
-		if !core.Sleep(ctx, min(s.config.AuditInterval, time.Second)) {
+		if !core.Sleep(ctx, core.ComputeTickDelay(min(s.config.AuditInterval, time.Second))) {
 			return false
 		}
 	}

@@ -22,16 +22,18 @@ const (
 // runTicker ticks all replicas at once, so that their heartbeats share writes to the network.
 // The fast ticker stops while every replica is idle, because each wake-up of the process costs CPU.
 func (s *Store) runTicker() {
-	activeTicker, idleTicker := time.NewTicker(s.config.TickInterval), time.NewTicker(idleTickDivisor*s.config.TickInterval)
+	idleInterval := idleTickDivisor * s.config.TickInterval
+	activeTicker, idleTimer := time.NewTicker(s.config.TickInterval), time.NewTimer(core.ComputeTickDelay(idleInterval))
 	defer activeTicker.Stop()
-	defer idleTicker.Stop()
+	defer idleTimer.Stop()
 	for hasActive := true; ; {
 		select {
 		case <-activeTicker.C:
 			if hasActive = s.tickReplicas(false); !hasActive {
 				activeTicker.Stop()
 			}
-		case <-idleTicker.C:
+		case <-idleTimer.C:
+			idleTimer.Reset(core.ComputeTickDelay(idleInterval))
 			s.tickReplicas(true)
 		case <-s.activated:
 			if !hasActive {

@@ -123,7 +123,7 @@ func (t *Transport) runLink(address string, l *link) {
 // monitorLink ends l when it is idle or its peer is silent, and returns once l has ended.
 func (t *Transport) monitorLink(l *link, s *socket) {
 	var silentIntervals, lastReadCount uint64
-	for core.Sleep(l.ctx, keepaliveInterval) {
+	for core.Sleep(l.ctx, core.ComputeTickDelay(keepaliveInterval)) {
 		l.mu.Lock()
 		hasPending := len(l.pending) > 0
 		l.mu.Unlock()

@@ -99,7 +99,7 @@ func (s *server) serveLink(conn *connection) error {
 			})
 		}
 	})
-	for core.Sleep(ctx, keepaliveInterval) {
+	for core.Sleep(ctx, core.ComputeTickDelay(keepaliveInterval)) {
 		if activeCalls.Load() > 0 || !conn.socket.wroteLast.Load() {
 			queue.enqueue(frame{frameType: frameKeepalive}, 0)
 		}
