@@ -49,11 +49,13 @@ func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresh
 	thresholds.LargeClusterHosts = cmp.Or(thresholds.LargeClusterHosts, DefaultLargeClusterHosts)
 	thresholds.CheckInterval = cmp.Or(thresholds.CheckInterval, 10*time.Second)
 	thresholds.LearnerTimeout = cmp.Or(thresholds.LearnerTimeout, time.Minute)
+	censuses := new(censusCache)
 	return func(ctx context.Context, leader *shard.Leader) {
 		t := &task{
 			Thresholds: thresholds, mirror: mirror, leader: leader, unpublished: make(chan control.DirectoryEntry, 1),
-			resizer: resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount}, measuredAt: time.Now(),
+			resizer: resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount}, censuses: censuses,
 		}
+		t.startMeasurement()
 		descriptor := leader.GetStatus().Descriptor
 		t.resizer.isBusy = mirror.GetDirectoryEntry(descriptor.Kind, descriptor.Start).IsBusy
 		// Publication has its own goroutine, because it blocks while control has no quorum.

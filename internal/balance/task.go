@@ -24,13 +24,16 @@ const (
 // task balances one shard for one leadership term.
 type task struct {
 	Thresholds
-	mirror *control.Mirror
-	leader *shard.Leader
+	mirror   *control.Mirror
+	leader   *shard.Leader
+	censuses *censusCache
 	// unpublished holds the newest entry that the directory lacks.
 	unpublished chan control.DirectoryEntry
 
-	resizer    resizePlanner
-	measuredAt time.Time
+	resizer             resizePlanner
+	measuredAt, checkAt time.Time
+	// settledInputs are those of the last plan that had nothing to do.
+	settledInputs planInputs
 	// moveAt is when a pending optional action is due.
 	moveAt time.Time
 	// generation is that of the descriptor, and changedAt the time at which it was first seen.
@@ -39,6 +42,22 @@ type task struct {
 	// avoided is the node of the last stuck learner, until avoidedUntil.
 	avoided      core.NodeID
 	avoidedUntil time.Time
+}
+
+// planInputs identifies everything whose change can give a balanced shard something to do.
+type planInputs struct {
+	mirrorChanged <-chan struct{}
+	generation    uint64
+	isBusy        bool
+}
+
+// startMeasurement schedules the next check on a tick, at least half an interval from now.
+func (t *task) startMeasurement() {
+	delay := core.ComputeTickDelay(t.CheckInterval)
+	if delay < t.CheckInterval/2 {
+		delay += t.CheckInterval
+	}
+	t.measuredAt, t.checkAt = time.Now(), time.Now().Add(delay)
 }
 
 func (t *task) run(ctx context.Context) {
@@ -54,11 +73,15 @@ func (t *task) run(ctx context.Context) {
 
 // runStep performs at most one action, and returns the delay until the next step.
 func (t *task) runStep(ctx context.Context) time.Duration {
-	if time.Since(t.measuredAt) >= t.CheckInterval {
+	if !time.Now().Before(t.checkAt) {
 		t.leader.LogFailure(ctx, "split or merge", t.resizeShard(ctx))
 	}
-	current, err := t.observeSituation(ctx)
-	untilCheck := t.CheckInterval - time.Since(t.measuredAt)
+	counted, untilCheck := t.censuses.getCensus(t.mirror), time.Until(t.checkAt)
+	inputs := planInputs{counted.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy}
+	if inputs == t.settledInputs {
+		return untilCheck
+	}
+	current, err := t.observeSituation(ctx, counted)
 	pollDelay := min(max(time.Since(t.changedAt)/4, minPollDelay), time.Second)
 	if err != nil {
 		return pollDelay
@@ -67,12 +90,15 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	if !next.isOptional {
 		t.moveAt = time.Time{}
 	} else if t.moveAt.IsZero() {
-		t.moveAt = time.Now().Add(rand.N(moveSpacing * time.Duration(len(t.mirror.ListDirectory())+1)))
+		t.moveAt = time.Now().Add(rand.N(moveSpacing * time.Duration(len(counted.entries)+1)))
 	}
 	switch {
 	case next.operation == wait, next.operation == none && !current.mayRebalance:
 		return pollDelay
 	case next.operation == none:
+		if current.avoided == 0 {
+			t.settledInputs = inputs
+		}
 		return untilCheck
 	case time.Now().Before(t.moveAt):
 		return min(time.Until(t.moveAt), untilCheck)
@@ -90,7 +116,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 }
 
 // observeSituation also queues the shard's entry for publication if the directory lacks it.
-func (t *task) observeSituation(ctx context.Context) (*situation, error) {
+func (t *task) observeSituation(ctx context.Context, counted *census) (*situation, error) {
 	status := t.leader.GetStatus()
 	if !status.IsLeader {
 		return nil, context.Canceled
@@ -102,30 +128,14 @@ func (t *task) observeSituation(ctx context.Context) (*situation, error) {
 	isPublished := t.publishEntry(control.DirectoryEntry{Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy})
 	observed := &situation{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
-		members: map[core.NodeID]core.Member{}, isCurrent: map[core.NodeID]bool{},
-		replicaCounts: map[core.NodeID]int{}, leaderCounts: map[core.NodeID]int{},
+		members: counted.members, isCurrent: map[core.NodeID]bool{},
 		mayRebalance:   isPublished && !status.IsFrozen,
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) && time.Since(t.changedAt) > t.LearnerTimeout,
 	}
 	if time.Now().Before(t.avoidedUntil) {
 		observed.avoided = t.avoided
 	}
-	members, _ := t.mirror.ListMembers()
-	for _, member := range members {
-		observed.members[member.ID] = member
-	}
-	for _, entry := range t.mirror.ListDirectory() {
-		if entry.Descriptor.ID == descriptor.ID {
-			continue
-		}
-		for _, replica := range entry.Descriptor.Replicas {
-			observed.replicaCounts[replica.Node]++
-		}
-		// Busy shards spread among themselves, so that idle ones cannot crowd them onto one node.
-		if entry.IsBusy == t.resizer.isBusy && entry.Descriptor.Kind != shard.Control {
-			observed.leaderCounts[entry.Leader]++
-		}
-	}
+	observed.replicaCounts, observed.leaderCounts = counted.countOtherShards(descriptor.ID)
 	currentReplicas, err := t.leader.ListCurrentReplicas(ctx)
 	for _, replica := range currentReplicas {
 		observed.isCurrent[replica.Node] = true
@@ -169,21 +179,19 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 
 func (t *task) resizeShard(ctx context.Context) error {
 	status, elapsed := t.leader.GetStatus(), time.Since(t.measuredAt)
-	t.measuredAt = time.Now()
+	t.startMeasurement()
 	kind := status.Descriptor.Kind
 	if kind == shard.Control || status.IsFrozen {
 		return nil
 	}
-	members, _ := t.mirror.ListMembers()
-	hostCount := CountAcceptingHosts(members)
-	busyCount := countFunc(t.mirror.ListDirectory(), func(entry control.DirectoryEntry) bool { return entry.IsBusy && entry.Descriptor.Kind == kind })
+	counted := t.censuses.getCensus(t.mirror)
 	rowCount := status.Counters.Rows
 	if rowCount > maxMergeRows && rowCount <= t.SplitRows/8 && !t.leader.HasMoreRows(maxMergeRows) {
 		rowCount = maxMergeRows
 	}
 	planned := t.resizer.planResize(measurement{
-		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed, hasSpareHost: busyCount < hostCount,
-		shardCount: len(t.leader.Router().Map().List(kind)), hostCount: hostCount,
+		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed,
+		hasSpareHost: counted.busyCounts[kind] < counted.hostCount, shardCount: counted.shardCounts[kind], hostCount: counted.hostCount,
 	})
 	var err error
 	if planned.splitsAtMedian {

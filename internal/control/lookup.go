@@ -101,11 +101,10 @@ func (m *Mirror) ListTokens() []auth.Token {
 }
 
 // ListRules returns the retention rules in prefix order.
-func (m *Mirror) ListRules() []RetentionRule {
-	rules := collectValues(m.view.Load(), func(r *record) *RetentionRule { return r.Rule })
-	slices.SortFunc(rules, func(a, b RetentionRule) int { return cmp.Compare(a.Prefix, b.Prefix) })
-	return rules
-}
+func (m *Mirror) ListRules() []RetentionRule { return slices.Clone(m.view.Load().rules) }
+
+// Changed returns a channel that is closed when any record next changes.
+func (m *Mirror) Changed() <-chan struct{} { return m.view.Load().replaced }
 
 // ListDirectory returns the published entries of all shards.
 func (m *Mirror) ListDirectory() []DirectoryEntry {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -54,6 +55,7 @@ type view struct {
 	history []*record
 	// members is in ID order, and presentMembers omits the removed ones.
 	members, presentMembers []core.Member
+	rules                   []RetentionRule
 	// replaced is closed when any record changes, and membersChanged when a member does.
 	replaced       chan struct{}
 	membersChanged chan struct{}
@@ -134,26 +136,35 @@ func (m *Mirror) applyRecords(ctx context.Context, position cursor, records []re
 func (m *Mirror) publishView(position cursor, records []record) {
 	previous := m.view.Load()
 	isReset := position.Lineage != previous.cursor.Lineage
-	hasMemberChange := isReset
-	added := make([]*record, len(records))
-	latest := make(map[string]*record, len(records))
-	for index, next := range records {
-		added[index], latest[next.Name] = &next, &next
-		m.records.Store(next.Name, &next)
-		hasMemberChange = hasMemberChange || next.Member != nil
+	hasMemberChange, hasRuleChange := isReset, isReset
+	history := make([]*record, 0, len(previous.history)+len(records))
+	if !isReset {
+		history = append(history, previous.history...)
 	}
-	history := slices.Concat(previous.history, added)
+	var replacedIndexes []int
+	for _, next := range records {
+		if old, exists := m.records.Swap(next.Name, &next); exists {
+			if index := findVersion(history, old.(*record).Version); index < len(history) && history[index] == old {
+				replacedIndexes = append(replacedIndexes, index)
+			}
+		}
+		history = append(history, &next)
+		hasMemberChange, hasRuleChange = hasMemberChange || next.Member != nil, hasRuleChange || strings.HasPrefix(next.Name, rulePrefix)
+	}
 	if isReset {
-		history = added
 		for _, old := range previous.history {
 			m.records.CompareAndDelete(old.Name, old)
 		}
 	}
-	history = slices.DeleteFunc(history, func(r *record) bool { return cmp.Or(latest[r.Name], r) != r })
+	for _, index := range replacedIndexes {
+		history[index] = nil
+	}
 
-	next := &view{
-		cursor: position, history: history, members: previous.members, presentMembers: previous.presentMembers,
-		replaced: make(chan struct{}), membersChanged: previous.membersChanged,
+	next := new(*previous)
+	next.cursor, next.history, next.replaced = position, slices.DeleteFunc(history, func(r *record) bool { return r == nil }), make(chan struct{})
+	if hasRuleChange {
+		next.rules = collectValues(next, func(r *record) *RetentionRule { return r.Rule })
+		slices.SortFunc(next.rules, func(a, b RetentionRule) int { return cmp.Compare(a.Prefix, b.Prefix) })
 	}
 	if hasMemberChange {
 		next.members, next.membersChanged = collectValues(next, func(r *record) *core.Member { return r.Member }), make(chan struct{})
@@ -181,9 +192,14 @@ func (m *Mirror) getRecord(name string) *record {
 // readChanges returns the first page of the view's records after since.
 func (v *view) readChanges(since cursor) changes {
 	return buildPage(v.cursor.Lineage, since, func(firstVersion uint64) iter.Seq[*record] {
-		first, _ := slices.BinarySearchFunc(v.history, firstVersion, func(r *record, version uint64) int { return cmp.Compare(r.Version, version) })
-		return slices.Values(v.history[first:])
+		return slices.Values(v.history[findVersion(v.history, firstVersion):])
 	})
+}
+
+// findVersion returns the index of the first record of history that has at least version.
+func findVersion(history []*record, version uint64) int {
+	index, _ := slices.BinarySearchFunc(history, version, func(r *record, version uint64) int { return cmp.Compare(r.Version, version) })
+	return index
 }
 
 // collectValues returns the values of one type, in version order.

@@ -35,7 +35,7 @@ func NewTask(mirror *control.Mirror, files Volume) shard.Task {
 			return
 		}
 		t := &task{mirror: mirror, files: files, leader: leader, limiter: rate.NewLimiter(deletesPerSecond, maxParallelDeletes)}
-		for core.Sleep(ctx, checkInterval) {
+		for core.Sleep(ctx, core.ComputeTickDelay(checkInterval)) {
 			if err := t.applyDueRules(ctx); !errors.Is(err, errRulesChanged) {
 				leader.LogFailure(ctx, "apply retention rules", err)
 			}

@@ -63,7 +63,9 @@ func (m *Map) Update(descriptor Descriptor) {
 			segments[index].route = added
 		}
 	}
-	m.segments[descriptor.Kind] = slices.CompactFunc(segments, func(a, b segment) bool { return a.route == b.route })
+	first, end = max(first-1, 0), min(end+1, len(segments))
+	merged := slices.CompactFunc(segments[first:end], func(a, b segment) bool { return a.route == b.route })
+	m.segments[descriptor.Kind] = slices.Delete(segments, first+len(merged), end)
 }
 
 // Lookup returns the newest known descriptor that covers key.
