@@ -183,6 +183,22 @@ func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 	})).ID, true
 }
 
+// countCompetingShards estimates how many of shardCount shards may plan a move that involves the
+// same nodes as next. It follows the shards per node, unless few nodes are short of replicas.
+func (s *situation) countCompetingShards(next action, shardCount int) int {
+	neighborCount, tiedNodeCount := 0, 0
+	for _, replica := range s.descriptor.Replicas {
+		neighborCount += s.replicaCounts[replica.Node]
+	}
+	if next.operation == transferLeadership {
+		return min(neighborCount, shardCount)
+	}
+	for _, member := range s.members {
+		tiedNodeCount += toInt(member.AcceptsReplicas() && s.replicaCounts[member.ID] == s.replicaCounts[next.node])
+	}
+	return max(min(neighborCount, shardCount), shardCount/tiedNodeCount)
+}
+
 func (s *situation) isAvailable(member core.Member) bool {
 	return s.isCurrent[member.ID] && member.Liveness == core.Alive
 }

@@ -170,3 +170,14 @@ func (s *situation) applyNextAction() bool {
 	}
 	return next.operation != none
 }
+
+func TestCompetingShardsFollowTheNodesInvolved(t *testing.T) {
+	for nodes, expected := range map[string]int{
+		"voter loaded, voter loaded, voter loaded, spare":               6000,
+		"voter loaded, voter loaded, voter loaded, spare, spare, spare": 2000,
+		"voter loaded leading, voter loaded, voter loaded":              3,
+	} {
+		s := parseSituation(t, nodes)
+		require.Equal(t, expected, s.countCompetingShards(s.planAction(), 6000), nodes)
+	}
+}

@@ -16,8 +16,8 @@ const (
 	actionTimeout = 10 * time.Second
 	// transferTimeout is how long a handover gets before the leader plans again.
 	transferTimeout = 2 * time.Second
-	// moveSpacing is the mean time between two optional moves in the cluster when every shard has
-	// one. It exceeds the time to publish a move, so that shards seldom act on the same counts.
+	// moveSpacing is the mean time between two optional moves to one node. It exceeds the time to
+	// publish a move, so that shards seldom act on the same counts.
 	moveSpacing = 100 * time.Millisecond
 )
 
@@ -34,8 +34,9 @@ type task struct {
 	measuredAt, checkAt time.Time
 	// settledInputs are those of the last plan that had nothing to do.
 	settledInputs planInputs
-	// moveAt is when a pending optional action is due.
-	moveAt time.Time
+	// pendingSince starts the random delay of an optional action, and delayFraction selects its length.
+	pendingSince  time.Time
+	delayFraction float64
 	// generation is that of the descriptor, and changedAt the time at which it was first seen.
 	generation uint64
 	changedAt  time.Time
@@ -87,11 +88,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 		return pollDelay
 	}
 	next := current.planAction()
-	if !next.isOptional {
-		t.moveAt = time.Time{}
-	} else if t.moveAt.IsZero() {
-		t.moveAt = time.Now().Add(rand.N(moveSpacing * time.Duration(len(counted.entries)+1)))
-	}
+	moveDelay := t.computeMoveDelay(current, next, len(counted.entries))
 	switch {
 	case next.operation == wait, next.operation == none && !current.mayRebalance:
 		return pollDelay
@@ -100,10 +97,10 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 			t.settledInputs = inputs
 		}
 		return untilCheck
-	case time.Now().Before(t.moveAt):
-		return min(time.Until(t.moveAt), untilCheck)
+	case moveDelay > 0:
+		return min(moveDelay, untilCheck)
 	}
-	t.moveAt = time.Time{}
+	t.pendingSince = time.Time{}
 	if err := t.executeAction(ctx, &current.descriptor, next); err != nil {
 		t.leader.LogFailure(ctx, "change replicas", err)
 		return pollDelay
@@ -113,6 +110,19 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 		t.avoided, t.avoidedUntil = next.node, time.Now().Add(t.LearnerTimeout)
 	}
 	return 0
+}
+
+// computeMoveDelay returns the time until next is due.
+func (t *task) computeMoveDelay(current *situation, next action, shardCount int) time.Duration {
+	if !next.isOptional {
+		t.pendingSince = time.Time{}
+		return 0
+	}
+	if t.pendingSince.IsZero() {
+		t.pendingSince, t.delayFraction = time.Now(), rand.Float64()
+	}
+	window := moveSpacing * time.Duration(current.countCompetingShards(next, shardCount)+1)
+	return time.Duration(t.delayFraction*float64(window)) - time.Since(t.pendingSince)
 }
 
 // observeSituation also queues the shard's entry for publication if the directory lacks it.
@@ -172,7 +182,7 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 		t.leader.TransferLeadership(next.node)
 		// A successful handover ends ctx. A failed one stalls writes, so it is not repeated soon.
 		core.Sleep(ctx, transferTimeout)
-		t.moveAt = time.Now().Add(t.LearnerTimeout)
+		t.pendingSince = time.Now().Add(t.LearnerTimeout)
 		return nil
 	}
 }
