@@ -40,6 +40,8 @@ type Client struct {
 	// tiers holds the endpoints in groups of decreasing preference.
 	tiers    atomic.Pointer[[][]*endpoint]
 	rotation atomic.Uint64
+	// nextDiscovery is nil until DiscoverEndpoints has succeeded.
+	nextDiscovery atomic.Pointer[discovery]
 	// meanLatency is a moving average over small requests, in nanoseconds.
 	meanLatency atomic.Int64
 	// clockOffset is the cluster's time minus the local time, in nanoseconds.

@@ -19,7 +19,15 @@ const (
 	// quarantinePeriod is how long an endpoint is avoided after a failure.
 	quarantinePeriod = 10 * time.Second
 	probeTimeout     = time.Second
+	// discoveryInterval is the age at which the discovered endpoints are fetched again.
+	discoveryInterval = time.Minute
 )
+
+// discovery is the pending refresh of the discovered endpoints.
+type discovery struct {
+	zone string
+	due  time.Time
+}
 
 type endpoint struct {
 	url string
@@ -61,6 +69,7 @@ func (e *endpoint) admitRequest() bool {
 // selectEndpoint returns an endpoint with no pending attempt, or nil. It prefers the fewest earlier
 // attempts, then no quarantine, then the first tier.
 func (c *Client) selectEndpoint(attempts []*attempt) *endpoint {
+	c.startDueDiscovery()
 	var best *endpoint
 	bestPenalty, rotation := 0, c.rotation.Add(1)
 	for _, tier := range *c.tiers.Load() {
@@ -111,7 +120,7 @@ func (c *Client) probeEndpoint(target *endpoint) <-chan singleflight.Result {
 }
 
 // DiscoverEndpoints asks the cluster for its nodes. Later requests prefer those in zone, then the
-// other nodes, then Config.Endpoints. A long-running program may call it periodically.
+// other nodes, then Config.Endpoints. A client that is in use then refreshes the list every minute.
 func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
 	var reply struct{ Endpoints []struct{ URL, Zone string } }
 	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: "/v1/endpoints"}, &reply); err != nil {
@@ -137,5 +146,16 @@ func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
 		}
 	}
 	c.tiers.Store(&[][]*endpoint{local, remote, c.seeds})
+	c.nextDiscovery.Store(&discovery{zone: zone, due: time.Now().Add(discoveryInterval)})
 	return nil
+}
+
+// startDueDiscovery refreshes the endpoints in the background. After a failure, the old ones remain.
+func (c *Client) startDueDiscovery() {
+	next := c.nextDiscovery.Load()
+	if next == nil || time.Now().Before(next.due) ||
+		!c.nextDiscovery.CompareAndSwap(next, &discovery{zone: next.zone, due: time.Now().Add(discoveryInterval)}) {
+		return
+	}
+	go func() { _ = c.DiscoverEndpoints(context.Background(), next.zone) }() // Config.RetryTimeout bounds it.
 }

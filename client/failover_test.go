@@ -143,6 +143,20 @@ func TestDiscoveryPrefersZone(t *testing.T) {
 	require.Equal(t, far, c.selectEndpoint(nil).url)
 }
 
+func TestDiscoveryFollowsJoinsAndRemovals(t *testing.T) {
+	startListing := func(url string) string {
+		return startMock(t, respondWith(200, fmt.Sprintf(`{"endpoints":[{"url":%q,"zone":"a"}]}`, url)))
+	}
+	joined := startMock(t, respondWith(204, ""))
+	removed := startListing(joined)
+	c := newTestClient(t, "", startListing(removed))
+	require.NoError(t, c.DiscoverEndpoints(t.Context(), "a"))
+	require.Equal(t, removed, c.selectEndpoint(nil).url)
+	c.nextDiscovery.Load().due = time.Now()
+	require.Eventually(t, func() bool { return c.selectEndpoint(nil).url == joined }, discoveryInterval/2, time.Millisecond)
+	require.Equal(t, 1, c.countEndpoints())
+}
+
 func TestNodeWithWrongClockIsSkipped(t *testing.T) {
 	skewed := startMock(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
