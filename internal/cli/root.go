@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 	"unicode/utf8"
 
 	"github.com/urfave/cli/v3"
@@ -19,6 +20,9 @@ import (
 
 // Main runs the command line of this process and returns its exit status.
 func Main() int {
+	if os.Getenv("GOGC") == "" {
+		tuneCollector(time.Now(), 0)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.

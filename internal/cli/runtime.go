@@ -1,6 +1,52 @@
 package cli
 
-// heapBallast is never touched, so it takes no physical memory. It makes the garbage collector
-// wait for this much garbage even while the live heap is small, which Go has no setting for.
-// See journal/small-save-latency.md.
-var heapBallast = make([]byte, 64<<20) //nolint:unused // only its size matters
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minHeadroomBytes keeps collections rare while the live heap is small.
+	minHeadroomBytes = 64 << 20
+	// maxCollectionInterval limits the headroom to what the process allocates in that time, so that
+	// an idle one returns its memory.
+	maxCollectionInterval = time.Minute
+	minGCPercent          = 10
+	// runtimeMinHeapBytes is the heap target that the runtime scales by the percentage as a minimum.
+	runtimeMinHeapBytes = 4 << 20
+)
+
+// cacheBytes is the sum of the configured caches, or zero in a client.
+var cacheBytes atomic.Int64
+
+// heapSample describes the heap after a garbage collection.
+type heapSample struct {
+	liveBytes, scannedBytes, allocatedBytesPerSecond float64
+}
+
+// computeGCPercent sizes the garbage that the heap may hold. The runtime's default is the live size,
+// which would double the caches although they have no pointers and cost a collection nothing. That
+// default applies here only within the part of cacheBytes that is unused. Beyond it, the headroom
+// follows the bytes that a collection scans, so that no load can make the collector run continuously.
+func (s heapSample) computeGCPercent(cacheBytes float64) int {
+	unusedBytes := cacheBytes*7/8 - s.liveBytes // the rest is for memory outside the heap
+	headroom := max(minHeadroomBytes+s.scannedBytes, min(minHeadroomBytes+s.liveBytes, unusedBytes))
+	headroom = min(headroom, s.allocatedBytesPerSecond*maxCollectionInterval.Seconds())
+	return max(int(100*headroom/max(s.liveBytes, runtimeMinHeapBytes)), minGCPercent)
+}
+
+// tuneCollector sets the heap target after each garbage collection from now on. At time start, the
+// process had allocated startBytes.
+func tuneCollector(start time.Time, startBytes uint64) {
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+		metrics.Read(samples)
+		live, scanned, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		sample := heapSample{float64(live), float64(scanned), float64(allocated-startBytes) / max(time.Since(start), 1).Seconds()}
+		debug.SetGCPercent(sample.computeGCPercent(float64(cacheBytes.Load())))
+		tuneCollector(time.Now(), allocated)
+	}, struct{}{})
+}

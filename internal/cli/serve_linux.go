@@ -73,6 +73,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 				return err
 			}
 			reduceTimerSlack()
+			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)
 		},
 	}
