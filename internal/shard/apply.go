@@ -124,7 +124,9 @@ func (a *application) finish() (err error) {
 		function()
 	}
 	if a.created != nil {
+		r.peakRowCount = 0
 		return r.startRightHalf(a.created)
 	}
+	r.compactIfShrunk()
 	return nil
 }

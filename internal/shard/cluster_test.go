@@ -29,6 +29,7 @@ var (
 	incrementCommand = NewCommand[codec.Empty, counter](Namespace, 1)
 	enqueueCommand   = NewCommand[core.RefID, codec.Empty](Namespace, 2)
 	counterQuery     = NewQuery[codec.Empty, counter](Namespace, 3)
+	deleteCommand    = NewCommand[codec.Empty, counter](Namespace, 4)
 )
 
 func newCounterMachine(deliver func(context.Context, []OutboxRow) []bool) *Machine {
@@ -44,6 +45,11 @@ func newCounterMachine(deliver func(context.Context, []OutboxRow) []bool) *Machi
 		value++
 		tx.Set(row, &value)
 		return value, nil
+	})
+	deleteCommand.Handle(machine, func(tx *Transaction, key Key, _ *codec.Empty) (counter, error) {
+		tx.Delete(Row{Table: counterTable, Key: key})
+		tx.Counters().Rows--
+		return 0, nil
 	})
 	enqueueCommand.Handle(machine, func(tx *Transaction, key Key, id *core.RefID) (codec.Empty, error) {
 		tx.Enqueue(key, *id, id)
@@ -64,7 +70,8 @@ type testCluster struct {
 	disks   map[core.NodeID]*vfs.MemFS
 	stores  map[core.NodeID]*Store
 	// router belongs to a node that has no store and never fails.
-	router *Router
+	router        *Router
+	memTableBytes uint64
 
 	mu           sync.Mutex
 	maps         []*Map
@@ -121,7 +128,7 @@ func (c *testCluster) startNode(node core.NodeID) {
 	logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", uint64(node))
 	onFatal := func(err error) { panic(err) }
 	db, err := database.Open(database.Config{
-		FS: c.disks[node], Directory: "db", CacheBytes: 1 << 20, MemTableBytes: 256 << 10, Logger: logger, OnFatal: onFatal,
+		FS: c.disks[node], Directory: "db", CacheBytes: 1 << 20, MemTableBytes: max(c.memTableBytes, 256<<10), Logger: logger, OnFatal: onFatal,
 	})
 	require.NoError(c, err)
 	c.stores[node], err = Open(Config{

@@ -18,6 +18,10 @@ type Reader struct {
 	descriptor *Descriptor
 	keyBuffer  []byte
 	err        error
+	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.
+	primaryTable   Table
+	tombstoneCount int
+	tombstoneSpan  span
 }
 
 // Descriptor returns the shard's descriptor.
@@ -98,6 +102,7 @@ func (r *Reader) scanSpans(bounds span) iter.Seq2[span, *pebble.Iterator] {
 			return
 		}
 		defer func() { r.recordError(iterator.Close()) }()
+		defer r.recordTombstones(iterator, bounds)
 		seekFirst := func(within span) bool {
 			r.recordError(iterator.Error())
 			if bytes.Compare(within.lower, within.upper) >= 0 {

@@ -56,6 +56,8 @@ type replica struct {
 	peers             map[ReplicaID]*peer
 	tickCount         int
 	quietTickCount    int
+	// peakRowCount is the highest row count since the last split or requested compaction.
+	peakRowCount int64
 	// eagerUntilTick is the last tick on which the replica campaigns without an election timeout.
 	eagerUntilTick int
 	// needsSnapshot is set if the replica cannot apply its next entry (merge.go).

@@ -79,8 +79,11 @@ func (r *replica) runQueries(ctx context.Context, registered *handler, operation
 // part of its range meanwhile, because those rows may have been deleted under the reader.
 func (r *replica) read(visit func(*Reader, *state)) error {
 	before := r.view.Load()
-	reader := &Reader{source: r.store.config.DB, descriptor: &before.state.Descriptor}
+	reader := &Reader{source: r.store.config.DB, descriptor: &before.state.Descriptor, primaryTable: r.machine.PrimaryTable}
 	visit(reader, &before.state)
+	if reader.tombstoneCount >= minTombstoneCount {
+		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)
+	}
 	if r.ctx.Err() != nil || r.view.Load().state.Next != before.state.Next {
 		return fmt.Errorf("%w: shard %s changed during a read", core.ErrUnavailable, r.id)
 	}

@@ -52,6 +52,7 @@ type Store struct {
 	shards        *Map
 	machines      [kindCount]*Machine
 	writer        logWriter
+	compactor     compactor
 	snapshotSlots *semaphore.Weighted
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
@@ -75,7 +76,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
 		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),
-		activated: make(chan struct{}, 1),
+		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[ID]span{}},
 	}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
 	for _, machine := range config.Machines {
@@ -89,6 +90,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s.group.Go(s.runTicker)
+	s.group.Go(s.runCompactions)
 	// Only now may the node report that it has no replica of some shard.
 	s.registerHandlers()
 	return s, nil
