@@ -48,7 +48,7 @@ func (r *replica) execute(ctx context.Context, operations []operation) ([]result
 		}
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.apply != nil || first.changesDescriptor():
-		if submitted := (&submission{operations: operations}); r.submit(ctx, submitted) {
+		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
 			return submitted.results, nil
 		}
 		return nil, nil

@@ -52,6 +52,7 @@ type Store struct {
 	shards        *Map
 	machines      [kindCount]*Machine
 	writer        logWriter
+	limiter       keyLimiter
 	compactor     compactor
 	snapshotSlots *semaphore.Weighted
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
@@ -77,6 +78,7 @@ func Open(config Config) (*Store, error) {
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
 		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),
 		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[ID]span{}},
+		limiter: keyLimiter{semaphores: map[Key]keySemaphore{}},
 	}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
 	for _, machine := range config.Machines {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/database"
+	"github.com/wutong-build/dedupvol/internal/rpc/rpctest"
 )
 
 func TestAcknowledgedCommandsSurvivePowerLoss(t *testing.T) {
@@ -138,5 +141,26 @@ func TestOutboxRetriesUntilDone(t *testing.T) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		require.Equal(c, map[[16]byte]int{id: 2}, c.delivered)
+	})
+}
+
+func TestBurstOnOneKeyDoesNotDelayOthers(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const burstSize = 20 * maxCommandsPerKey
+		c.incrementCounter("other", 1)
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
+		var calls sync.WaitGroup
+		var finishedCount atomic.Int64
+		for range burstSize {
+			calls.Go(func() {
+				_, _ = c.sendIncrement(c.newHeader("hot"))
+				finishedCount.Add(1)
+			})
+		}
+		time.Sleep(time.Microsecond)
+		c.incrementCounter("other", 1)
+		require.LessOrEqual(c, finishedCount.Load(), int64(2*maxCommandsPerKey))
+		calls.Wait()
+		c.requireCounter("hot", burstSize)
 	})
 }

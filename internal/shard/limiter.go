@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// maxCommandsPerKey bounds the requests for one key that a leader has submitted but not applied. Those
+// for other keys would otherwise wait behind thousands of links to one popular file.
+const maxCommandsPerKey = 64
+
+// keyLimiter has a semaphore for each key with a command in progress. It is safe for concurrent use.
+type keyLimiter struct {
+	mu         sync.Mutex
+	semaphores map[Key]keySemaphore
+}
+
+type keySemaphore struct {
+	*semaphore.Weighted
+	userCount int
+}
+
+// addUsers returns the semaphore of key, which exists while its user count is positive.
+func (l *keyLimiter) addUsers(key Key, delta int) *semaphore.Weighted {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	current, exists := l.semaphores[key]
+	if !exists {
+		current.Weighted = semaphore.NewWeighted(maxCommandsPerKey)
+	}
+	if current.userCount += delta; current.userCount > 0 {
+		l.semaphores[key] = current
+	} else {
+		delete(l.semaphores, key)
+	}
+	return current.Weighted
+}
+
+// submitCommands is submit under the limit of the first command's key.
+func (r *replica) submitCommands(ctx context.Context, submitted *submission) bool {
+	key := submitted.operations[0].Key
+	slots := r.store.limiter.addUsers(key, 1)
+	defer r.store.limiter.addUsers(key, -1)
+	if slots.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer slots.Release(1)
+	return r.submit(ctx, submitted)
+}
