@@ -164,3 +164,13 @@ func TestBurstOnOneKeyDoesNotDelayOthers(t *testing.T) {
 		c.requireCounter("hot", burstSize)
 	})
 }
+
+func TestCrashedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.incrementCounter("a", 1)
+		c.crashNode(c.findLeader("a").GetStatus().Leader)
+		start := time.Now()
+		c.incrementCounter("a", 1)
+		require.Less(c, time.Since(start), 450*time.Millisecond, "simulated time")
+	})
+}

@@ -69,9 +69,12 @@ func (r *replica) tick() {
 	if r.recovery.phase == awaitingReports {
 		return
 	}
-	if r.leadership != nil {
+	switch {
+	case r.leadership != nil:
 		r.inspectFollowers()
-	} else if r.leaderID == 0 && r.tickCount%leaderlessSurveyTicks == 0 {
+	case r.leaderID != 0:
+		r.probeSilentLeader()
+	case r.tickCount%leaderlessSurveyTicks == 0:
 		r.startLeaderlessSurvey()
 	}
 	r.raft.Tick()
@@ -80,7 +83,8 @@ func (r *replica) tick() {
 	}
 }
 
-// campaignEagerly elects the first leader of a new shard, whose other replicas may not exist yet.
+// campaignEagerly repeats its pre-vote on every tick, because the other replicas may not exist yet,
+// or not yet have given up on the leader.
 func (r *replica) campaignEagerly() {
 	r.eagerUntilTick = r.tickCount + electionTicks
 	if r.canLead() {
