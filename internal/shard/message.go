@@ -29,6 +29,9 @@ type peer struct {
 	hasSnapshot bool
 	// responsiveUntilTick is one election timeout after the last Raft message from the peer.
 	responsiveUntilTick int
+	// appendEnd and appendCommit are the last entry and the commit index of the last append for the peer.
+	appendEnd    Position
+	appendCommit uint64
 }
 
 func (s *Store) send(messages ...outboundMessage) {
@@ -109,12 +112,25 @@ func (r *replica) dispatch(raftMessage *raftpb.Message, write *logWrite) {
 	case messageType == raftpb.MsgSnap:
 		r.startSnapshot(ReplicaID(raftMessage.GetTo()))
 	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && !r.canLead():
+	case messageType == raftpb.MsgApp && !r.trackAppend(raftMessage):
 	case messageType == raftpb.MsgVote:
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))
 	default:
 		r.store.send(r.encodeMessage(raftMessage))
 	}
+}
+
+// trackAppend reports whether an append must be sent. One that only announces a commit need not be,
+// because the next append or heartbeat does so, unless followers have a descriptor change to apply.
+// Such appends and their responses are half of the messages of a lightly loaded shard.
+func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
+	follower, entryCount := r.getPeer(ReplicaID(raftMessage.GetTo())), uint64(len(raftMessage.GetEntries()))
+	end, commit := Position{Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex() + entryCount}, raftMessage.GetCommit()
+	isNeeded = entryCount > 0 || end != follower.appendEnd || commit == follower.appendCommit ||
+		r.leadership == nil || follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
+	follower.appendEnd, follower.appendCommit = end, commit
+	return isNeeded
 }
 
 func (r *replica) getPeer(id ReplicaID) *peer {

@@ -42,6 +42,8 @@ type leadership struct {
 	proposed  map[uint64][]*submission
 	// changeIndex is the index of the last membership change proposed.
 	changeIndex uint64
+	// resizeIndex is the index of the last split or merge proposed.
+	resizeIndex uint64
 
 	queuedReads  []*submission
 	readRounds   []readRound
@@ -86,6 +88,7 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)
 		case submitted.operations[0].changesDescriptor():
 			r.proposeBatch([]*submission{submitted})
+			r.leadership.resizeIndex = r.leadership.lastIndex
 		default:
 			batch = append(batch, submitted)
 			for index := range submitted.operations {
