@@ -2,12 +2,12 @@
 # Takes the measurements of docs/sizing.md. Each subcommand starts an empty local cluster.
 #
 #   scale.sh storm SECONDS [KILL_SECOND]   5,000 saves of one layer; kills its index leader
-#   scale.sh idle                          start-up time, balance, and the cost of an idle node
+#   scale.sh idle [SHARD_COUNT]            start-up time, balance, and the cost of an idle node
 #   scale.sh pull MIB [READ_COUNT]         5,000 reads of one file; the copies that nodes send to peers
 #   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
 #
-# With NODES=0, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, all of whose nodes must be
+# With NODES=0, idle, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, and measure the nodes
 # in $DEDUPVOL_ENDPOINTS. These two always do:
 #
 #   scale.sh hosts SECONDS                 saves per second and host, while other hosts run `bench`
@@ -17,6 +17,7 @@
 # DATA_ROOT  a directory on the disk to measure
 # BASE_PORT  the first port
 # DEDUPVOL   the binary
+# SETTLE_SECONDS  the wait before idle measures (240), in which the runtime returns unused memory
 #
 # Requires curl, jq and ss.
 set -euo pipefail
@@ -24,12 +25,13 @@ set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 readonly dedupvol=${DEDUPVOL:-$repository/bin/dedupvol} node_count=${NODES:-8} base_port=${BASE_PORT:-15000}
 
+# start_cluster [SERVE_FLAG...]
 start_cluster() {
   ((node_count)) || return 0
   directory=$(mktemp -d "${DATA_ROOT:-$repository/bin}/scale.XXXXXX")
   trap stop_cluster EXIT
   local start=$SECONDS
-  "$dedupvol" cluster up --dir "$directory" --nodes "$node_count" --base-port "$base_port" >/dev/null
+  "$dedupvol" cluster up --dir "$directory" --nodes "$node_count" --base-port "$base_port" -- "$@" >/dev/null
   echo "$node_count nodes ready after $((SECONDS - start)) s"
   . "$directory/env"
   sleep 5 # The balancer spreads the leaders.
@@ -56,15 +58,15 @@ list_metric() { curl -fsS "{$DEDUPVOL_ENDPOINTS}/-/metrics" | awk -v name="$1" '
 list_cpu_seconds() { list_metric process_cpu_seconds_total; }
 print_memory() { list_metric process_resident_memory_bytes | awk '{ print $2 / 2^20 }' | summarize_values 'RSS MiB'; }
 
-# Prints each node's IP address, the bytes sent on its open peer connections, and their count.
+# Prints each local node's process ID, the bytes sent on its open peer connections, and their count.
 list_peer_traffic() {
-  ss -tinHO state established | awk -v first="$base_port" -v count="$node_count" '
+  ss -tinpHO state established | awk -v first="$base_port" -v count="$(tr , '\n' <<<"$DEDUPVOL_ENDPOINTS" | wc -l)" '
     function is_peer_port(port) { return port > first && port < first + 2 * count && (port - first) % 2 }
-    { split($3, source, ":"); split($4, destination, ":") }
+    { split($3, source, ":"); split($4, destination, ":"); split($5, process, ",") }
     (is_peer_port(source[2]) || is_peer_port(destination[2])) && match($0, /bytes_sent:[0-9]+/) {
-      bytes[source[1]] += substr($0, RSTART + 11, RLENGTH - 11); connections[source[1]]++
+      bytes[process[2]] += substr($0, RSTART + 11, RLENGTH - 11); connections[process[2]]++
     }
-    END { for (address in bytes) printf "%s %.0f %d\n", address, bytes[address], connections[address] }'
+    END { for (pid in bytes) printf "%s %.0f %d\n", pid, bytes[pid], connections[pid] }'
 }
 
 # subtract_counters EARLIER DIVISOR prints the scaled increase of each "KEY VALUE" line.
@@ -98,10 +100,22 @@ measure_storm() {
   wait $bench_pid
 }
 
+# create_shards COUNT needs --split-rows 100, and returns when no replica has moved for 20 s.
+create_shards() {
+  local previous current=
+  "$dedupvol" bench --count $(($1 * 30)) --clients 4 --keep fill >/dev/null
+  until [[ $current == "${previous-none}" ]]; do
+    sleep 20
+    previous=$current current=$(call_api /v1/status | jq -c '[.shards[].voters]')
+  done
+  echo "shards balanced after $SECONDS s"
+}
+
 measure_idle() {
-  local cpu traffic seconds=20
-  start_cluster
-  sleep 35 # Connections from the start-up close after 30 s.
+  local cpu traffic seconds=60
+  start_cluster --split-rows 100
+  if (($#)); then create_shards "$1"; fi
+  sleep "${SETTLE_SECONDS:-240}"
   cpu=$(list_cpu_seconds) traffic=$(list_peer_traffic)
   sleep $seconds
   list_cpu_seconds | subtract_counters "$cpu" "${seconds}e-2" | summarize_values '% of a core'
