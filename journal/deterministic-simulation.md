@@ -35,6 +35,13 @@ preempted before it locks a mutex.
 
 A seed costs 0.3 to 0.7 s of CPU, depending on the processor.
 
+## Why 100,000 seeds ran on many machines
+
+Only for CPU time. Each of the two runs took about 14 core-hours at 0.51 s a seed, about 30 together,
+which is 15 hours on a 2-core VM. A seed is one process on one core, and the machines never
+communicated. The runs therefore say nothing about a real network or a large cluster, and one machine
+gives the same results.
+
 ## Wrong guesses about the model
 
 - Pebble's crashable file system can keep a later directory entry and drop an earlier one. Pebble
@@ -67,5 +74,17 @@ They were removed from the list. The reasons come from reading the code.
 | A recovering replica may vote twice in a term | 6 minutes on 8 cores | It needs a rollback between two requests for votes in one term. |
 | A trim keeps the first replicas, verified or not | about 5 minutes on 8 cores | It needs a damaged replica in a list of three. |
 
-The last three are gaps in coverage, not evidence that the code is unnecessary. The fsyncs of cluster
-creation, joining and forced recovery were not mutated.
+The fsyncs of cluster creation, joining and forced recovery were not mutated.
+
+The last three need coincidences that random faults seldom produce, so package tests now construct
+them. Each test failed 10 of 10 runs with its mutation.
+
+| Mutation | Test |
+|---|---|
+| No `flush` in `installSnapshot`, or none in `replica.stop` | `TestSnapshotIsNotDurableBeforeEarlierWrites` |
+| `admitMessage` ignores `abstainTerm` | `TestOldDiskDoesNotVoteTwiceInOneTerm` |
+| `executeStep` lists the first replicas in place of `plan.keep` | `TestTrimKeepsOnlyVerifiedReplicas` |
+
+The first test uses a marker key as the unsynced write, not a split. By the code, the `flush` in
+`installSnapshot` and the fsync of a replica's removal cover for each other, which would explain why
+no seed caught the removal of either.

@@ -41,3 +41,16 @@ kept no history, so the cause is unknown; the harness now logs it.
   adapts: 1,977 against 1,191 in the soak.
 - The race of the last delete with a link adapted its delay by a factor. The full-size run with 64
   workers then did not finish in 4 minutes. It now moves by a constant step.
+
+### Second reading
+
+A model that had not written these corrections compared each with what it replaced. The first three
+predate the harness's first commit, so their originals are known only from the list above.
+
+| Correction | As strict? | Action |
+|---|---|---|
+| `NoSuchUpload` is a refusal | No. The code accepted every 404 of a put or an S3 delete, from any front end and under any fault, so a lost multipart upload would have passed. | Only that error code is a refusal, and it fails a run in which no clock was shifted. |
+| Two disks in place of `du` | Stricter across nodes, but it missed a second copy on one disk, which `du` would count. It was also right to fail in CI: see [residual-garbage.md](residual-garbage.md). | Each of the two disks must hold exactly one copy. |
+| The adaptive delay of the layer delete | Yes. It changes no assertion and reaches both orders. The counts of the two orders are logged, not asserted. | None |
+| The constant step of the link delay (362d22a) | Yes. The race count and all assertions are unchanged, including that both orders occur. | None |
+| A fixed order of the claim holder's failures (362d22a, not listed above) | Yes. All five cases and their assertions remain, and a leader move can no longer end a stalled claim for them. | None |

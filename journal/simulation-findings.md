@@ -20,8 +20,7 @@ considered. It narrows the window but leaves it open, because a restarted, remov
 finish its handshake and vote.
 
 Reading the code for the dropped repair showed a related gap that no seed had hit: a delayed `Commit`
-can list a blob after an old disk has finished its audit. A second audit now follows 3 minutes after
-each start.
+can list a blob after an old disk has finished its audit. See [late-commits.md](late-commits.md).
 
 ## The run of 100,000 seeds
 
