@@ -18,8 +18,17 @@ generate:
 
 .PHONY: test
 test:
-	go test ./...
-	$(MAKE) simulate
+	$(MAKE) --jobs=1 test-unit test-processes simulate
+
+# UNIT_FLAGS=-race requires a C compiler.
+.PHONY: test-unit
+test-unit:
+	go test $(UNIT_FLAGS) ./client/... ./cmd/... ./internal/...
+
+# One package at a time, because each has a test that must not compete for the CPU.
+.PHONY: test-processes
+test-processes:
+	go test -p 1 -timeout 20m ./test/...
 
 # Requires Node.js, and Chromium on PATH or in $CHROMIUM.
 .PHONY: test-browser
