@@ -118,8 +118,10 @@ func TestTrailerKeepsAttributesWithinLimit(t *testing.T) {
 	checksum, largest := encodeSHA256([]byte("abc")), strings.Repeat("x", 7<<10-len(name))
 	// The base64 decoder skips carriage returns.
 	body := "3\r\nabc\r\n0\r\nx-amz-checksum-sha256:" + checksum[:4] + strings.Repeat("\r", 3000) + checksum[4:] + "\r\n"
-	headers := []string{"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer", "x-amz-checksum-sha256",
-		"X-Amz-Checksum-Crc32", "NSRBwg==", "Content-MD5", encodeMD5([]byte("abc")), name, largest}
+	headers := []string{
+		"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer", "x-amz-checksum-sha256",
+		"X-Amz-Checksum-Crc32", "NSRBwg==", "Content-MD5", encodeMD5([]byte("abc")), name, largest,
+	}
 	f.requireRefusal("MetadataTooLarge", http.MethodPut, "/artifacts/key", body, append(headers, name, largest+"x")...)
 	f.requireRefusal("InvalidRequest", http.MethodPut, "/artifacts/key", body+"x-amz-meta-late:1\r\n", headers...)
 	f.requireRefusal("NotImplemented", http.MethodPut, "/artifacts/key", "0\r\nx-amz-meta-late:1\r\n", append(headers, "X-Amz-Trailer", "x-amz-meta-late")...)
