@@ -38,5 +38,28 @@ A multipart upload whose parts all had `Content-MD5` gets S3's `MD5-N` form, fro
 - The namespace evaluates preconditions on fingerprints. A condition that may hold an MD5 costs one
   more read, which translates it. Both hashes name the same bytes, so the translation has no race.
 - A body with `Content-MD5` is never skipped, because an unverified MD5 must not become an ETag.
-- rclone has no hash for an object that awscli uploaded, and says so. `rclone check --download`
-  compares those. `scripts/test-s3-clients` covers both cases.
+
+## rclone and objects without an MD5
+
+The first version left rclone without a hash for objects that other tools had saved, and documented
+that. This was a mistake. With rclone 1.73.3, a natively saved file and a local change of the same size:
+
+| Command | Result | Cause, in rclone's `fs/operations` |
+|---|---|---|
+| `rclone sync` | Right | Different times and no hash count as different. |
+| `rclone sync --checksum` | The change is missed, silently | No hash counts as equal. |
+| `rclone check` | "0 differences found", "1 hashes could not be checked", exit status 0 | The same. |
+
+The last is a wrong result with default settings. If an ETag is not 32 hexadecimal digits, rclone
+sends HeadObject and reads `x-amz-meta-md5chksum`, so the MD5 can be supplied at that point.
+
+| Option | Result |
+|---|---|
+| Cut the SHA-256 to 32 digits | rclone would take it for an MD5, and report every file as different. Not built. |
+| Compute the MD5 in every HeadObject | awscli sends one before each download, which would then read the object twice. Not built. |
+| Store the computed MD5 in the object's link | A read would change the modification time, and so postpone retention. Not built. |
+| **Compute it for rclone's `User-Agent` only, and cache it by fingerprint in a hidden file** | Chosen. Saves and other clients pay nothing. |
+
+`rclone md5sum` of 256 MiB took 1.8 s at first and 0.2 s from the cache, once each on a busy 2-core VM.
+The cost is that rclone sends the same request to learn a modification time, so a first `rclone sync`
+or `rclone lsl` can read all of those objects. The limit of 5 GiB keeps one request at about 9 s of MD5.
