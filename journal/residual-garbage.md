@@ -35,3 +35,4 @@ P5's 10 minutes. One with many full segments needs 5 minutes for each, and meanw
 bound its garbage.
 
 `TestGarbageBelowThresholdsIsCompactedAtLimitedRate` checks both the removal and the rate.
+The fault test then passed 16 of 16 runs, again four at a time on a busy machine.
