@@ -31,7 +31,7 @@ jobs, at a load average of 10 to 21. The three changes were timed only together.
 | tmpfs | after | 3.3, 3.0, 2.7 | 1.4, 1.2, 1.1 |
 
 On the whole tree at a load average of 27, noise hid the gain: 41, 40 and 22 s before; 41, 20 and 21 s
-after. The 32-core figure was not measured again.
+after.
 
 ## The fsync stays
 
@@ -50,5 +50,18 @@ busy VM, whose ext4 has no journal:
 
 `syncfs` had the best safe run and the worst: it also waits for the dirty pages of other processes,
 of which a build agent has many. It exists only on Linux. The other options gained too little for
-their open files and code. In the command itself, `-j 64` took 4.3, 3.2 and 4.0 s and `-j 256` took
-4.9, 3.2 and 4.1 s, so the default stays 16. A machine with idle cores may gain more from them.
+their open files and code.
+
+## Concurrency
+
+On the busy VM, `-j 64` took 4.3, 3.2 and 4.0 s and `-j 256` took 4.9, 3.2 and 4.1 s, which suggested
+that concurrency did not matter. That was wrong: the CPU was the limit there. The whole tree on a
+32-core VM, after the change above, one run each:
+
+| `-j 16` | `-j 64` | `-j 256` | `-j 16` to tmpfs |
+|---|---|---|---|
+| 4.1 s | **2.1 s** | 1.5 s | 1.8 s |
+
+With idle cores, fewer system calls gain little, and overlapping the waits gains most. The default is
+64. At 256, eight agents could take all of a node's 2,048 transfers. Files above 1 MiB stay at 16,
+because each needs over 2 MiB of buffers in the client.

@@ -16,11 +16,18 @@ import (
 	"syscall"
 
 	"github.com/urfave/cli/v3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/client"
 )
 
-const maxSymlinkSize = 4096
+const (
+	maxSymlinkSize = 4096
+	// A file of up to maxSmallFileSize mostly waits for its fsync, so smallFileFactor times as many are
+	// read at once as of larger ones, which need buffers on both ends (journal/recursive-get.md).
+	maxSmallFileSize = 1 << 20
+	smallFileFactor  = 4
+)
 
 type copyBuffer [256 << 10]byte
 
@@ -30,7 +37,7 @@ func newGetCommand() *cli.Command {
 	return &cli.Command{
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
 		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
-		Flags:       newTransferFlags("read everything under PATH/ into the directory LOCAL"),
+		Flags:       newTransferFlags("read everything under PATH/ into the directory LOCAL", smallFileFactor*defaultParallelism),
 		Before:      requireArguments, Action: withSourcePath(runGet),
 	}
 }
@@ -102,6 +109,7 @@ func getTree(ctx context.Context, command *cli.Command, worker transferWorker, p
 	}
 	defer root.Close()
 	tree := treeWriter{directories: directoryCache{root: root, entries: map[string]*cachedDirectory{}}, prefix: prefix, symlinks: map[string]string{}}
+	tree.largeFileSlots = semaphore.NewWeighted(int64(max(defaultParallelism, command.Int("parallel")/smallFileFactor)))
 	if err := runTransfers(ctx, command, worker, worker.progress.expectFiles(listTree(ctx, worker.remote, prefix)), tree.writeEntry); err != nil {
 		return err
 	}
@@ -114,9 +122,10 @@ func getTree(ctx context.Context, command *cli.Command, worker transferWorker, p
 }
 
 type treeWriter struct {
-	directories directoryCache
-	prefix      string
-	mutex       sync.Mutex
+	directories    directoryCache
+	largeFileSlots *semaphore.Weighted
+	prefix         string
+	mutex          sync.Mutex
 	// symlinks maps local names to targets.
 	symlinks map[string]string
 }
@@ -133,6 +142,11 @@ func (t *treeWriter) writeEntry(ctx context.Context, worker *transferWorker, fil
 		return fmt.Errorf("get %q: %q is not a valid name inside the target directory", file.Path, relativePath)
 	case isDirectoryMarker:
 		return t.directories.root.MkdirAll(name, 0o777)
+	case file.Size > maxSmallFileSize:
+		if err := t.largeFileSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer t.largeFileSlots.Release(1)
 	}
 	return t.directories.useDirectory(filepath.Dir(name), func(directory *os.Root) error {
 		reader, err := worker.remote.Get(ctx, file.Path, nil)

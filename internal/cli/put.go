@@ -31,7 +31,7 @@ func newPutCommand() *cli.Command {
 	return &cli.Command{
 		Name: "put", Usage: "save a file or a directory tree", ArgsUsage: "LOCAL PATH",
 		Description: `LOCAL "-" is standard input. A PATH that ends in "/" gets the name of LOCAL appended.`,
-		Flags: append(newTransferFlags("save the contents of the directory LOCAL under PATH/"),
+		Flags: append(newTransferFlags("save the contents of the directory LOCAL under PATH/", defaultParallelism),
 			&cli.StringFlag{Name: "content-type", Usage: "the media `TYPE` that reads return"},
 			&cli.StringMapFlag{Name: "metadata", Usage: "store `NAME=VALUE` with each file"},
 			&cli.BoolFlag{Name: "if-absent", Usage: "fail instead of overwriting a path"},

@@ -12,7 +12,7 @@ import (
 func newRemoveCommand() *cli.Command {
 	return &cli.Command{
 		Name: "rm", Usage: "delete a file or a directory tree", ArgsUsage: "PATH",
-		Flags:  newTransferFlags("also delete everything under PATH/"),
+		Flags:  newTransferFlags("also delete everything under PATH/", defaultParallelism),
 		Before: requireArguments, Action: withSourcePath(runRemove),
 	}
 }

@@ -13,17 +13,20 @@ import (
 	"github.com/wutong-build/dedupvol/client"
 )
 
-const maxParallelism = 1024
+const (
+	defaultParallelism = 16
+	maxParallelism     = 1024
+)
 
 func newRecursiveFlag(usage string) cli.Flag {
 	return &cli.BoolFlag{Name: "recursive", Aliases: []string{"r"}, Usage: usage}
 }
 
-func newTransferFlags(recursiveUsage string) []cli.Flag {
+func newTransferFlags(recursiveUsage string, parallelism int) []cli.Flag {
 	return []cli.Flag{
 		newRecursiveFlag(recursiveUsage),
 		&cli.BoolFlag{Name: "quiet", Aliases: []string{"q"}, Usage: "print no progress and no summary"},
-		&cli.IntFlag{Name: "parallel", Aliases: []string{"j"}, Value: 16, Usage: "send up to `N` requests at once", Validator: func(count int) error {
+		&cli.IntFlag{Name: "parallel", Aliases: []string{"j"}, Value: parallelism, Usage: "send up to `N` requests at once", Validator: func(count int) error {
 			if count < 1 || count > maxParallelism {
 				return fmt.Errorf("%d is not between 1 and %d", count, maxParallelism)
 			}
