@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -63,7 +62,7 @@ func New(config Config) (*Client, error) {
 		// HTTP/1.1 only: on HTTP/2, small saves would queue behind large ones in one connection.
 		transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
-			DialContext:           (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+			DialContext:           dialEndpoint,
 			TLSClientConfig:       config.TLS,
 			TLSHandshakeTimeout:   10 * time.Second,
 			ExpectContinueTimeout: time.Hour, // The server delays "100 Continue" while it waits on a claim.

@@ -7,36 +7,59 @@ import (
 	"sync"
 )
 
-const hashBlockSize = 1 << 20
+const (
+	blockSize = 1 << 20
+	// inlineHashSize keeps most transfers from needing blocks at all.
+	inlineHashSize = 8 << 20
+)
 
-// hasher computes a SHA-256. After the first hashBlockSize bytes it hashes one block in the
+// blockPool spares concurrent large transfers the garbage collections that would stall small ones.
+var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+
+// hasher computes a SHA-256. After the first inlineHashSize bytes it hashes one block in the
 // background while its caller reads the next. It needs no Close.
 type hasher struct {
 	digest    hash.Hash
 	byteCount int64
-	// filling collects the next block, and hashing belongs to the goroutine in background.
-	filling, hashing []byte
-	background       sync.WaitGroup
+	// block, if not nil, collects the next blockLength bytes.
+	block       *[blockSize]byte
+	blockLength int
+	background  sync.WaitGroup
 }
 
 func newHasher() *hasher { return &hasher{digest: sha256.New()} }
 
 func (h *hasher) Write(data []byte) (int, error) {
-	if h.byteCount += int64(len(data)); h.byteCount <= hashBlockSize {
+	if h.byteCount += int64(len(data)); h.byteCount <= inlineHashSize {
 		return h.digest.Write(data)
 	}
-	if h.filling = append(h.filling, data...); len(h.filling) >= hashBlockSize {
-		h.background.Wait()
-		h.filling, h.hashing = h.hashing[:0], h.filling
-		h.background.Go(func() { h.digest.Write(h.hashing) })
+	for rest := data; len(rest) > 0; {
+		if h.block == nil {
+			h.block = blockPool.Get().(*[blockSize]byte)
+		}
+		count := copy(h.block[h.blockLength:], rest)
+		if rest, h.blockLength = rest[count:], h.blockLength+count; h.blockLength == blockSize {
+			h.submitBlock()
+		}
 	}
 	return len(data), nil
 }
 
+func (h *hasher) submitBlock() {
+	block, length := h.block, h.blockLength
+	h.block, h.blockLength = nil, 0
+	h.background.Wait()
+	h.background.Go(func() {
+		h.digest.Write(block[:length])
+		blockPool.Put(block)
+	})
+}
+
 // formatSum returns the hash of all bytes written, in hexadecimal.
 func (h *hasher) formatSum() string {
+	if h.block != nil {
+		h.submitBlock()
+	}
 	h.background.Wait()
-	h.digest.Write(h.filling)
-	h.filling = nil
 	return hex.EncodeToString(h.digest.Sum(nil))
 }

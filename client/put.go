@@ -83,7 +83,7 @@ func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) 
 	if size > maxBufferedSize {
 		b.section, b.size = section, size
 		if b.sha256 == "" {
-			_, err = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(source, size), make([]byte, 256<<10))
+			_, err = copyBulk(io.Discard, io.LimitReader(source, size))
 		}
 		return err
 	}

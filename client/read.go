@@ -73,6 +73,9 @@ type Reader struct {
 	// hash is nil for a range.
 	hash *hasher
 	err  error
+	// ahead is nil for a short read. Its goroutine owns the fields above, and cancel interrupts it.
+	ahead  *readahead
+	cancel context.CancelFunc
 }
 
 // Get opens the file at path. If the bytes of a whole file differ from its SHA-256, the last Read
@@ -84,9 +87,11 @@ func (c *Client) Get(ctx context.Context, path string, options *ReadOptions) (*R
 	if options.Offset < 0 || options.Length < 0 {
 		return nil, wrapError("get", path, fmt.Errorf("offset %d or length %d is negative", options.Offset, options.Length))
 	}
-	r := &Reader{client: c, ctx: ctx, offset: options.Offset}
+	ctx, cancel := context.WithCancel(ctx)
+	r := &Reader{client: c, ctx: ctx, cancel: cancel, offset: options.Offset}
 	var err error
 	if r.File, r.stream, err = c.openStream(ctx, path, *options); err != nil {
+		cancel()
 		return nil, wrapError("get", path, err)
 	}
 	if r.end = r.Size; options.Length > 0 {
@@ -95,10 +100,20 @@ func (c *Client) Get(ctx context.Context, path string, options *ReadOptions) (*R
 	if r.end-r.offset == r.Size {
 		r.hash = newHasher()
 	}
+	if r.end-r.offset >= minReadaheadLength {
+		r.ahead = startReadahead(r.readVerified)
+	}
 	return r, nil
 }
 
 func (r *Reader) Read(buffer []byte) (int, error) {
+	if r.ahead != nil {
+		return r.ahead.Read(buffer)
+	}
+	return r.readVerified(buffer)
+}
+
+func (r *Reader) readVerified(buffer []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
 	}
@@ -140,7 +155,12 @@ func (r *Reader) readResuming(buffer []byte) (int, error) {
 
 // Close releases the connection.
 func (r *Reader) Close() error {
-	r.err = os.ErrClosed
+	defer r.cancel()
+	if r.ahead != nil {
+		r.cancel()
+		r.ahead.background.Wait()
+	}
+	r.ahead, r.err = nil, os.ErrClosed
 	r.stream.close()
 	return nil
 }
