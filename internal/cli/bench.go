@@ -67,6 +67,7 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		Clients: command.Int("clients"), Count: command.Int("count"), Size: size, Duration: command.Duration("duration"),
 		Rate: command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"), KeepsFiles: command.Bool("keep"),
 	}
+	growDescriptorTable()
 	store, err := openBenchStore(ctx, command)
 	if err != nil {
 		return err

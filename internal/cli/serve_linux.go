@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -73,16 +72,11 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 				return err
 			}
 			reduceTimerSlack()
+			growDescriptorTable()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)
 		},
 	}
-}
-
-// reduceTimerSlack keeps the kernel from stretching the Go scheduler's 3 µs sleeps by 50 µs, which
-// it otherwise adds to many goroutine hand-offs of a save. A failure costs only that time.
-func reduceTimerSlack() {
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0)
 }
 
 // completeServerConfig reads the configuration file, and converts the flags that have no destination.

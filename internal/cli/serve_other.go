@@ -8,3 +8,5 @@ import "github.com/urfave/cli/v3"
 func newServerCommands() []*cli.Command { return nil }
 
 func newPeerTokenCommands() []*cli.Command { return nil }
+
+func growDescriptorTable() {}
