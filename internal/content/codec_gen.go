@@ -632,8 +632,8 @@ func (z *putResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
 	// array header, size 2
@@ -650,6 +650,7 @@ func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendBool(o, z.IsNew)
 	return
 }
 
@@ -732,6 +733,14 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsNew, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNew")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -746,7 +755,7 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

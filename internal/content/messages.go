@@ -59,7 +59,7 @@ type commandKind uint8
 
 const (
 	commandPing   commandKind = iota
-	commandAppend             // has Checkpoint; a data frame follows; there is no response
+	commandAppend             // has Checkpoint and IsNew; a data frame follows; there is no response
 	commandPull               // has Source
 	commandSeal               // has Key and Size
 )
@@ -70,6 +70,8 @@ type uploadCommand struct {
 	Source     pullSource
 	Key        blob.Key
 	Size       int64
+	// IsNew means that the upload is expected to be sealed.
+	IsNew bool
 }
 
 type blockRequest struct {

@@ -10,8 +10,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// readaheadBlockCount blocks of one read are fetched and verified concurrently.
-const readaheadBlockCount = 6
+// The blocks that one read fetches and verifies concurrently are its share of readaheadBudget.
+const (
+	readaheadBudget   = 48
+	minReadaheadDepth = 4
+	maxReadaheadDepth = 16
+)
 
 // Open returns the verified bytes [offset, offset+length) of content; the result is also an
 // io.WriterTo. It returns once the first block is verified, and the read then survives a deletion.
@@ -107,6 +111,7 @@ type blockFetchFunc func(ctx context.Context, index int64) (*buffer, error)
 type blockIterator struct {
 	ctx        context.Context
 	fetchBlock blockFetchFunc
+	service    *Service
 	// The blocks before nextIndex are returned or in flight.
 	nextIndex, endIndex int64
 	inFlight            []chan outcome[*buffer]
@@ -115,7 +120,7 @@ type blockIterator struct {
 }
 
 func openBlockIterator(ctx context.Context, f *fetcher, fetchBlock blockFetchFunc, firstIndex, endIndex int64) (*blockIterator, error) {
-	iterator := &blockIterator{ctx: ctx, fetchBlock: fetchBlock, nextIndex: firstIndex, endIndex: endIndex}
+	iterator := &blockIterator{ctx: ctx, fetchBlock: fetchBlock, service: f.service, nextIndex: firstIndex, endIndex: endIndex}
 	if endIndex-firstIndex == 1 {
 		return iterator, nil
 	}
@@ -124,7 +129,12 @@ func openBlockIterator(ctx context.Context, f *fetcher, fetchBlock blockFetchFun
 		return nil, err
 	}
 	ctx, cancel := f.service.group.BindContext(ctx)
-	iterator.ctx, iterator.release = ctx, func() { cancel(); unpin() }
+	f.service.readaheadCount.Add(1)
+	iterator.ctx, iterator.release = ctx, func() {
+		cancel()
+		unpin()
+		f.service.readaheadCount.Add(-1)
+	}
 	return iterator, nil
 }
 
@@ -136,6 +146,7 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 	if i.release == nil {
 		fetched.result, fetched.err = i.fetchBlock(i.ctx, i.nextIndex)
 	} else {
+		i.service.bulk.waitForTurn(i.ctx)
 		i.startReadahead()
 		fetched, i.inFlight = <-i.inFlight[0], i.inFlight[1:]
 	}
@@ -147,7 +158,8 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 }
 
 func (i *blockIterator) startReadahead() {
-	for ; len(i.inFlight) < readaheadBlockCount && i.nextIndex < i.endIndex; i.nextIndex++ {
+	depth := min(max(readaheadBudget/int(i.service.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
+	for ; len(i.inFlight) < depth && i.nextIndex < i.endIndex; i.nextIndex++ {
 		index, fetched := i.nextIndex, make(chan outcome[*buffer], 1)
 		i.inFlight = append(i.inFlight, fetched)
 		go func() {

@@ -36,24 +36,42 @@ func (s *Service) serveUpload(ctx context.Context, request *uploadRequest, strea
 		return err
 	}
 	defer s.closeWriter(writer)
-	for err == nil {
-		stream.extendDeadline()
-		err = s.serveOperation(ctx, writer, stream)
-	}
-	return err
-}
-
-func (s *Service) serveOperation(ctx context.Context, writer *blob.Writer, stream serverStream) (err error) {
-	var op operation
-	if err := stream.ReceiveMessage(&op.command); err != nil {
-		return err
-	}
-	if op.command.Kind == commandAppend {
-		if op.block, err = receiveBuffer(stream.Stream, s.store.BlockSize()); err != nil {
+	// The next blocks are received and decrypted while this goroutine waits for the disk.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	operations := make(chan operation, 1)
+	go func() {
+		defer close(operations)
+		for ctx.Err() == nil {
+			op, err := s.receiveOperation(stream)
+			if err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case operations <- op:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for op := range operations {
+		if err := s.serveOperation(ctx, writer, stream, op); err != nil {
 			return err
 		}
-		defer op.block.release()
 	}
+	return context.Cause(ctx)
+}
+
+func (s *Service) receiveOperation(stream serverStream) (op operation, err error) {
+	if err = stream.ReceiveMessage(&op.command); err == nil && op.command.Kind == commandAppend {
+		op.block, err = receiveBuffer(stream.Stream, s.store.BlockSize())
+	}
+	return op, err
+}
+
+func (s *Service) serveOperation(ctx context.Context, writer *blob.Writer, stream serverStream, op operation) error {
+	defer op.block.release()
+	defer stream.extendDeadline()
 	epoch, err := s.executeOperation(ctx, writer, &op, func() error {
 		stream.extendDeadline()
 		return stream.SendMessage(&uploadResponse{IsPartial: true})
@@ -69,6 +87,9 @@ func (s *Service) executeOperation(ctx context.Context, writer *blob.Writer, op 
 	case commandPing:
 		return 0, nil
 	case commandAppend:
+		if command.IsNew {
+			writer.BypassPageCache()
+		}
 		return 0, writer.AppendBlock(op.block.data, command.Checkpoint)
 	case commandSeal:
 		if err := writer.FlushBlocks(reportProgress); err != nil {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -62,10 +63,13 @@ type Service struct {
 	cache         *blockCache
 	redirector    *redirector
 	probes        probeQueues
+	bulk          bulkGate
 	repairLimiter *rate.Limiter
 	sealLatency   latencyEstimator
 	readLatency   latencyEstimator
 	group         *core.Group // has a member for each use of store
+	// readaheadCount is the number of open reads of several blocks.
+	readaheadCount atomic.Int64
 }
 
 // New returns a Service and registers its handlers on config.Endpoint.
@@ -80,6 +84,7 @@ func New(config Config) *Service {
 		cache:         newBlockCache(config.CacheBytes),
 		redirector:    newRedirector(),
 		probes:        probeQueues{queues: map[core.NodeID][]probeWaiter{}},
+		bulk:          bulkGate{turn: make(chan struct{}, 1)},
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize()),
 	}
 	s.placement = &placement{self: s.self, members: config.Members, peers: s.peers}

@@ -21,6 +21,7 @@ type Upload struct {
 	service     *Service
 	fingerprint core.Fingerprint
 	size        int64
+	isNew       bool
 	// A small body is in memory, and a large one in sessions.
 	memory   *buffer
 	sessions []*session
@@ -31,11 +32,20 @@ func (s *Service) isSmall(size int64) bool { return size <= int64(s.store.SmallL
 // Stage reads body to io.EOF and hashes it. size is its length, or core.UnknownSize. A small body
 // stays in memory; a large one streams to two hosts, unsealed. The caller must close the Upload.
 func (s *Service) Stage(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
+	return s.stageBody(ctx, &Upload{service: s}, body, size)
+}
+
+// StageNew is Stage for a body that the index was just seen to lack. A large one goes straight to
+// the disks, whereas Stage hopes to discard a duplicate in the page cache.
+func (s *Service) StageNew(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
+	return s.stageBody(ctx, &Upload{service: s, isNew: true}, body, size)
+}
+
+func (s *Service) stageBody(ctx context.Context, upload *Upload, body io.Reader, size int64) (*Upload, error) {
 	source := &bodyReader{body: body, declaredSize: size, blockSize: s.store.BlockSize()}
 	if err := source.checkSize(); err != nil {
 		return nil, err
 	}
-	upload := &Upload{service: s}
 	var first *buffer
 	var err error
 	if s.isSmall(size) { // includes core.UnknownSize
@@ -95,6 +105,7 @@ func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buff
 	// net/http cancels ctx before a failed read of a body returns, so readErr may not be its cause.
 	var readErr error
 	for !source.isAtEnd && ctx.Err() == nil {
+		u.service.bulk.waitForTurn(ctx)
 		if block, err := source.readBlock(); err != nil {
 			readErr = err
 			cancel(err)
@@ -116,7 +127,7 @@ func (u *Upload) appendBlock(ctx context.Context, block *buffer, end blob.Checkp
 	for index := 0; index < len(u.sessions); {
 		target := u.sessions[index]
 		select {
-		case target.queue <- operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end}, block: block.retain()}:
+		case target.queue <- operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, IsNew: u.isNew}, block: block.retain()}:
 			index++
 		case <-ctx.Done():
 			return ctx.Err()

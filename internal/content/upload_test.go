@@ -36,6 +36,15 @@ func TestUploadSizes(t *testing.T) {
 	})
 }
 
+func TestStageNewSealsTwoReplicas(t *testing.T) {
+	runWithEachSize(t, 2, func(t *testing.T, c *testCluster, data []byte) {
+		upload, err := c.nodes[0].StageNew(t.Context(), bytes.NewReader(data), int64(len(data)))
+		require.NoError(t, err)
+		defer upload.Close()
+		require.NoError(t, c.nodes[1].verifyRead(c.sealUpload(upload, data)))
+	})
+}
+
 func TestRejectedBodyLeavesNoBytes(t *testing.T) {
 	runWithEachSize(t, 2, func(t *testing.T, c *testCluster, data []byte) {
 		size := int64(len(data))

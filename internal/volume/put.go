@@ -15,7 +15,7 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 		return SaveResult{}, err
 	}
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
-	if request.MaySkipBody && !request.Fingerprint.IsZero() {
+	if request.isDigestFirst() {
 		if result, err := v.linkOrClaim(ctx, &request.Target, request.Size, claim); !errors.Is(err, core.ErrContentMissing) {
 			return result, err
 		}
@@ -25,6 +25,9 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	}
 	return v.uploadClaimed(ctx, &request, claim)
 }
+
+// isDigestFirst reports whether the body is read only after its declared hash has missed the index.
+func (r *PutRequest) isDigestFirst() bool { return r.MaySkipBody && !r.Fingerprint.IsZero() }
 
 // uploadClaimed saves the body of request and keeps claim alive meanwhile, if it has a fingerprint.
 func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim index.Claim) (result SaveResult, err error) {
@@ -37,7 +40,11 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 		defer func() { renewer.stop(ctx, err != nil) }()
 		request.Body = renewer
 	}
-	upload, err := v.config.Content.Stage(ctx, request.Body, request.Size)
+	stage := v.config.Content.Stage
+	if request.isDigestFirst() {
+		stage = v.config.Content.StageNew
+	}
+	upload, err := stage(ctx, request.Body, request.Size)
 	if err != nil {
 		return SaveResult{}, err
 	}

@@ -49,6 +49,7 @@ func retryFenced(attempt func() error) error {
 }
 
 func (s *save) run(ctx context.Context) (SaveResult, error) {
+	defer s.config.Content.PrioritizeSave(s.upload)()
 	result := SaveResult{Deduplicated: s.content.Size > 0}
 	err := retryFenced(func() (err error) {
 		s.sealed = nil
