@@ -11,7 +11,7 @@ PATH=$repository/bin:$PATH
 unset DEDUPVOL_TOKEN_FILE
 trap 'dedupvol cluster down --dir "$directory" >/dev/null && rm -rf "$directory"' EXIT
 
-measure_disk_bytes() { { du --summarize --block-size=1 "$directory" 2>/dev/null || true; } | cut -f1; }
+measure_disk_bytes() { { du --summarize --block-size=1 "$@" "$directory" 2>/dev/null || true; } | cut -f1; }
 
 # print_ratio LABEL: waits for convergence and for the end of compaction.
 print_ratio() {
@@ -25,13 +25,15 @@ print_ratio() {
     sleep 4
   done
   dedupvol status --json | jq --raw-output --arg name "$1" --argjson disk "$disk_bytes" \
-    '"\($name): \(.file_count) files, \(.distinct_bytes) distinct, \(.physical_bytes) physical, \($disk) on disk, ratio \($disk / .distinct_bytes)"'
+    --argjson data "$(measure_disk_bytes --exclude='*.log')" \
+    '"\($name): \(.file_count) files, \(.distinct_bytes) distinct, \(.physical_bytes) physical, \($disk) on disk, " +
+     "ratio \($disk / .distinct_bytes), without write-ahead logs \($data / .distinct_bytes)"'
 }
 
 dedupvol cluster up --dir "$directory" --base-port "${BASE_PORT:-11600}" -- --reclaim-delay 0s >/dev/null
 # shellcheck source=/dev/null
 source "$directory/env"
-dedupvol bench --keep --count "${1:-340000}" mixed-capacity >/dev/null
+dedupvol bench --keep --count "${1:-440000}" mixed-capacity >/dev/null
 print_ratio saved
 dedupvol ls -r --json bench/ | jq --raw-output .path | awk 'rand() < 0.9' | xargs --max-procs "$(nproc)" --max-args 1 dedupvol rm >/dev/null
 print_ratio '90% deleted'
