@@ -8,7 +8,7 @@ const (
 	maxPaddingBytes = 512 << 10
 )
 
-// paddingFS writes zeros ahead of the end of each new write-ahead log. An fdatasync that only
+// paddingFS writes zeros ahead of the end of each write-ahead log. An fdatasync that only
 // overwrites allocated blocks writes no file system metadata. Pebble gets the same effect by
 // recycling logs, but only after several memtables have filled. Recovery stops at the zeros.
 type paddingFS struct{ vfs.FS }
@@ -19,6 +19,19 @@ func (p paddingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return file, err
 	}
 	return &paddedFile{File: file}, nil
+}
+
+// ReuseForWrite pads too, because a recycled log may be much shorter than its successor.
+func (p paddingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	info, err := p.Stat(oldName)
+	if err != nil {
+		return nil, err
+	}
+	file, err := p.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	return &paddedFile{File: file, paddedSize: info.Size()}, nil
 }
 
 func (p paddingFS) Unwrap() vfs.FS { return p.FS }
