@@ -22,6 +22,19 @@ first include the changes kept in [small-save-latency.md](small-save-latency.md)
 The bound helps when the disk is contended, and changes nothing at 300 MB/s, which this disk keeps up
 with. Early direct I/O writes duplicates that would have been discarded in the page cache.
 
+## Direct writes of content that is known to be new
+
+Under 450 MB/s of uploads, a third of the nodes' CPU time went to zeroing fresh page cache. When a declared hash
+has missed the index, the upload is no duplicate, so the page cache gains it nothing.
+
+| Three alternating rounds | p99 of small duplicates, ms | Of small new files | Median 32 MiB upload, ms |
+|---|---|---|---|
+| Buffered | 170; 498; 14 | 172; 580; 19 | 161; 5,738; 103 |
+| Direct (kept) | 19; 30; 19 | 29; 44; 22 | 84; 86; 84 |
+
+Two of six further direct runs had 187 and 393 ms. In both, the uploads themselves fell behind, so the
+VM's disk probably had less than its usual bandwidth. Uploads without a declared hash stay buffered.
+
 ## Direct reads
 
 We guessed that page cache misses limited a large read. Reading with O_DIRECT (commit bc5ee8e, removed

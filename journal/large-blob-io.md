@@ -39,4 +39,5 @@ replicas on one disk, loopback TLS, at a load average of 5 to 11:
 | Kernel CPU in s, for the save and two reads | 11.7, 10.2, 11.3 | 5.1, 5.5, 5.9 |
 
 The cost is that the first read of a long file comes from the disk. Builds wait for saves, so saves
-take priority. Not tried: direct writes from the first block when a declared hash has missed the index.
+take priority. An upload whose declared hash has missed the index is written directly from its first
+block; see [bulk-interference.md](bulk-interference.md).

@@ -57,10 +57,58 @@ times for each hop. We have not confirmed that on bare metal.
 
 The host grew quieter from round to round, so only the differences within a round count.
 
-## Not tried
+## Third round: a trace of all four nodes
 
-- Running `Commit` during the seal would save one of a new file's three rounds. It needs the blob
-  locations before the hedged writes have chosen them, and an extension of the model.
-- Writing to the socket and stepping Raft on the calling goroutine would remove several hand-offs
-  from each hop, but not the wake-up of the receiving process.
-- Sharing one flush between the Raft log and small blobs can gain at most what tmpfs gained.
+One Raft round of one client's save, from the coordinator's call to its answer, took 1.26 ms under the tracer:
+
+| Part | ms |
+|---|---|
+| Four hops, from the start of `write` until the peer's goroutine runs | 0.42 |
+| The follower's log write and fsync | 0.35 |
+| Reads, decoding, Raft and about ten goroutine hand-offs | 0.39 |
+| Applying the entry | 0.10 |
+
+No step dominates. `perf bench sched pipe` takes 76 µs for a round trip between two cores of this VM, and
+7 µs on one core. With 64 clients, a node's log is in an fsync 81 to 87% of the time, at 0.6 to 0.8 ms each, because
+eight files on one virtual disk are flushed about 7,000 times a second. The busiest Raft goroutine is 45% busy.
+
+Our earlier reading, that halted virtual CPUs are the cost, was not confirmed: idle-priority spinners on all
+cores made one client slower (8.5 against 4.9 ms).
+
+Alternating rounds; each block has its own VM.
+
+| Change | Duplicate saves/s | Reads/s | Kept |
+|---|---|---|---|
+| None | 7,195; 8,299; 9,090 | 28,943; 28,511; 31,633 | |
+| `TCP_CORK`, so that a response is one segment | 6,754; 8,657; 9,192 | 29,037; 30,058; 30,542 | no |
+| GOGC=400 | 6,262; 8,459; 8,922 | 27,596; 29,192; 32,013 | no |
+| 4 MiB memtables | 7,220; 8,714; 9,275 | 30,041; 30,694; 32,198 | no |
+| None | 8,772; 8,670; 8,544 | 30,474; 30,242; 24,408 | |
+| Profile-guided optimization | 7,947; 8,858; 8,770 | 30,378; 30,474; 31,259 | no |
+| GOMAXPROCS=6 in the nodes | 9,396; 8,638; 9,468 | 34,094; 33,142; 35,402 | no: it would cap a node that has a host to itself |
+| None | 6,692; 8,201; 9,052; 8,812 | | |
+| Zeros ahead of recycled logs too | 6,969; 8,801; 9,285; 9,048 | | yes |
+| That, without zeros ahead of segments | 6,990; 8,009; 8,497; 8,802 | | no |
+| That, with zeros after batches of up to 256 KiB | 7,270; 8,728; 9,317; 8,942 | | no |
+
+A trial of transparent huge pages was lost in the host's noise.
+
+## What fewer rounds could gain
+
+Before changing the protocol, we measured its bounds with deliberately unsafe builds, which do the
+same work but do not wait for it, or skip it. They were never committed.
+
+| Unsafe build | Workload | Before | After | Gain |
+|---|---|---|---|---|
+| `Commit` does not wait for the seal | `small-new` | 5,903; 6,216; 5,896 | 6,784; 7,175; 6,821 | 15% |
+| `Link` does not wait for `AddRef` | `small-duplicate` | 7,195; 8,299; 9,090 | 8,524; 10,981; 10,661 | 17–32% |
+| No ReadIndex round | `read` | 28,943; 28,511; 31,633 | 35,128; 38,823; 40,149 | 21–36% |
+| Links cached on every node, so no peer traffic | `read` | 24,281; 21,627; 23,550 | 37,663; 37,910; 33,778 | 43–75% |
+
+The save goals need 85% and 130% more. A safe form of the first would allow an entry without bytes,
+and of the second a link without a ref that readers must resolve. Those are the two invariants that
+the simulation and `fsck` check, so the order stays. A safe form of the third is a follower that vouches for
+its own term, which helps only where the coordinator is one of three voters, and so not in a large cluster.
+The fourth shows that twice MinIO's read rate is about what HTTP alone allows with this client.
+
+Sharing one flush between the Raft log and small blobs was not built. It can gain only a part of what tmpfs gained.
