@@ -20,10 +20,11 @@ generate:
 test:
 	$(MAKE) --jobs=1 test-unit test-processes simulate
 
-# UNIT_FLAGS=-race requires a C compiler.
+# RACE=1 requires a C compiler. With more than one CPU, timers under testing/synctest can crash the
+# race detector of Go 1.26. See journal/race-detector.md.
 .PHONY: test-unit
 test-unit:
-	go test $(UNIT_FLAGS) ./client/... ./cmd/... ./internal/...
+	go test $(if $(RACE),-race -cpu 1) ./client/... ./cmd/... ./internal/...
 
 # One package at a time, because each has a test that must not compete for the CPU.
 .PHONY: test-processes

@@ -1,0 +1,22 @@
+# The race detector in CI
+
+The simulation interleaves goroutines only where they block or lock, so it cannot find data races. CI
+therefore runs the unit tests with `-race`. Plain `make test` does not, because that needs a C compiler.
+
+The first run found no race, and took 10 minutes of CPU on a 2-core VM, compilation included. The second
+died in `internal/control` with a segmentation fault inside ThreadSanitizer, while a timer started a
+goroutine.
+
+The cause is in Go 1.26.8. All timers of a `testing/synctest` bubble run under one race context
+(`bubble.timers.raceCtx` in `runtime/time.go`), and a timer that is already due runs on its caller's
+thread. Two threads can then use that context at once. golang/go#78156 reports a crash of the detector
+under `synctest` too.
+
+A test without any of our code, in which 8 goroutines of one bubble repeat `time.AfterFunc(0, f)` and
+`<-time.After(0)`, failed 10 of 10 runs with `-cpu 2` and none of 10 with `-cpu 1`.
+
+| Option | Verdict |
+|---|---|
+| Repeat a crashed package | Rejected. It would also hide our own intermittent failures. |
+| Avoid timers that are already due | Rejected. It restricts the product and its libraries for the sake of a tool. |
+| `-race -cpu 1` | Kept. The detector checks happens-before order, so it needs no parallel execution. It sees fewer interleavings. |
