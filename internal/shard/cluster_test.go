@@ -72,6 +72,7 @@ type testCluster struct {
 	// router belongs to a node that has no store and never fails.
 	router        *Router
 	memTableBytes uint64
+	maxLogBytes   int
 
 	mu           sync.Mutex
 	maps         []*Map
@@ -134,7 +135,7 @@ func (c *testCluster) startNode(node core.NodeID) {
 	c.stores[node], err = Open(Config{
 		DB: db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
-		Logger: logger, OnFatal: onFatal, MaxLogBytes: 8 << 10, ResultRetention: 4 * time.Second,
+		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
 		Clock: func() time.Time {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -176,6 +177,13 @@ func (c *testCluster) crashNode(node core.NodeID) {
 	c.stores[node].Close()
 	require.NoError(c, c.stores[node].config.DB.Close())
 	delete(c.stores, node)
+}
+
+func (c *testCluster) restartNodes() {
+	for node := range c.disks {
+		c.crashNode(node)
+		c.startNode(node)
+	}
 }
 
 func (c *testCluster) setLinkBlocked(a, b core.NodeID, isBlocked bool) {

@@ -21,10 +21,7 @@ func TestDeletedRowsAreCompacted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 2, 2, func(c *testCluster) {
 				c.memTableBytes = 32 << 20 // Without a flush, Pebble starts no compaction itself.
-				for node := range c.disks {
-					c.crashNode(node)
-					c.startNode(node)
-				}
+				c.restartNodes()
 				applyToKeys := func(command Command[codec.Empty, counter], count int) {
 					calls := make([]Call[codec.Empty, counter], count)
 					for index := range calls {

@@ -7,8 +7,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/rpc"
 )
 
-// maxQueuedMessages bounds a replica's inbox. Raft recovers from the messages dropped beyond it.
-const maxQueuedMessages = 8192
+const (
+	// maxQueuedMessages bounds a replica's inbox. Raft recovers from the messages dropped beyond it.
+	maxQueuedMessages = 8192
+	// maxInflightAppends bounds the appends that a follower has not acknowledged.
+	maxInflightAppends = 512
+)
 
 var messageMethod = rpc.NewOneWay[message]("shard.message")
 
@@ -30,6 +34,7 @@ type peer struct {
 	// responsiveUntilTick is one election timeout after the last Raft message from the peer.
 	responsiveUntilTick int
 	// appendEnd and appendCommit are the last entry and the commit index of the last append for the peer.
+	// A zero appendEnd makes trackAppend send the next one.
 	appendEnd    Position
 	appendCommit uint64
 }

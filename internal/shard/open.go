@@ -37,7 +37,7 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 			HeartbeatTick:             1,
 			AsyncStorageWrites:        true,
 			MaxSizePerMsg:             1 << 20,
-			MaxInflightMsgs:           512,
+			MaxInflightMsgs:           maxInflightAppends,
 			MaxInflightBytes:          8 << 20,
 			MaxUncommittedEntriesSize: 32 << 20,
 			PreVote:                   true,

@@ -174,3 +174,21 @@ func TestCrashedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 		require.Less(c, time.Since(start), 450*time.Millisecond, "simulated time")
 	})
 }
+
+// The lost appends fill the leader's window, so only an empty append can reveal the gap.
+func TestFollowerCatchesUpUnderContinuousLoad(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.maxLogBytes = 64 << 20 // A truncated log would force a snapshot.
+		c.restartNodes()
+		c.moveLeader("a", 1)
+		c.setLinkBlocked(1, 3, true)
+		c.incrementCounter("a", 2*maxInflightAppends)
+		c.setLinkBlocked(1, 3, false)
+		missedIndex := c.stores[1].ListStatuses()[0].Applied.Index
+		for range 100 {
+			c.incrementCounter("a", 1)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Greater(c, c.stores[3].ListStatuses()[0].Applied.Index, missedIndex)
+	})
+}

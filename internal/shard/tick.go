@@ -103,6 +103,8 @@ func (r *replica) inspectFollowers() {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
 		if progress.Match < r.last.Index {
+			// If a full window of appends was lost, only an empty one gets the rejection that restarts them.
+			r.getPeer(ReplicaID(id)).appendEnd = Position{}
 			member, _ := r.store.config.Members.GetMember(r.findNode(ReplicaID(id)))
 			isSettled = isSettled && member.Liveness != core.Alive
 		}
