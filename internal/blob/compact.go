@@ -32,6 +32,9 @@ const (
 	// SegmentSize bytes copied. See journal/residual-garbage.md.
 	residualDelay           = 10 * time.Second
 	residualDelayPerSegment = 5 * time.Minute
+
+	// The output of a compaction is a fragment if it is below SegmentSize/fragmentDivisor.
+	fragmentDivisor = 16
 )
 
 func (u segmentUsage) getGarbageRatio() float64 {
@@ -108,16 +111,19 @@ func (s *Store) compactSegments(threshold float64) (removedCount int, liveBytes 
 
 // planCompaction selects segments with a garbage ratio of at least threshold, whose live records fit
 // into one segment and into half of the free space. That includes the reserve, so compaction
-// proceeds on a disk that refuses new blobs.
+// proceeds on a disk that refuses new blobs. Fragments join any compaction that has an output, because
+// each occasional delete would otherwise leave one more file.
 func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize int64, _ error) {
 	availableBytes := int64(math.MaxInt64)
 	if disk, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
 		availableBytes = int64(disk.AvailBytes / 2)
 	}
 	s.mu.Lock()
-	candidates := map[uint64]segmentUsage{}
+	candidates, hasGarbage := map[uint64]segmentUsage{}, false
 	for segment, usage := range s.segments {
 		if usage.GarbageBytes > 0 && usage.getGarbageRatio() >= threshold {
+			candidates[segment], hasGarbage = usage, true
+		} else if segment%2 == compactedSegment && usage.GarbageBytes == 0 && usage.LiveBytes < s.config.SegmentSize/fragmentDivisor {
 			candidates[segment] = usage
 		}
 	}
@@ -126,12 +132,15 @@ func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize 
 	for _, segment := range slices.SortedFunc(maps.Keys(candidates), func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(candidates[b].getGarbageRatio(), candidates[a].getGarbageRatio()), cmp.Compare(a, b))
 	}) {
+		if candidates[segment].GarbageBytes == 0 && outputSize == 0 {
+			break // only fragments remain
+		}
 		size := outputSize + candidates[segment].LiveBytes
 		if size <= availableBytes && (size <= s.config.SegmentSize || len(sources) == 0) {
 			sources, outputSize = append(sources, segment), size
 		}
 	}
-	if len(sources) == 0 && len(candidates) > 0 {
+	if len(sources) == 0 && hasGarbage {
 		return nil, 0, fmt.Errorf("%w: the live records of no segment fit into %d bytes", core.ErrNoSpace, availableBytes)
 	}
 	return sources, outputSize, nil

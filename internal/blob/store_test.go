@@ -132,6 +132,21 @@ func TestGarbageBelowThresholdsIsCompactedAtLimitedRate(t *testing.T) {
 	})
 }
 
+func TestOccasionalDeletesDoNotFragmentSegments(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const roundCount = 100
+		for range roundCount {
+			require.NoError(t, f.Delete(f.addBlobs(2, 20)[:1]))
+			time.Sleep(time.Minute)
+		}
+		require.Len(t, f.requireConsistent(), roundCount)
+		require.Zero(t, f.GetUsage().GarbageBytes)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		require.LessOrEqual(t, len(f.segments), 4)
+	})
+}
+
 func TestDeleteDuringCompaction(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := f.addBlobs(10, smallSize)
