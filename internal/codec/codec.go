@@ -22,6 +22,9 @@ type Pointer[T any] interface {
 	Message
 }
 
+// AsMessage converts a *T that a generic constructor has already constrained by Pointer.
+func AsMessage(pointer any) Message { return pointer.(Message) }
+
 // Append appends the encoding of message to buffer.
 func Append(buffer []byte, message Message) []byte {
 	buffer, err := message.MarshalMsg(buffer)

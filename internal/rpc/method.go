@@ -15,20 +15,17 @@ func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[
 	return Method[Request, Response]{name: name}
 }
 
-// asMessage converts a pointer whose type a constructor in this package has already checked.
-func asMessage(pointer any) codec.Message { return pointer.(codec.Message) }
-
 // Handle serves the method on endpoint. A call from the local node shares its request and response
 // with handler, so neither side may modify them afterwards.
 func (m Method[Request, Response]) Handle(endpoint *Endpoint, handler func(context.Context, *Request) (*Response, error)) {
 	endpoint.handlers.Store(m, handler)
 	endpoint.registerHandler(m.name, callHandler(func(ctx context.Context, body []byte) (codec.Message, error) {
 		request := new(Request)
-		if err := codec.Decode(body, asMessage(request)); err != nil {
+		if err := codec.Decode(body, codec.AsMessage(request)); err != nil {
 			return nil, err
 		}
 		response, err := handler(ctx, request)
-		return asMessage(response), err
+		return codec.AsMessage(response), err
 	}))
 }
 
@@ -54,12 +51,12 @@ func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *En
 }
 
 func (m Method[Request, Response]) callRemote(ctx context.Context, endpoint *Endpoint, node core.NodeID, address string, request *Request) (*Response, error) {
-	frame, err := endpoint.transport.Call(ctx, address, endpoint.encodeRequest(node, m.name, asMessage(request)))
+	frame, err := endpoint.transport.Call(ctx, address, endpoint.encodeRequest(node, m.name, codec.AsMessage(request)))
 	if err != nil {
 		return nil, err
 	}
 	response := new(Response)
-	if err := endpoint.decodeResponse(frame, asMessage(response)); err != nil {
+	if err := endpoint.decodeResponse(frame, codec.AsMessage(response)); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -76,7 +73,7 @@ func NewOneWay[Message any, _ codec.Pointer[Message]](name string) OneWay[Messag
 // Handle serves the message on endpoint. The handler must not block.
 func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from core.NodeID, message *Message)) {
 	endpoint.registerHandler(o.name, messageHandler(func(from core.NodeID, body []byte) {
-		if message := new(Message); codec.Decode(body, asMessage(message)) == nil {
+		if message := new(Message); codec.Decode(body, codec.AsMessage(message)) == nil {
 			handler(from, message)
 		}
 	}))
@@ -85,6 +82,6 @@ func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from core.NodeI
 // Send queues message for node without blocking.
 func (o OneWay[Message]) Send(endpoint *Endpoint, node core.NodeID, message *Message) {
 	if address, err := endpoint.resolveAddress(node); err == nil {
-		endpoint.transport.Send(address, endpoint.encodeRequest(node, o.name, asMessage(message)))
+		endpoint.transport.Send(address, endpoint.encodeRequest(node, o.name, codec.AsMessage(message)))
 	}
 }

@@ -31,7 +31,7 @@ func NewStreamMethod[Request any, _ codec.Pointer[Request]](name string) StreamM
 func (m StreamMethod[Request]) Handle(endpoint *Endpoint, handler func(context.Context, *Request, *Stream) error) {
 	endpoint.registerHandler(m.name, streamHandler(func(ctx context.Context, body []byte, stream *Stream) error {
 		request := new(Request)
-		if err := codec.Decode(body, asMessage(request)); err != nil {
+		if err := codec.Decode(body, codec.AsMessage(request)); err != nil {
 			return err
 		}
 		return handler(ctx, request, stream)
@@ -48,7 +48,7 @@ func (m StreamMethod[Request]) Open(ctx context.Context, endpoint *Endpoint, nod
 	if err != nil {
 		return nil, err
 	}
-	if err := frames.SendFrame(frameRequest, endpoint.encodeRequest(node, m.name, asMessage(request))); err != nil {
+	if err := frames.SendFrame(frameRequest, endpoint.encodeRequest(node, m.name, codec.AsMessage(request))); err != nil {
 		return nil, errors.Join(err, frames.Close())
 	}
 	return &Stream{endpoint: endpoint, frames: frames}, nil

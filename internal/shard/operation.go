@@ -43,7 +43,7 @@ func (c caller[Request, Response]) Call(ctx context.Context, router *Router, hea
 	var response Response
 	routed := c.encodeCall(header, request)
 	router.execute(ctx, c.kind, []*routedCall{routed})
-	err := routed.decodeResult(asMessage(&response))
+	err := routed.decodeResult(codec.AsMessage(&response))
 	return response, err
 }
 
@@ -55,14 +55,14 @@ func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router
 	}
 	router.execute(ctx, c.kind, routed)
 	for index := range calls {
-		calls[index].Err = routed[index].decodeResult(asMessage(&calls[index].Response))
+		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
 	}
 }
 
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
 	return &routedCall{isCommand: c.isCommand, operation: operation{
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
-		Payload: codec.Encode(asMessage(request)),
+		Payload: codec.Encode(codec.AsMessage(request)),
 	}}
 }
 
@@ -114,15 +114,12 @@ func runHandler[Request, Response any](payload []byte, run func(*Request) (Respo
 		request  Request
 		response Response
 	}
-	err := codec.Decode(payload, asMessage(&values.request))
+	err := codec.Decode(payload, codec.AsMessage(&values.request))
 	if err != nil {
 		return nil, err
 	}
 	if values.response, err = run(&values.request); err != nil {
 		return nil, err
 	}
-	return codec.Encode(asMessage(&values.response)), nil
+	return codec.Encode(codec.AsMessage(&values.response)), nil
 }
-
-// asMessage converts a pointer whose type NewCommand or NewQuery has already checked.
-func asMessage(pointer any) codec.Message { return pointer.(codec.Message) }
