@@ -57,6 +57,7 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 		select {
 		case <-time.After(core.ComputeTickDelay(s.suspectTimeout / 5)):
 		case <-active.livenessChanged:
+			settledView = nil // The sender may have entered the subtree before the detector had its heartbeat.
 		case <-ctx.Done():
 		}
 	}
