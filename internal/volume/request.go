@@ -60,8 +60,8 @@ type LinkRequest struct {
 // SaveResult describes an acknowledged save.
 type SaveResult struct {
 	File core.File
-	// Deduplicated reports that the content was already stored. Front ends reveal it only to
-	// tokens with the link grant.
+	// Deduplicated reports that the content was already stored, and that the upload did not replace
+	// its replicas. Front ends reveal it only to tokens with the link grant.
 	Deduplicated bool
 }
 

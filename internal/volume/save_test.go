@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/blob"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/rpc"
 	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
@@ -132,6 +134,30 @@ func TestLinkRepairsBeforeItAcknowledges(t *testing.T) {
 		holders := slices.DeleteFunc(slices.Clone(c.Nodes[:3]), func(n *node.Node) bool { return n.Blobs.GetUsage().BlobCount == 0 })
 		require.Len(c, holders, 2)
 	})
+}
+
+type probeDelayer struct {
+	rpc.Transport
+	delay time.Duration
+}
+
+func (d probeDelayer) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	if bytes.Contains(request, []byte("content.Probe")) {
+		core.Sleep(ctx, d.delay)
+	}
+	return d.Transport.Call(ctx, address, request)
+}
+
+func TestDuplicateIsStoredAgainOnlyAfterTheProbeTimeout(t *testing.T) {
+	for delay, isDeduplicated := range map[time.Duration]bool{400 * time.Millisecond: true, 600 * time.Millisecond: false} {
+		runCluster(t, func(c testCluster) {
+			data := generateData(100)
+			c.putFile(0, "a", data)
+			require.Equal(c, isDeduplicated, c.putFile(0, "b", data).Deduplicated)
+			require.EqualValues(c, 2, c.waitForConvergence().BlobCount)
+			c.requireContent(1, "a", data)
+		}, func(config *node.Config) { config.Transport = probeDelayer{config.Transport, delay} })
+	}
 }
 
 func TestDuplicateUploadHealsLostContent(t *testing.T) {
