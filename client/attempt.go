@@ -57,7 +57,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 		if failure := a.upload.failure.Load(); failure != nil {
 			return *failure
 		}
-		return fmt.Errorf("%s: %w", a.endpoint.url, err)
+		return fmt.Errorf("%s: %w", a.endpoint.url, explainHandshakeError(err))
 	}
 	isSuccess := a.response.StatusCode/100 == 2
 	if isSuccess && call.isStreamed {

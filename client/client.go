@@ -55,6 +55,8 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	tlsConfig := cmp.Or(config.TLS, &tls.Config{}).Clone()
+	tlsConfig.NextProtos = []string{"http/1.1"} // A peer port then refuses the handshake.
 	c := &Client{
 		authorization: []string{"Bearer " + strings.TrimSpace(config.Token)},
 		retryTimeout:  cmp.Or(config.RetryTimeout, time.Minute),
@@ -63,7 +65,7 @@ func New(config Config) (*Client, error) {
 		transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
 			DialContext:           dialEndpoint,
-			TLSClientConfig:       config.TLS,
+			TLSClientConfig:       tlsConfig,
 			TLSHandshakeTimeout:   10 * time.Second,
 			ExpectContinueTimeout: time.Hour, // The server delays "100 Continue" while it waits on a claim.
 			IdleConnTimeout:       time.Minute,

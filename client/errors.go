@@ -25,7 +25,8 @@ var (
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
-	errKeyExpired = errors.New("idempotency key expired")
+	errKeyExpired    = errors.New("idempotency key expired")
+	errWrongProtocol = errors.New("wrong protocol")
 )
 
 var errorsByCode = map[string]error{
@@ -77,13 +78,20 @@ func isRetryable(err error) bool {
 			failure.Status >= http.StatusInternalServerError && failure.Status != http.StatusInsufficientStorage && failure.Code != "corrupt"
 	}
 	_, isSourceError := errors.AsType[sourceError](err)
-	return !isSourceError && !isTLSMismatch(err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !isSourceError && !isUntrusted && !errors.Is(err, errWrongProtocol)
 }
 
-func isTLSMismatch(err error) bool {
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	_, isPlainHTTP := errors.AsType[tls.RecordHeaderError](err)
-	return isUntrusted || isPlainHTTP
+// explainHandshakeError replaces the errors that a wrong scheme or port causes, and keeps others.
+func explainHandshakeError(err error) error {
+	const noApplicationProtocol = tls.AlertError(120) // A received alert has an unexported type.
+	if failure, ok := errors.AsType[tls.RecordHeaderError](err); ok && failure.Conn != nil {
+		return fmt.Errorf("%w: the port has no TLS; use http://", errWrongProtocol)
+	}
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Err.Error() == noApplicationProtocol.Error() {
+		return fmt.Errorf("%w: the port refuses HTTP; if it is a peer port, use the node's --listen port", errWrongProtocol)
+	}
+	return err
 }
 
 // isRefusal reports whether the attempt that failed with err definitely had no effect.

@@ -120,7 +120,7 @@ func limitStalls(handler http.Handler, timeout time.Duration) http.HandlerFunc {
 
 func serveClients(server *http.Server, listener net.Listener) (err error) {
 	if server.TLSConfig != nil {
-		err = server.ServeTLS(listener, "", "")
+		err = server.ServeTLS(tlsOnlyListener{listener}, "", "")
 	} else {
 		err = server.Serve(listener)
 	}

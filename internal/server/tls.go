@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -45,4 +47,33 @@ func newTLSConfig(config *Config) (*tls.Config, error) {
 			return current.Load(), nil
 		},
 	}, loadCertificate()
+}
+
+// tlsOnlyListener tells clients without TLS what is wrong. net/http does so only for some methods,
+// and only in the body, which a response to HEAD lacks.
+type tlsOnlyListener struct{ net.Listener }
+
+func (l tlsOnlyListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &tlsOnlyConn{Conn: conn}, nil
+}
+
+type tlsOnlyConn struct {
+	net.Conn
+	isChecked bool
+}
+
+func (c *tlsOnlyConn) Read(buffer []byte) (int, error) {
+	const handshakeRecordType = 22
+	count, err := c.Conn.Read(buffer)
+	if !c.isChecked && count > 0 {
+		if c.isChecked = true; buffer[0] != handshakeRecordType {
+			_, _ = io.WriteString(c.Conn, "HTTP/1.0 400 This port requires TLS; use https://\r\nContent-Length: 0\r\n\r\n")
+			return 0, errors.New("the client does not use TLS")
+		}
+	}
+	return count, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"math"
 	"net"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 	// acceptRetryDelay follows a failed accept, which usually means too many open files.
 	acceptRetryDelay = 500 * time.Millisecond
 	maxIdleWorkers   = 128
+	// plainTextResponse answers a connection without TLS, which is usually an HTTP client's.
+	plainTextResponse = "HTTP/1.0 400 This is a peer port; use the node's --listen port\r\nContent-Length: 0\r\n\r\n"
 )
 
 type server struct {
@@ -63,6 +66,9 @@ func (s *server) serveConnection(raw net.Conn) error {
 	defer conn.close()
 	timeout := time.AfterFunc(connectTimeout, conn.close)
 	err := conn.tls.Handshake()
+	if failure, ok := errors.AsType[tls.RecordHeaderError](err); ok && failure.Conn != nil {
+		_, _ = io.WriteString(raw, plainTextResponse)
+	}
 	timeout.Stop()
 	switch protocol := conn.tls.ConnectionState().NegotiatedProtocol; {
 	case err != nil:

@@ -9,9 +9,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,9 +96,17 @@ func (t *Transport) connect(ctx context.Context, address, protocol string) (*con
 	conn := newConnection(t.ctx, raw, tls.Client, tlsConfig)
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		conn.close()
+		if isOtherProtocol(err) {
+			return nil, fmt.Errorf("the address is not a peer port, or has another protocol version: %w", err)
+		}
 		return nil, err
 	}
 	return conn, nil
+}
+
+func isOtherProtocol(handshakeErr error) bool {
+	_, isPlainText := errors.AsType[tls.RecordHeaderError](handshakeErr)
+	return isPlainText || strings.HasSuffix(handshakeErr.Error(), "no application protocol")
 }
 
 // newNotSentError wraps the error of ctx if it has ended. It includes only the text of cause, so
