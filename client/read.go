@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -163,64 +162,4 @@ func (r *Reader) Close() error {
 	r.ahead, r.err = nil, os.ErrClosed
 	r.stream.close()
 	return nil
-}
-
-// stream is one response body. Its watchdog aborts a Read that is blocked on a failed node.
-type stream struct {
-	reply    *attempt
-	watchdog *time.Timer
-	// blockedSince is the start of the current Read, or nil between reads.
-	blockedSince atomic.Pointer[time.Time]
-}
-
-func (c *Client) openStream(ctx context.Context, path string, options ReadOptions) (File, *stream, error) {
-	call := &request{method: http.MethodGet, route: formatFileRoute(path), header: http.Header{}, isStreamed: true}
-	setCondition(call.header, "If-Match", options.IfMatch)
-	if options.Length > 0 {
-		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d", options.Offset, uint64(options.Offset)+uint64(options.Length)-1))
-	} else if options.Offset > 0 {
-		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
-	}
-	reply, err := c.sendRequest(ctx, call)
-	if err != nil {
-		return File{}, nil, err
-	}
-	s := &stream{reply: reply}
-	s.watchdog = time.AfterFunc(stallTimeout, func() { s.checkStall(c) })
-	file, offset, err := decodeFile(path, reply.response)
-	if err == nil && offset != options.Offset {
-		err = fmt.Errorf("the response starts at offset %d, expected %d", offset, options.Offset)
-	}
-	if err != nil {
-		s.close()
-	}
-	return file, s, err
-}
-
-func (s *stream) Read(buffer []byte) (int, error) {
-	s.blockedSince.Store(new(time.Now()))
-	defer s.blockedSince.Store(nil)
-	s.watchdog.Reset(probeTimeout)
-	return s.reply.response.Body.Read(buffer)
-}
-
-func (s *stream) checkStall(c *Client) {
-	since := s.blockedSince.Load()
-	if since == nil {
-		return
-	}
-	switch probe := <-c.probeEndpoint(s.reply.endpoint); {
-	case s.blockedSince.Load() != since:
-	case probe.Err != nil || time.Since(*since) > stallTimeout:
-		s.reply.endpoint.startQuarantine()
-		s.reply.cancel()
-	default:
-		s.watchdog.Reset(probeTimeout)
-	}
-}
-
-func (s *stream) close() {
-	s.watchdog.Stop()
-	_ = s.reply.response.Body.Close()
-	s.reply.cancel()
 }
