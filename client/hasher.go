@@ -11,12 +11,14 @@ const (
 	blockSize = 1 << 20
 	// inlineHashSize keeps most transfers from needing blocks at all.
 	inlineHashSize = 8 << 20
+	// maxPendingBlocks lets the hash start its next block without waiting for the writer to wake up.
+	maxPendingBlocks = 3
 )
 
 // blockPool spares concurrent large transfers the garbage collections that would stall small ones.
 var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
-// hasher computes a SHA-256. After the first inlineHashSize bytes it hashes one block in the
+// hasher computes a SHA-256. After the first inlineHashSize bytes it hashes blocks in the
 // background while its caller reads the next. It needs no Close.
 type hasher struct {
 	digest    hash.Hash
@@ -24,7 +26,8 @@ type hasher struct {
 	// block, if not nil, collects the next blockLength bytes.
 	block       *[blockSize]byte
 	blockLength int
-	background  sync.WaitGroup
+	// pending has a channel for each of the latest blocks, which is closed once the block is hashed.
+	pending []chan struct{}
 }
 
 func newHasher() *hasher { return &hasher{digest: sha256.New()} }
@@ -48,11 +51,24 @@ func (h *hasher) Write(data []byte) (int, error) {
 func (h *hasher) submitBlock() {
 	block, length := h.block, h.blockLength
 	h.block, h.blockLength = nil, 0
-	h.background.Wait()
-	h.background.Go(func() {
+	if len(h.pending) == maxPendingBlocks {
+		<-h.pending[0]
+		h.pending = h.pending[1:]
+	}
+	previous, hashed := h.pending, make(chan struct{})
+	h.pending = append(h.pending, hashed)
+	go func() {
+		waitForBlocks(previous)
 		h.digest.Write(block[:length])
 		blockPool.Put(block)
-	})
+		close(hashed)
+	}()
+}
+
+func waitForBlocks(pending []chan struct{}) {
+	for _, hashed := range pending {
+		<-hashed
+	}
 }
 
 // formatSum returns the hash of all bytes written, in hexadecimal.
@@ -60,6 +76,6 @@ func (h *hasher) formatSum() string {
 	if h.block != nil {
 		h.submitBlock()
 	}
-	h.background.Wait()
+	waitForBlocks(h.pending)
 	return hex.EncodeToString(h.digest.Sum(nil))
 }

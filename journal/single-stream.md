@@ -36,3 +36,9 @@ that pass, but every duplicate would then be sent in part, by all 5,000 agents o
 Client readahead alone gave nothing (1,022; 1,225; 954 against 1,040; 1,003; 983), because the node was then
 the limit. Sixteen blocks for each of 2,048 readers would take 32 GiB, so the readers of a node share 48,
 with at least four each.
+
+## The client's hash
+
+With one block in the background, the hashing core waited for the reader to wake up after each block.
+A queue of three blocks took a 1 GiB read from 867; 1,137; 1,154 to 942; 1,323; 1,343 MB/s, and a 2 GiB
+save from 517; 519; 525 to 543; 546; 559.

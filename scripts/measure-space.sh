@@ -33,7 +33,7 @@ print_ratio() {
 dedupvol cluster up --dir "$directory" --base-port "${BASE_PORT:-11600}" -- --reclaim-delay 0s >/dev/null
 # shellcheck source=/dev/null
 source "$directory/env"
-dedupvol bench --keep --count "${1:-440000}" mixed-capacity >/dev/null
+dedupvol bench --keep --count "${1:-480000}" mixed-capacity >/dev/null
 print_ratio saved
 dedupvol ls -r --json bench/ | jq --raw-output .path | awk 'rand() < 0.9' | xargs --max-procs "$(nproc)" --max-args 1 dedupvol rm >/dev/null
 print_ratio '90% deleted'
