@@ -36,3 +36,10 @@ bound its garbage.
 
 `TestGarbageBelowThresholdsIsCompactedAtLimitedRate` checks both the removal and the rate.
 The fault test then passed 16 of 16 runs, again four at a time on a busy machine.
+
+## Fragments
+
+The first version missed a case. When the garbage is in the active segment, each compaction writes a
+tiny output that has no garbage, and so was never selected again: 100 deletes a minute apart left 100
+segments (`TestOccasionalDeletesDoNotFragmentSegments`). A compaction now also takes earlier outputs
+below 1/16 of a segment. Their bytes count toward the rate limit.

@@ -20,7 +20,7 @@ const (
 	bypassIntervalCount = 10
 )
 
-var errSubtreeGrew = errors.New("the heartbeat was interrupted to report a new descendant")
+var errSubtreeResized = errors.New("the heartbeat was interrupted to report a new or a silent descendant")
 
 // leaderView names the control leader that the last heartbeat reached, or zero if it reached none.
 type leaderView struct {
@@ -106,12 +106,12 @@ func (s *Service) pollParent(ctx context.Context, link *uplink) error {
 			return fmt.Errorf("%w: relay %s reaches no control leader", core.ErrUnavailable, link.parent)
 		}
 	}
-	pollCtx, cancel := s.cancelOnGrowth(ctx)
+	pollCtx, cancel := s.cancelOnResize(ctx)
 	leader, err := s.sendHeartbeat(pollCtx, link, maxWait)
 	cancel(nil)
 	if err == nil {
 		s.setLeader(leader)
-	} else if !errors.Is(context.Cause(pollCtx), errSubtreeGrew) {
+	} else if !errors.Is(context.Cause(pollCtx), errSubtreeResized) {
 		return err
 	}
 	if leader != 0 {
@@ -121,19 +121,20 @@ func (s *Service) pollParent(ctx context.Context, link *uplink) error {
 	return nil
 }
 
-// cancelOnGrowth returns a context that ends soon after a node has entered the subtree. The leader
-// must learn of a node that has changed its relay before the suspect timeout.
-func (s *Service) cancelOnGrowth(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+// cancelOnResize returns a context that ends soon after a node has entered or left the subtree. The
+// leader must learn of a node that has changed its relay before the suspect timeout, and a silent node
+// must not cost one heartbeat interval for each level.
+func (s *Service) cancelOnResize(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	select {
-	case <-s.children.grew:
+	case <-s.children.resized:
 	default:
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		select {
-		case <-s.children.grew:
+		case <-s.children.resized:
 			core.Sleep(ctx, s.heartbeatInterval/10) // lets a response that is under way arrive
-			cancel(errSubtreeGrew)
+			cancel(errSubtreeResized)
 		case <-ctx.Done():
 		}
 	}()

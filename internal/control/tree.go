@@ -57,8 +57,8 @@ func (t *subtree) computeUpdate(sent *subtree) subtreeUpdate {
 type childTable struct {
 	// timeout is the silence after which a child and its descendants leave the subtree.
 	timeout time.Duration
-	// grew signals a node that has entered the subtree.
-	grew chan struct{}
+	// resized signals a node that has entered the subtree, or that a child reports as silent.
+	resized chan struct{}
 
 	mu       sync.Mutex
 	children map[core.NodeID]*child
@@ -74,7 +74,7 @@ type child struct {
 }
 
 func newChildTable(timeout time.Duration) *childTable {
-	return &childTable{timeout: timeout, grew: make(chan struct{}, 1), children: map[core.NodeID]*child{}}
+	return &childTable{timeout: timeout, resized: make(chan struct{}, 1), children: map[core.NodeID]*child{}}
 }
 
 // recordHeartbeat reports whether the table now agrees with the sender. It does not after a lost or
@@ -86,16 +86,17 @@ func (t *childTable) recordHeartbeat(report *Report, update *subtreeUpdate, now 
 	if sender == nil || update.IsComplete {
 		sender = &child{descendants: map[core.NodeID]*Report{}}
 		t.children[report.Node] = sender
-		core.Notify(t.grew)
+		core.Notify(t.resized)
 	}
 	for _, changed := range update.Changed {
 		if sender.descendants[changed.Node] == nil {
-			core.Notify(t.grew)
+			core.Notify(t.resized)
 		}
 		sender.descendants[changed.Node] = changed
 	}
 	for _, node := range update.Removed {
 		delete(sender.descendants, node)
+		core.Notify(t.resized)
 	}
 	if sender.report == nil || sender.report.Version != report.Version || len(update.Changed)+len(update.Removed) > 0 {
 		t.cached, sender.checksum = nil, sumVersions(sender.descendants)
