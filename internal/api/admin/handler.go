@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/auth"
@@ -94,8 +95,11 @@ func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handl
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		if grants == auth.Admin && r.Method != http.MethodGet {
-			// A failure is logged under the same request ID. The path is omitted: it may hold a pasted secret.
-			id, _ := auth.SplitBearer(r.PathValue("id"))
+			// A failure is logged under the same request ID.
+			id := r.PathValue("id")
+			if strings.HasPrefix(r.URL.Path, "/v1/tokens/") {
+				id = auth.RedactID(id)
+			}
 			h.config.Logger.Info("administrative request", "request_id", w.Header().Get(api.RequestIDHeader),
 				"token", token.ID, "client", r.RemoteAddr, "route", pattern, "target", cmp.Or(id, r.URL.Query().Get("prefix")))
 		}

@@ -100,6 +100,7 @@ func TestChangesAreLoggedWithTheirToken(t *testing.T) {
 		f.requireCode(http.StatusNoContent, "DELETE /v1/tokens/"+revoked.ID)
 		require.Regexp(t, "token="+f.RootToken.ID+` .* route="PUT /v1/retention" target=builds/\n.* target=`+revoked.ID, f.log.String())
 		f.sendRequest("DELETE /v1/tokens/" + revoked.FormatBearer())
+		f.sendRequest("DELETE /v1/tokens/" + revoked.Secret)
 		require.NotContains(t, f.log.String(), revoked.Secret)
 	})
 }
