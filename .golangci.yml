@@ -91,3 +91,15 @@ linters:
             - pkg: github.com/wutong-build/dedupvol/internal/database
             - pkg: github.com/wutong-build/dedupvol/internal/auth
             - pkg: github.com/wutong-build/dedupvol/internal/traffic
+        unlayered:
+          files: ["**/internal/**", "!**/internal/{core,codec,rpc,transport,database,auth,traffic,shard,blob,namespace,index,control,content,fence,repair,volume,maintenance,balance,retention,fsck,node,api,server,faultinject,cli,bench,localcluster,simulation,nativetest,history}/**"]
+          deny:
+            - pkg: github.com/wutong-build/dedupvol/internal
+              desc: add the importing package to a layer first
+        client:
+          files: ["**/client/*.go", "!$test"]
+          list-mode: lax
+          allow: [github.com/wutong-build/dedupvol/internal/api/wire]
+          deny:
+            - pkg: github.com/wutong-build/dedupvol/internal
+              desc: programs that use the client must not link the server
