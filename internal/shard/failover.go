@@ -24,7 +24,8 @@ func (r *replica) probeSilentLeader() {
 	r.store.group.Go(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, interval)
 		defer cancel()
-		_, err := reportMethod.Call(ctx, r.store.endpoint, node, &reportRequest{Shard: r.id})
+		// The request names no shard, because a report would keep this one from becoming idle.
+		_, err := reportMethod.Call(ctx, r.store.endpoint, node, &reportRequest{})
 		// Followers tick in phase, and would split the vote without a random delay.
 		if errors.Is(err, rpc.ErrNotSent) && core.Sleep(ctx, rand.N(interval/2)) {
 			r.post(func() {
