@@ -20,3 +20,12 @@ A test without any of our code, in which 8 goroutines of one bubble repeat `time
 | Repeat a crashed package | Rejected. It would also hide our own intermittent failures. |
 | Avoid timers that are already due | Rejected. It restricts the product and its libraries for the sake of a tool. |
 | `-race -cpu 1` | Kept. The detector checks happens-before order, so it needs no parallel execution. It sees fewer interleavings. |
+
+## What the randomized schedule found
+
+`-race` also randomizes the order of goroutines, which made three tests of `internal/control` fail.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An idle node made 1.4 to 2.6 calls/s in place of 0.5, also in 1 of 3 runs without `-race` | A follower whose tick is in phase with its leader's can count two ticks between two heartbeats. Its probe asked for a report, which marks the shard as active, so the shard never became idle. | The probe names no shard. |
+| A paused node was not suspected within 10 s | By the code, its removal from the heartbeat tree waited up to one interval at each relay. | A relay passes on a removal at once, like an addition. |
