@@ -72,3 +72,11 @@ a shard's `row_count` in `status` remains an estimate that can be negative.
   The script now refuses such a run.
 - The first kill in a 60 s storm delayed no request. The script had chosen its victim 35 s earlier, and
   the leadership had presumably moved. It now looks the leader up just before the kill.
+
+## Questions for the second round
+
+One VM holds neither the write-ahead logs of 1,000 nodes nor separate cores for 64 busy hosts.
+
+1. What does an idle node cost among 1,000, with the 6,400 shards of the design target?
+2. Why does a host save half as much among 64 as among 8: 5 voters, lost batching, or the network?
+3. Do memory and list pages meet their goals at 20 million paths, with one disk for each node?

@@ -20,6 +20,7 @@ func NewMachine() *shard.Machine {
 	}
 	linkCommand.Handle(machine, applyLink)
 	unlinkCommand.Handle(machine, applyUnlink)
+	unlinkCommand.WaitForOutbox(machine)
 	statQuery.Handle(machine, serveStat)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {

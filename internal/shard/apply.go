@@ -125,8 +125,10 @@ func (a *application) finish() (err error) {
 	}
 	if a.created != nil {
 		r.peakRowCount = 0
+		r.outbox.setRowCount(0)
 		return r.startRightHalf(a.created)
 	}
+	r.outbox.setRowCount(r.outbox.rowCount + a.outboxDelta)
 	r.compactIfShrunk()
 	return nil
 }

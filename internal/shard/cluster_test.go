@@ -56,6 +56,7 @@ func newCounterMachine(deliver func(context.Context, []OutboxRow) []bool) *Machi
 		tx.Fence(tx.Epoch())
 		return codec.Empty{}, nil
 	})
+	enqueueCommand.WaitForOutbox(machine)
 	counterQuery.Handle(machine, func(_ context.Context, reader *Reader, key Key, _ *codec.Empty) (value counter, _ error) {
 		reader.Get(Row{Table: counterTable, Key: key}, &value)
 		return value, nil

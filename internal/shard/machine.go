@@ -30,6 +30,8 @@ type handler struct {
 	apply   func(tx *Transaction, key Key, payload []byte) ([]byte, error)
 	query   func(ctx context.Context, reader *Reader, key Key, payload []byte) ([]byte, error)
 	isStale bool
+	// waitsForOutbox delays the command while the outbox is full.
+	waitsForOutbox bool
 }
 
 // The codes of the operations that every shard has. A machine's own codes are lower.

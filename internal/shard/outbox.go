@@ -4,8 +4,17 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/codec"
+)
+
+const (
+	// maxOutboxRows exceeds what a shard can enqueue between two passes over its outbox.
+	maxOutboxRows = 32 << 10
+	// maxOutboxWait keeps commands available while the receivers of the outbox are not.
+	maxOutboxWait = attemptTimeout / 2
 )
 
 // OutboxRow is an action on another shard or node that a command has committed to.
@@ -18,6 +27,41 @@ type OutboxRow struct {
 // Enqueue adds a row to the shard's outbox. Machine.Deliver receives it at least once.
 func (t *Transaction) Enqueue(key Key, id [16]byte, payload codec.Message) {
 	t.Set(Row{Table: outboxTable, Key: key, ID: id}, payload)
+	t.outboxDelta++
+}
+
+// WaitForOutbox makes the command wait while the outbox is full, so that clients cannot add rows
+// faster than they are delivered. Call it after Handle.
+func (c Command[Request, Response]) WaitForOutbox(machine *Machine) {
+	machine.handlers[c.code].waitsForOutbox = true
+}
+
+// outboxGauge counts a replica's outbox rows, except those from before its start or its last split.
+type outboxGauge struct {
+	// rowCount belongs to the replica's goroutine.
+	rowCount int
+	// hasRoom is set while the outbox is full, and closed when it no longer is.
+	hasRoom atomic.Pointer[chan struct{}]
+}
+
+func (g *outboxGauge) setRowCount(rowCount int) {
+	switch wasFull, isFull := g.rowCount > maxOutboxRows, rowCount > maxOutboxRows; {
+	case isFull && !wasFull:
+		g.hasRoom.Store(new(make(chan struct{})))
+	case wasFull && !isFull:
+		close(*g.hasRoom.Swap(nil))
+	}
+	g.rowCount = max(rowCount, 0)
+}
+
+func (g *outboxGauge) waitForRoom(ctx context.Context) {
+	if hasRoom := g.hasRoom.Load(); hasRoom != nil {
+		select {
+		case <-*hasRoom:
+		case <-time.After(maxOutboxWait):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // ScanOutbox yields the undelivered rows of all shards of kind.
@@ -31,6 +75,7 @@ func newAcknowledgeCommand(kind Kind) Command[outboxAcknowledgement, codec.Empty
 
 func applyAcknowledge(tx *Transaction, key Key, acknowledgement *outboxAcknowledgement) (codec.Empty, error) {
 	tx.Delete(Row{Table: outboxTable, Key: key, ID: acknowledgement.ID})
+	tx.outboxDelta--
 	return codec.Empty{}, nil
 }
 

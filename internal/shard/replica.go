@@ -32,6 +32,7 @@ type replica struct {
 	view   atomic.Pointer[view]
 	isIdle atomic.Bool
 	load   loadSampler
+	outbox outboxGauge
 
 	mu       sync.Mutex
 	inbox    inbox

@@ -48,6 +48,9 @@ func (r *replica) execute(ctx context.Context, operations []operation) ([]result
 		}
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.apply != nil || first.changesDescriptor():
+		if registered.waitsForOutbox {
+			r.outbox.waitForRoom(ctx)
+		}
 		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
 			return submitted.results, nil
 		}

@@ -192,3 +192,23 @@ func TestFollowerCatchesUpUnderContinuousLoad(t *testing.T) {
 		require.Greater(c, c.stores[3].ListStatuses()[0].Applied.Index, missedIndex)
 	})
 }
+
+func TestCommandWaitsWhileTheOutboxIsFull(t *testing.T) {
+	runCluster(t, 2, 2, func(c *testCluster) {
+		calls := make([]Call[core.RefID, codec.Empty], maxOutboxRows+1)
+		for index := range calls {
+			calls[index].Key, calls[index].Request = "a", core.NewID[core.RefID]()
+		}
+		enqueueCommand.CallBatch(c.Context(), c.router, calls)
+		require.NoError(c, calls[0].Err)
+		measureEnqueue := func() time.Duration {
+			start := time.Now()
+			_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "b"}, new(core.NewID[core.RefID]()))
+			require.NoError(c, err)
+			return time.Since(start)
+		}
+		require.Greater(c, measureEnqueue(), maxQueueInterval/2, "the first pass delivers nothing")
+		time.Sleep(2 * maxQueueInterval)
+		require.Zero(c, measureEnqueue())
+	})
+}

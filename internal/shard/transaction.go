@@ -18,6 +18,8 @@ type Transaction struct {
 	epoch       core.Epoch
 	valueBuffer []byte
 	afterCommit []func()
+	// outboxDelta is the number of outbox rows added, minus those acknowledged.
+	outboxDelta int
 }
 
 func newTransaction(db *pebble.DB, state *state) *Transaction {
