@@ -48,6 +48,9 @@ func Open(config Config) (*pebble.DB, error) {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{config},
 	}
+	// The default scheduler polls every 100 ms, which was most of an idle node's CPU time. Without the
+	// polling, a higher concurrency limit takes effect when the next compaction ends.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
