@@ -18,9 +18,10 @@ const (
 	// headerSize is the size of a frame's type (1 byte), tag (8) and payload length (4).
 	headerSize    = 13
 	tlsRecordSize = 16 << 10
-	// socketBufferSize is the most that one system call moves. crypto/tls alone would make one
+	// socketBufferSize is about the most that one system call moves. crypto/tls alone would make one
 	// call for each record.
-	socketBufferSize = 128 << 10
+	socketBufferSize      = 128 << 10
+	initialReadBufferSize = 1 << 10
 )
 
 type frameType byte
@@ -52,13 +53,16 @@ func checkFrameSize(size int) error {
 
 func newFrameTypeError(f frame) error { return fmt.Errorf("unexpected frame of type %d", f.frameType) }
 
-// socket buffers a net.Conn below TLS and records its activity.
+// socket buffers a net.Conn below TLS and records its activity. The buffers grow with the traffic,
+// because a node of a large cluster has thousands of connections that carry little.
 type socket struct {
 	net.Conn
 	reader *bufio.Reader
-	writer *bufio.Writer
-	// isBatching makes Write leave its bytes in writer. The first Write after it is cleared
-	// flushes them. Only Write touches writer, and crypto/tls serializes calls of Write.
+	// wasFilled means that a system call has filled the buffer of reader.
+	wasFilled bool
+	unsent    []byte
+	// isBatching makes Write leave its bytes in unsent. The first Write after it is cleared
+	// flushes them. Only Write touches unsent, and crypto/tls serializes calls of Write.
 	isBatching atomic.Bool
 	readCount  atomic.Uint64
 	// wroteLast is true if nothing has been received since the last write began.
@@ -66,7 +70,11 @@ type socket struct {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.wasFilled && s.reader.Buffered() == 0 && s.reader.Size() < socketBufferSize {
+		s.reader, s.wasFilled = bufio.NewReaderSize(s.Conn, 2*s.reader.Size()), false
+	}
 	count, err := s.reader.Read(buffer)
+	s.wasFilled = s.wasFilled || count+s.reader.Buffered() >= s.reader.Size()
 	s.readCount.Add(1)
 	s.wroteLast.Store(false)
 	return count, err
@@ -74,11 +82,12 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) Write(record []byte) (int, error) {
 	s.wroteLast.Store(true)
-	count, err := s.writer.Write(record)
-	if err != nil || s.isBatching.Load() {
-		return count, err
+	if s.unsent = append(s.unsent, record...); s.isBatching.Load() && len(s.unsent) < socketBufferSize {
+		return len(record), nil
 	}
-	return count, s.writer.Flush()
+	_, err := s.Conn.Write(s.unsent)
+	s.unsent = s.unsent[:0]
+	return len(record), err
 }
 
 // connection carries frames over TLS. One goroutine may write while another reads.
@@ -93,10 +102,7 @@ type connection struct {
 
 // newConnection returns a connection that closes when ctx ends. The role is tls.Client or tls.Server.
 func newConnection(ctx context.Context, raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
-	c := &connection{
-		socket: socket{Conn: raw, reader: bufio.NewReaderSize(raw, socketBufferSize), writer: bufio.NewWriterSize(raw, socketBufferSize)},
-		record: make([]byte, 0, tlsRecordSize),
-	}
+	c := &connection{socket: socket{Conn: raw, reader: bufio.NewReaderSize(raw, initialReadBufferSize)}}
 	c.tls = role(&c.socket, config)
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c.close = func() {
