@@ -103,7 +103,10 @@ measure_storm() {
 # create_shards COUNT needs --split-rows 100, and returns when no replica has moved for 20 s.
 create_shards() {
   local previous current=
-  "$dedupvol" bench --count $(($1 * 30)) --clients 4 --keep fill >/dev/null
+  for _ in $(seq 20); do # Thousands of splits at once would overload nodes that share their cores.
+    "$dedupvol" bench --count $(($1 * 3 / 2)) --clients 4 --keep fill >/dev/null
+    sleep 12
+  done
   until [[ $current == "${previous-none}" ]]; do
     sleep 20
     previous=$current current=$(call_api /v1/status | jq -c '[.shards[].voters]')
