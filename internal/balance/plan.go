@@ -3,9 +3,17 @@ package balance
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/shard"
+)
+
+// The mean time between two optional moves to one node exceeds the time in which all mirrors learn
+// of a move, which grows with the cluster.
+const (
+	moveSpacing          = 100 * time.Millisecond
+	moveSpacingPerMember = 4 * time.Millisecond
 )
 
 type operation uint8
@@ -120,20 +128,23 @@ func (s *situation) planRemoval(voters []core.Member) action {
 // shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
 // Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
 func (s *situation) computeVoterTarget(voterCount int) int {
-	var usable, active []core.Member
+	usable, active := map[string]bool{}, map[string]bool{}
 	for _, member := range s.members {
-		if !member.NeedsReplacement() {
-			usable = append(usable, member)
-		}
 		if member.Role == core.Active {
-			active = append(active, member)
+			active[member.Host] = true
+		}
+		if !member.NeedsReplacement() {
+			usable[member.Host] = true
+		}
+		if len(usable) >= max(s.largeClusterHosts, largeClusterVoters) {
+			break // more hosts change nothing
 		}
 	}
-	hostCount, target := CountHosts(usable), SmallClusterVoters
+	hostCount, target := len(usable), SmallClusterVoters
 	if hostCount >= s.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*s.largeClusterHosts) {
 		target = largeClusterVoters
 	}
-	return max(min(target, hostCount), min(SmallClusterVoters, CountHosts(active)), 2)
+	return max(min(target, hostCount), min(SmallClusterVoters, len(active)), 2)
 }
 
 // chooseCandidate returns the best node for a new replica, on a host that none of voters is on.
@@ -183,20 +194,23 @@ func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 	})).ID, true
 }
 
-// countCompetingShards estimates how many of shardCount shards may plan a move that involves the
-// same nodes as next. It follows the shards per node, unless few nodes are short of replicas.
-func (s *situation) countCompetingShards(next action, shardCount int) int {
+// computeMoveWindow returns the period over which the shards that plan a move like next spread it,
+// so that they seldom act on the same counts. Up to shardCount of them compete for the nodes with the
+// fewest replicas, but only the neighbors on the same nodes compete for a leadership.
+func (s *situation) computeMoveWindow(next action, shardCount int) time.Duration {
 	neighborCount, tiedNodeCount := 0, 0
 	for _, replica := range s.descriptor.Replicas {
 		neighborCount += s.replicaCounts[replica.Node]
 	}
+	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
 	if next.operation == transferLeadership {
-		return min(neighborCount, shardCount)
+		return window
 	}
 	for _, member := range s.members {
 		tiedNodeCount += toInt(member.AcceptsReplicas() && s.replicaCounts[member.ID] == s.replicaCounts[next.node])
 	}
-	return max(min(neighborCount, shardCount), shardCount/tiedNodeCount)
+	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(s.members)))
+	return max(window, targetSpacing*time.Duration(shardCount)/time.Duration(tiedNodeCount))
 }
 
 func (s *situation) isAvailable(member core.Member) bool {

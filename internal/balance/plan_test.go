@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -171,13 +172,13 @@ func (s *situation) applyNextAction() bool {
 	return next.operation != none
 }
 
-func TestCompetingShardsFollowTheNodesInvolved(t *testing.T) {
-	for nodes, expected := range map[string]int{
-		"voter loaded, voter loaded, voter loaded, spare":               6000,
-		"voter loaded, voter loaded, voter loaded, spare, spare, spare": 2000,
-		"voter loaded leading, voter loaded, voter loaded":              3,
+func TestMoveWindowFollowsTheCompetingShards(t *testing.T) {
+	for nodes, expected := range map[string]time.Duration{
+		"voter loaded, voter loaded, voter loaded, spare":               6000 * moveSpacing,
+		"voter loaded, voter loaded, voter loaded, spare, spare, spare": 2000 * moveSpacing,
+		"voter loaded leading, voter loaded, voter loaded":              4 * moveSpacing,
 	} {
 		s := parseSituation(t, nodes)
-		require.Equal(t, expected, s.countCompetingShards(s.planAction(), 6000), nodes)
+		require.Equal(t, expected, s.computeMoveWindow(s.planAction(), 6000), nodes)
 	}
 }

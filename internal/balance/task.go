@@ -16,9 +16,6 @@ const (
 	actionTimeout = 10 * time.Second
 	// transferTimeout is how long a handover gets before the leader plans again.
 	transferTimeout = 2 * time.Second
-	// moveSpacing is the mean time between two optional moves to one node. It exceeds the time to
-	// publish a move, so that shards seldom act on the same counts.
-	moveSpacing = 100 * time.Millisecond
 )
 
 // task balances one shard for one leadership term.
@@ -34,9 +31,9 @@ type task struct {
 	measuredAt, checkAt time.Time
 	// settledInputs are those of the last plan that had nothing to do.
 	settledInputs planInputs
-	// pendingSince starts the random delay of an optional action, and delayFraction selects its length.
-	pendingSince  time.Time
-	delayFraction float64
+	// pendingMove is an optional action that is due at moveAt, and never before backoffEnd.
+	pendingMove        action
+	moveAt, backoffEnd time.Time
 	// generation is that of the descriptor, and changedAt the time at which it was first seen.
 	generation uint64
 	changedAt  time.Time
@@ -58,7 +55,7 @@ func (t *task) startMeasurement() {
 	if delay < t.CheckInterval/2 {
 		delay += t.CheckInterval
 	}
-	t.measuredAt, t.checkAt = time.Now(), time.Now().Add(delay)
+	t.measuredAt, t.checkAt, t.pendingMove = time.Now(), time.Now().Add(delay), action{}
 }
 
 func (t *task) run(ctx context.Context) {
@@ -100,7 +97,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	case moveDelay > 0:
 		return min(moveDelay, untilCheck)
 	}
-	t.pendingSince = time.Time{}
+	t.pendingMove = action{}
 	if err := t.executeAction(ctx, &current.descriptor, next); err != nil {
 		t.leader.LogFailure(ctx, "change replicas", err)
 		return pollDelay
@@ -112,17 +109,17 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	return 0
 }
 
-// computeMoveDelay returns the time until next is due.
+// computeMoveDelay returns the time until next is due. Each new target and each check draws a new
+// delay. Moves that were planned for many targets would otherwise all go to the last that remains.
 func (t *task) computeMoveDelay(current *situation, next action, shardCount int) time.Duration {
-	if !next.isOptional {
-		t.pendingSince = time.Time{}
+	isNew := next != t.pendingMove
+	if t.pendingMove = next; !next.isOptional {
 		return 0
 	}
-	if t.pendingSince.IsZero() {
-		t.pendingSince, t.delayFraction = time.Now(), rand.Float64()
+	if isNew {
+		t.moveAt = time.Now().Add(rand.N(current.computeMoveWindow(next, shardCount)))
 	}
-	window := moveSpacing * time.Duration(current.countCompetingShards(next, shardCount)+1)
-	return time.Duration(t.delayFraction*float64(window)) - time.Since(t.pendingSince)
+	return max(time.Until(t.moveAt), time.Until(t.backoffEnd))
 }
 
 // observeSituation also queues the shard's entry for publication if the directory lacks it.
@@ -182,7 +179,7 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 		t.leader.TransferLeadership(next.node)
 		// A successful handover ends ctx. A failed one stalls writes, so it is not repeated soon.
 		core.Sleep(ctx, transferTimeout)
-		t.pendingSince = time.Now().Add(t.LearnerTimeout)
+		t.backoffEnd = time.Now().Add(t.LearnerTimeout)
 		return nil
 	}
 }
