@@ -212,3 +212,14 @@ func TestCommandWaitsWhileTheOutboxIsFull(t *testing.T) {
 		require.Zero(c, measureEnqueue())
 	})
 }
+
+func TestShardBecomesIdleDespiteJitter(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.network.SetFaults(rpctest.Faults{MaxDelay: 20 * time.Millisecond})
+		for range 5 {
+			c.incrementCounter("a", 1)
+			time.Sleep(10 * time.Second)
+			require.True(c, c.stores[1].listReplicas()[0].isIdle.Load())
+		}
+	})
+}
