@@ -46,6 +46,8 @@ type situation struct {
 	// replicaCounts and leaderCounts cover the other shards.
 	replicaCounts map[core.NodeID]int
 	leaderCounts  map[core.NodeID]int
+	// meanCounts holds the mean of replicaCounts in each zone, rounded down. planAction sets it.
+	meanCounts map[string]int
 	// mayRebalance is false while those counts may be out of date.
 	mayRebalance   bool
 	isLearnerStuck bool
@@ -71,6 +73,7 @@ func (s *situation) planAction() action {
 	if len(learners) > 0 {
 		return s.planLearner(learners[0], voters)
 	}
+	s.meanCounts = s.computeMeanCounts()
 	target := s.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
 	candidate, hasCandidate := s.chooseCandidate(kept)
@@ -147,6 +150,25 @@ func (s *situation) computeVoterTarget(voterCount int) int {
 	return max(min(target, hostCount), min(SmallClusterVoters, len(active)), 2)
 }
 
+func (s *situation) computeMeanCounts() map[string]int {
+	means, nodeCounts := map[string]int{}, map[string]int{}
+	for _, member := range s.members {
+		if member.AcceptsReplicas() {
+			means[member.Zone] += s.replicaCounts[member.ID]
+			nodeCounts[member.Zone]++
+		}
+	}
+	for zone, nodeCount := range nodeCounts {
+		means[zone] /= nodeCount
+	}
+	return means
+}
+
+// getLoad ranks all nodes below the mean alike. They then fill in parallel, and not from each other.
+func (s *situation) getLoad(member core.Member) int {
+	return max(s.replicaCounts[member.ID], s.meanCounts[member.Zone]-1)
+}
+
 // chooseCandidate returns the best node for a new replica, on a host that none of voters is on.
 func (s *situation) chooseCandidate(voters []core.Member) (core.Member, bool) {
 	var candidates []core.Member
@@ -159,7 +181,7 @@ func (s *situation) chooseCandidate(voters []core.Member) (core.Member, bool) {
 		return core.Member{}, false
 	}
 	return slices.MinFunc(candidates, s.compareBy(func(member core.Member) rank {
-		return rank{toInt(member.ID == s.avoided), countSameZone(voters, member), s.replicaCounts[member.ID]}
+		return rank{toInt(member.ID == s.avoided), countSameZone(voters, member), s.getLoad(member)}
 	})), true
 }
 
@@ -180,7 +202,7 @@ func (s *situation) isImprovement(voters []core.Member, candidate core.Member) b
 	displaced := s.chooseWorstVoter(enlarged)
 	return candidate.ID != s.avoided && cmp.Or(
 		cmp.Compare(countSameZone(enlarged, candidate), countSameZone(enlarged, displaced)),
-		cmp.Compare(s.replicaCounts[candidate.ID], s.replicaCounts[displaced.ID])) < 0
+		cmp.Compare(s.getLoad(candidate), s.getLoad(displaced))) < 0
 }
 
 // chooseSuccessor returns the other voter that is best suited to lead.
@@ -200,14 +222,15 @@ func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 func (s *situation) computeMoveWindow(next action, shardCount int) time.Duration {
 	neighborCount, tiedNodeCount := 0, 0
 	for _, replica := range s.descriptor.Replicas {
-		neighborCount += s.replicaCounts[replica.Node]
+		neighborCount += s.meanCounts[s.members[replica.Node].Zone] + 1
 	}
 	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
 	if next.operation == transferLeadership {
 		return window
 	}
+	targetLoad := s.getLoad(s.members[next.node])
 	for _, member := range s.members {
-		tiedNodeCount += toInt(member.AcceptsReplicas() && s.replicaCounts[member.ID] == s.replicaCounts[next.node])
+		tiedNodeCount += toInt(member.AcceptsReplicas() && s.getLoad(member) == targetLoad)
 	}
 	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(s.members)))
 	return max(window, targetSpacing*time.Duration(shardCount)/time.Duration(tiedNodeCount))

@@ -176,7 +176,7 @@ func TestMoveWindowFollowsTheCompetingShards(t *testing.T) {
 	for nodes, expected := range map[string]time.Duration{
 		"voter loaded, voter loaded, voter loaded, spare":               6000 * moveSpacing,
 		"voter loaded, voter loaded, voter loaded, spare, spare, spare": 2000 * moveSpacing,
-		"voter loaded leading, voter loaded, voter loaded":              4 * moveSpacing,
+		"voter loaded leading, voter loaded, voter loaded":              7 * moveSpacing,
 	} {
 		s := parseSituation(t, nodes)
 		require.Equal(t, expected, s.computeMoveWindow(s.planAction(), 6000), nodes)
