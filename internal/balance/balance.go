@@ -61,8 +61,16 @@ func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresh
 		// Publication has its own goroutine, because it blocks while control has no quorum.
 		var publisher sync.WaitGroup
 		publisher.Go(func() {
+			var published control.DirectoryEntry
+			var publishedAt time.Time
 			for entry := range t.unpublished {
-				leader.LogFailure(ctx, "publish the descriptor", service.Publish(ctx, entry))
+				if isSameEntry(&entry, &published) && time.Since(publishedAt) < thresholds.CheckInterval {
+					continue // only the mirror is behind, and repeats would add to its backlog
+				}
+				err := service.Publish(ctx, entry)
+				if leader.LogFailure(ctx, "publish the descriptor", err); err == nil {
+					published, publishedAt = entry, time.Now()
+				}
 			}
 		})
 		t.run(ctx)

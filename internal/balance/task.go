@@ -153,7 +153,7 @@ func (t *task) observeSituation(ctx context.Context, counted *census) (*situatio
 // publishEntry reports whether the directory already has entry, and queues it otherwise.
 func (t *task) publishEntry(entry control.DirectoryEntry) bool {
 	known := t.mirror.GetDirectoryEntry(entry.Descriptor.Kind, entry.Descriptor.Start)
-	if known.Descriptor.Generation == entry.Descriptor.Generation && known.Leader == entry.Leader && known.IsBusy == entry.IsBusy {
+	if isSameEntry(&known, &entry) {
 		return true
 	}
 	select {
@@ -162,6 +162,10 @@ func (t *task) publishEntry(entry control.DirectoryEntry) bool {
 	}
 	t.unpublished <- entry
 	return false
+}
+
+func isSameEntry(a, b *control.DirectoryEntry) bool {
+	return a.Descriptor.Generation == b.Descriptor.Generation && a.Leader == b.Leader && a.IsBusy == b.IsBusy
 }
 
 func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, next action) error {

@@ -40,11 +40,19 @@ func (l *keyLimiter) addUsers(key Key, delta int) *semaphore.Weighted {
 
 // submitCommands is submit under the limit of the first command's key.
 func (r *replica) submitCommands(ctx context.Context, submitted *submission) bool {
+	if r.machine.Kind == Control { // all its commands have the empty key
+		return r.submit(ctx, submitted)
+	}
 	key := submitted.operations[0].Key
 	slots := r.store.limiter.addUsers(key, 1)
 	defer r.store.limiter.addUsers(key, -1)
-	if slots.Acquire(ctx, 1) != nil {
-		return false
+	if !slots.TryAcquire(1) {
+		// The caller then repeats the request, so a longer wait would fill the queue with duplicates.
+		waitCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		if slots.Acquire(waitCtx, 1) != nil {
+			return false
+		}
 	}
 	defer slots.Release(1)
 	return r.submit(ctx, submitted)
