@@ -200,6 +200,10 @@ func (t *task) resizeShard(ctx context.Context) error {
 	if rowCount > maxMergeRows && rowCount <= t.SplitRows/8 && !t.leader.HasMoreRows(maxMergeRows) {
 		rowCount = maxMergeRows
 	}
+	// A counter that is too high would split the shard into parts that merge again, without end.
+	if minRowCount := min(t.SplitRows/2, 4*maxMergeRows); rowCount > t.SplitRows && !t.leader.HasMoreRows(minRowCount) {
+		rowCount = minRowCount
+	}
 	planned := t.resizer.planResize(measurement{
 		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed,
 		hasSpareHost: counted.busyCounts[kind] < counted.hostCount, shardCount: counted.shardCounts[kind], hostCount: counted.hostCount,
