@@ -217,23 +217,30 @@ func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 }
 
 // computeMoveWindow returns the period over which the shards that plan a move like next spread it,
-// so that they seldom act on the same counts. Up to shardCount of them compete for the nodes with the
-// fewest replicas, but only the neighbors on the same nodes compete for a leadership.
+// so that they seldom act on the same counts. Only those on the same nodes compete for a leadership.
+// All compete for the nodes with the lowest load, each in proportion to the excess of its own nodes.
 func (s *situation) computeMoveWindow(next action, shardCount int) time.Duration {
-	neighborCount, tiedNodeCount := 0, 0
+	targetLoad := s.getLoad(s.members[next.node])
+	getExcess := func(member core.Member) int { return max(s.getLoad(member)-targetLoad, 0) }
+	var neighborCount, ownExcess, totalExcess, targetCount int
 	for _, replica := range s.descriptor.Replicas {
 		neighborCount += s.meanCounts[s.members[replica.Node].Zone] + 1
+		ownExcess += getExcess(s.members[replica.Node])
 	}
 	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
 	if next.operation == transferLeadership {
 		return window
 	}
-	targetLoad := s.getLoad(s.members[next.node])
 	for _, member := range s.members {
-		tiedNodeCount += toInt(member.AcceptsReplicas() && s.getLoad(member) == targetLoad)
+		targetCount += toInt(member.AcceptsReplicas() && s.getLoad(member) == targetLoad)
+		totalExcess += s.replicaCounts[member.ID] * getExcess(member)
+	}
+	competitorCount := shardCount // for a move that only improves the zones
+	if ownExcess > 0 {
+		competitorCount = min(totalExcess/ownExcess, shardCount)
 	}
 	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(s.members)))
-	return max(window, targetSpacing*time.Duration(shardCount)/time.Duration(tiedNodeCount))
+	return max(window, targetSpacing*time.Duration(competitorCount)/time.Duration(targetCount))
 }
 
 func (s *situation) isAvailable(member core.Member) bool {

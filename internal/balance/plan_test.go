@@ -173,12 +173,19 @@ func (s *situation) applyNextAction() bool {
 }
 
 func TestMoveWindowFollowsTheCompetingShards(t *testing.T) {
-	for nodes, expected := range map[string]time.Duration{
-		"voter loaded, voter loaded, voter loaded, spare":               6000 * moveSpacing,
-		"voter loaded, voter loaded, voter loaded, spare, spare, spare": 2000 * moveSpacing,
-		"voter loaded leading, voter loaded, voter loaded":              7 * moveSpacing,
-	} {
-		s := parseSituation(t, nodes)
-		require.Equal(t, expected, s.computeMoveWindow(s.planAction(), 6000), nodes)
+	// Of 1,000 nodes with 30 replicas each, the last emptyCount have none and the leader has leaderCount.
+	computeWindow := func(planned operation, leaderCount, emptyCount int) time.Duration {
+		s := parseSituation(t, "voter, voter, voter"+strings.Repeat(", spare", 997))
+		for id := range core.NodeID(1000 - emptyCount) {
+			s.replicaCounts[id+1] = 30
+		}
+		s.replicaCounts[1] = leaderCount
+		s.meanCounts = s.computeMeanCounts()
+		return s.computeMoveWindow(action{operation: planned, node: 1000}, 10_000)
 	}
+	require.Less(t, computeWindow(transferLeadership, 30, 1), 10*time.Second)
+	usual := computeWindow(addLearner, 30, 1)
+	require.InEpsilon(t, 4*time.Second, usual/10_000, 0.01, "time between two moves to the empty node")
+	require.InEpsilon(t, usual/10, computeWindow(addLearner, 30, 10), 0.02)
+	require.InEpsilon(t, usual*6/26, computeWindow(addLearner, 50, 1), 0.02, "the excess of its voters is 26, not 6")
 }
