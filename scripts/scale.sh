@@ -74,6 +74,7 @@ subtract_counters() { awk -v divisor="$2" 'NR == FNR { earlier[$1] = $2; next } 
 
 print_shards() {
   "$dedupvol" status --json | jq -c '{files: .file_count, contents: .content_count, problems: [.problems[].code],
+    index_rows: ([.shards[] | select(.kind == "index").row_count] | add),
     shards: (.shards | group_by(.kind) | map({(.[0].kind): length}) | add), voters: ([.shards[].voters | length] | unique),
     replicas_per_node: ([.nodes[].replica_count] | [min, max]), leaders_per_node: ([.nodes[].leader_count] | [min, max])}'
 }
@@ -187,10 +188,10 @@ measure_paths() {
   local start=$SECONDS
   printf '%s\n' "${pipelines[@]:0:${2:-90}}" | xargs -P 16 -n 1 "$dedupvol" rm -r --quiet --parallel 4
   echo "deleted ${2:-90}% in $((SECONDS - start)) s"
-  for _ in 1 2 3 4 5; do
+  for pause_seconds in 0 10 20 30 60 60; do
+    sleep $pause_seconds
     time_list_pages bulk/{,,,,,,,,,} # The page starts before all deleted paths.
     print_shards
-    sleep 60
   done
 }
 
