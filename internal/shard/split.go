@@ -15,23 +15,32 @@ var initialPosition = Position{Term: 1, Index: 1}
 // FindMedianKey returns the key that divides the shard's rows in half, or the empty key if the
 // shard has fewer than two keys.
 func (l *Leader) FindMedianKey() (Key, error) {
+	expectedCount := max(l.GetStatus().Counters.Rows/2, 1)
+	median, rowCount, err := l.skipRows(expectedCount)
+	if err == nil && rowCount < expectedCount { // the counter is far too high
+		median, _, err = l.skipRows(max(rowCount/2, 1))
+	}
+	return median, err
+}
+
+// skipRows returns the key after the first limit rows, or the last key, and the rows that it passed.
+// It never returns the first key.
+func (l *Leader) skipRows(limit int64) (key Key, rowCount int64, err error) {
 	machine := l.replica.machine
-	remainingRows := max(l.GetStatus().Counters.Rows/2, 1)
-	var median Key
-	err := l.Read(func(reader *Reader) {
+	err = l.Read(func(reader *Reader) {
 		isFirst := true
 		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable, Key: reader.descriptor.Start}) {
 			if !isFirst {
-				median = row.Key
+				key = row.Key
 			}
-			if remainingRows <= 0 {
+			if rowCount >= limit {
 				return
 			}
 			isFirst = false
-			remainingRows -= machine.Measure(reader, row.Key, value).Rows
+			rowCount += machine.Measure(reader, row.Key, value).Rows
 		}
 	})
-	return median, err
+	return key, rowCount, err
 }
 
 // HasMoreRows reports whether the shard has more than limit rows, or cannot be read. Its counters
