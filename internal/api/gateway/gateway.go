@@ -133,8 +133,12 @@ func (g *gateway) logFailure(frontEnd string, record *recorder, duration time.Du
 	if !g.Logger.Enabled(r.Context(), level) {
 		return
 	}
+	path := r.URL.Path[:min(len(r.URL.Path), core.MaxHiddenPathLength)]
+	if isUnder(path, "/v1/tokens") {
+		path = "/v1/tokens" // An operator may have given a secret in place of a token ID.
+	}
 	g.Logger.Log(r.Context(), level, "request failed",
 		"request_id", record.Header().Get(api.RequestIDHeader), "front_end", frontEnd, "operation", record.operation,
-		"path", r.URL.Path[:min(len(r.URL.Path), core.MaxHiddenPathLength)], "status", record.status,
+		"path", path, "status", record.status,
 		"client", r.RemoteAddr, "duration", duration, "error", record.err)
 }

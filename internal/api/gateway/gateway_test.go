@@ -57,6 +57,8 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 	failure := send("/bucket/key?signature=secret")
 	require.Equal(t, "1", failure.Header().Get("Retry-After"))
 	require.Contains(t, log.String(), "request_id="+failure.Header().Get(api.RequestIDHeader)+" ")
+	send("/v1/tokens/secret?fail")
+	require.Contains(t, log.String(), "path=/v1/tokens ")
 	require.NotContains(t, log.String(), "secret")
 	metrics := send("/-/metrics").Body.String()
 	require.Contains(t, metrics, `dedupvol_http_requests_total{front_end="s3",operation="get",status="503"} 1`)
