@@ -27,8 +27,8 @@ therefore serves as heartbeat, as join, and as the fallback while no leader answ
 | One directory change with 1,000 members and 8,000 shards (`BenchmarkMirrorUpdate`) | 1.1 ms of wall time per node |
 
 In an idle profile, 83% of the samples were the Go scheduler waking for timers, so the margin to the
-1% goal depends on the number of wake-ups and not on their work. The leader's own cost grows with
-the cluster: 670 heartbeats a second at 1,000 nodes, by calculation. That was not measured.
+1% goal depends on the number of wake-ups and not on their work. The leader's own cost grew with
+the cluster until heartbeats were relayed along a tree: see [idle-cost.md](idle-cost.md).
 
 ## Returning disks
 

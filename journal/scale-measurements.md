@@ -6,8 +6,8 @@ Eight nodes on one 32-core VM reach 57% of the design peak and 28,000 batched sa
 share one disk, one kernel and the cores with the load generator. That cannot show whether throughput
 per host holds from 8 to 64 hosts, whether 128 cores hold the peak, nor how fast many disks repair one.
 
-The answers, with their method, are in [docs/sizing.md](../docs/sizing.md). Apart from the comparison
-of the queues, each figure here is from one run. The 32-core runs and the 20 million paths used 06f44e6,
+The answers, with their method, are in [docs/sizing.md](../docs/sizing.md). Unless stated otherwise,
+each figure here is from one run. The 32-core runs and the 20 million paths used 06f44e6,
 and the design peak and the 8 one-core hosts 7fe94f9. The other results include the fixes to the split
 rate and the ticker.
 
@@ -80,3 +80,64 @@ One VM holds neither the write-ahead logs of 1,000 nodes nor separate cores for 
 1. What does an idle node cost among 1,000, with the 6,400 shards of the design target?
 2. Why does a host save half as much among 64 as among 8: 5 voters, lost batching, or the network?
 3. Do memory and list pages meet their goals at 20 million paths, with one disk for each node?
+
+The first question has its own entry, [idle-cost.md](idle-cost.md). The runs on a 32-core VM used
+0b2cff6, and the others the changes up to c1524cc. A patch turned single changes off for comparison.
+
+## Other saves in a storm
+
+A second client process sent the same other saves, to separate the load generator from the store. Figures
+are the p99 in ms of three alternating runs on a 32-core VM. Before the storm it was 9 to 14 ms.
+
+| Variant | Other saves, in the storm's process | In their own process | Wait of the agents |
+|---|---|---|---|
+| The upload alone | 22; 13; 11 | 16; 12; 11 | |
+| No limit | 149; 118; 138 | 136; 110; 113 | 166; 153; 148 |
+| 64 commands in flight per key (a1097eb) | 42; 42; 46 | 29; 37; 26 | 184; 255; 196 |
+| 16 | 38; 49; 41 | 26; 31; 19 | 477; 526; 359 |
+
+So most of the delay was the shard's queue, and not the generator. A limit of 16 doubles the wait for
+little gain. The limit also applied to the control shard, whose commands all have one key, until 0447921.
+
+With the index leader killed, other saves had a p99 of 804, 833 and 961 ms. An election as soon as the
+leader's host refuses connections (852d818) gave 214, 227 and 259 ms.
+
+## Mass deletes and memory
+
+Two clusters of 4 nodes shared a 32-core VM, saved 2 million paths and deleted 70%. The compactions and
+the heap target were turned off together, so the cost of each is not separated. The clusters also split
+differently, into 12 and 13 shards.
+
+| | Off | Compactions (ec34e52) and heap target (e33357b) |
+|---|---|---|
+| RSS after the saves, MiB | 575–979 | 545–562 |
+| Time of the saves, and of the deletes | 161 s, 51 s | 167 s, 67 s |
+| Median page before the delete, in ms | 5 | 5 |
+| Right after it, 8 s and 32 s later | 54, 16, 13 | 32, 8, 8 |
+
+The guess that tombstones made the page slow at 20 million paths was mostly wrong. With the compactions it
+took 123 ms instead of 132, and then fell with the number of shards, by about 6 ms each. A page asks the
+emptied shards one after another, and each takes two round trips. Memory there fell from 624–830 MiB to
+478–697.
+
+In the runs above, half of the refs were still unreleased after the last delete. Releases read random
+rows of the index, so no priority in the namespace's log would let them keep up. Deletes now wait while the
+outbox is full (3c69763). Deleting 4 million paths then left 11,000 refs, but took 95 s instead of 60. Before,
+the release took up to three more minutes.
+
+## Messages per save
+
+| One-core hosts | Saves/s per host | TCP segments/s per host | Context switches/s per host | Idle |
+|---|---|---|---|---|
+| 8, with commit-only appends | 195 | 6,800 | 16,000 | 14% |
+| 8, without them (0b2cff6) | 212 | 7,400 | 17,400 | 16% |
+| 8, with 5 voters | 172 | 7,300 | 18,000 | 17% |
+| 64, with commit-only appends | 77 | 6,900 | 17,100 | 27% |
+| 64, without them | 95 | 7,700 | 17,800 | 21% |
+| 64, with 42 shards instead of 22 | 86 | 8,000 | 18,500 | 18% |
+
+The segments include the tunnel's. Their rate hardly differs, so the saves follow the packets per save.
+Only 22 of the 64 hosts led a shard, but more shards made the rate worse, because their batches are smaller.
+A profile of one host had no peak: 20% of dedupvol's time applied entries, 13% was the Go runtime's monitor
+thread, and 8% was in write calls. Sending each entry at once to only a quorum would save more messages,
+at the price of waiting for its slowest member. It was not tried.

@@ -19,7 +19,8 @@ A move is optional unless it repairs something. It must strictly improve the zon
 counts, it waits a random delay that grows with the number of shards, and it needs the shard's last
 change to be published. Without that last rule, all shards would move to the same node while the
 directory is frozen. In `TestPlansConverge` (40 shards, 3 to 18 nodes, 30 seeds) the moves end with
-replica and leader counts within 2 of each other.
+replica and leader counts within 2 of each other. [idle-cost.md](idle-cost.md) has the changes to the
+delay that 1,000 nodes needed.
 
 A stopping node hands over its shards, and then looks like the best target for leadership. In
 simulated time, one refused handover back to it stalled saves for 1.1 s. The node now announces
