@@ -3,7 +3,7 @@
 The code's own tests could share its blind spots. This check was made apart from the implementation:
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
-separate VMs.
+separate VMs. A [second check](#second-check) covers later commits.
 
 ## Promises and evidence
 
@@ -73,3 +73,71 @@ on the fixed code. Concurrent drains can still both pass, because the check is n
 - Torn 4 KiB blocks, a missing directory sync on a real file system, and drives that ignore flushes.
 - Docker, containerd and podman; systemd; the container image; an upgrade between two versions.
 - The speed figures, and the outside S3 and OCI suites, were not repeated.
+
+## Second check
+
+Later work added the heartbeat tree, early elections, direct I/O, client readahead and several limits.
+This check ran on commit `a9f0e97`, with node processes on one shared 2-core VM. Its load generator and
+checker were written apart from the repository, and use only the binary and the public Go client.
+
+### Method
+
+Clients record each request and its answer: saves, links, batches, conditional saves, reads, listings
+and deletes through the native API, S3 and the Go client, and image pushes and pulls. Keys are skewed,
+and 30 contents are linked and deleted repeatedly at `--reclaim-delay 0s`. Faults prefer shard leaders
+and heartbeat relays: a kill of one, two or all nodes, SIGTERM, a pause, an absence beyond
+`--dead-timeout`, an erased disk and a restored one. With five nodes, a TCP proxy adds partitions and a
+live node that refuses connections.
+
+| Promise | Check |
+|---|---|
+| P1 | A large write-once file is in two data directories when it is acknowledged. After the faults, a scan of the disks finds every write-once file on two hosts, and all keys are read with one node killed. |
+| P2 | The checker hashes every response body itself, and compares ranges byte by byte. |
+| P3, P4, refusals | Each key's history must be linearizable (Porcupine). A refused write must never be visible. Any status 500, or any error in the final reads, fails the run. |
+| P5 | Large write-once files have exactly two copies, `fsck --verify` passes, and the blob files reach 0 bytes once everything is deleted. |
+
+The checker can fail. It rejected all 160 histories with one altered record: wrong bytes, a false 404, a
+stale read or an applied refusal. When both replicas of one file were removed from the disks, the final
+reads, the disk scan and the history check each failed.
+
+### Results of the second check
+
+| Run | Counts | Result |
+|---|---|---|
+| Faults, 5 nodes, seed 41 | 28 faults, 34,809 operations | Passed. The blob files were empty 3 s after the last delete. |
+| Faults, 12 nodes with content caches, seed 42 | 21 faults, 30,044 operations | Passed. The Go client failed none of its 10,580 operations in these two runs. |
+| Kills and pauses of relays, and a pause of the control leader: 18 nodes, and 12 in a build with fanout 2 | 12 faults, 10,886 operations | Passed. No live node was unlisted or unready. A failed one was unlisted within 6 s, or 9.5 s with fanout 2. |
+| Large transfers: a second host killed or paused during a digest-first upload; a replica or the endpoint during reads of 64 and 100 MiB; pacing beside 48 savers | 31 assertions | Passed |
+| Full 400 MiB ext4 images, filled twice by concurrent digest-first uploads | 67 saves, 96 refusals with 507 | Passed. Reads, deletes and a restart worked, and saves resumed. |
+| `ENOSPC` during an upload; corrupt blocks | 8 assertions | **1 failed**, see below |
+| Default intervals: grants, limits, computed MD5s, a storm, 4,000 concurrent saves of one content, the body budget, multipart, retention, `get -r` with a kill, a rolling restart, drain and removal, concurrent drains | 52 assertions, 4,223 operations | Passed. Of four concurrent drains on four hosts, exactly two were accepted in each of 20 rounds. |
+| `rm -r` of 121,856 files with a node killed | 5 assertions | Passed. The 1,024 other paths to the same contents stayed readable. |
+
+Operations include the final reads. On the earlier commit `6a4a737`, the two fault runs passed too, with
+54 faults and 67,984 operations.
+
+### Findings
+
+**Sparse garbage outlasts P5's 10 minutes.** On `6a4a737`, three nodes with default intervals stored 400
+files of 500 kB and 20 of 1 kB, and the small ones were deleted. Of their 40 copies, 17 were still in
+segments after 10 minutes and 3 after 22, while `fsck` passed from minute 4. The blob store's page
+described that rate limit, but the README promised no orphaned bytes. It now names the exception. The
+code is unchanged.
+
+**A revocation is asynchronous.** While a relay or the control leader was paused, connected nodes accepted
+a revoked token for up to 3 s after the acknowledgement. The docs had named only nodes that are cut
+off, and are corrected.
+
+**The failed assertion was wrong.** It damaged two replicas in different blocks, read the file once and
+expected both to heal. But each block comes from the less loaded replica, so a read can miss the damage,
+which then waits for the scrubber. The assertion also did not report a wrong read separately. Its
+replacement requires the right bytes, and two intact copies after `fsck --verify`; all 24 rounds passed.
+In the last 8, a build that logs each mismatch showed that every damaged blob that a read had met was marked.
+
+**Unexplained.** In a rehearsal on `77523b3` at a load average of 20, 32 of the 4,000 concurrent saves
+ended in a transport error or timeout, whose text was not recorded. It did not recur in seven repeats.
+One of those, also overloaded, answered 981 saves with 503.
+
+The second check made no power cuts, so it does not test the fsyncs, those after direct I/O included.
+It used no client TLS, wrong clocks, forced recovery or outside clients such as rclone. The list under
+[Unchecked](#unchecked) still applies.
