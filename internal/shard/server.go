@@ -43,7 +43,9 @@ func (r *replica) execute(ctx context.Context, operations []operation) ([]result
 	r.load.record(first.Key, len(operations))
 	switch registered := &r.machine.handlers[first.Code]; {
 	case registered.query != nil:
-		if !registered.isStale && !r.submit(ctx, &submission{}) {
+		// A new leader may not have applied what its predecessor acknowledged.
+		current := r.view.Load()
+		if needsBarrier := !registered.isStale || current.state.Applied.Term != current.term; needsBarrier && !r.submit(ctx, &submission{}) {
 			return nil, nil
 		}
 		return r.runQueries(ctx, registered, operations), nil

@@ -59,15 +59,7 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 	if selected.Length == 0 {
 		return io.NopCloser(bytes.NewReader(nil)), nil
 	}
-	refresh := func(ctx context.Context) (core.Content, error) {
-		entry, err := v.index.Lookup(ctx, fingerprint)
-		if err != nil {
-			v.locations.Remove(fingerprint)
-			return core.Content{}, err
-		}
-		v.locations.Add(fingerprint, entry.ToContent(fingerprint))
-		return entry.ToContent(fingerprint), nil
-	}
+	refresh := func(ctx context.Context) (core.Content, error) { return v.refreshLocations(ctx, fingerprint) }
 	stored, isCached := v.locations.Get(fingerprint)
 	if !isCached {
 		var err error
@@ -76,6 +68,17 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 		}
 	}
 	return v.config.Content.Open(ctx, stored, selected.Offset, selected.Length, refresh)
+}
+
+// refreshLocations reads the entry of fingerprint linearizably, and updates the cache.
+func (v *Volume) refreshLocations(ctx context.Context, fingerprint core.Fingerprint) (core.Content, error) {
+	entry, err := v.index.Lookup(ctx, fingerprint)
+	if err != nil {
+		v.locations.Remove(fingerprint)
+		return core.Content{}, err
+	}
+	v.locations.Add(fingerprint, entry.ToContent(fingerprint))
+	return entry.ToContent(fingerprint), nil
 }
 
 // download counts as a transfer until it is closed.

@@ -80,6 +80,10 @@ func (v *Volume) Link(ctx context.Context, request LinkRequest) (SaveResult, err
 func (v *Volume) linkOrClaim(ctx context.Context, target *Target, size int64, claim index.Claim) (SaveResult, error) {
 	for isCached := v.locations.Contains(claim.Fingerprint); ; isCached = false {
 		stored, err := v.findContent(ctx, claim)
+		if errors.Is(err, core.ErrContentMissing) && claim.Claimant == "" {
+			// The caller has no bytes to send, so a miss on a deposed leader must not be final.
+			stored, err = v.refreshLocations(ctx, claim.Fingerprint)
+		}
 		if err != nil {
 			return SaveResult{}, fmt.Errorf("SHA-256 %s: %w", claim.Fingerprint, err)
 		}
