@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -30,10 +31,24 @@ type treeFixture struct {
 	followers []int
 }
 
+// waitUntilBalanced returns once no shard or leader has moved for a minute.
+func waitUntilBalanced(cluster *nodetest.Cluster) {
+	cluster.WaitUntil(func() error {
+		before := cluster.Nodes[0].Mirror.ListDirectory()
+		time.Sleep(time.Minute)
+		for _, entry := range cluster.Nodes[0].Mirror.ListDirectory() {
+			if !slices.ContainsFunc(before, func(old control.DirectoryEntry) bool { return reflect.DeepEqual(old, entry) }) {
+				return fmt.Errorf("shard %s has moved", entry.Descriptor.ID)
+			}
+		}
+		return nil
+	})
+}
+
 func startTree(t *testing.T, nodeCount int, options ...nodetest.Option) *treeFixture {
 	options = append(options, func(config *node.Config) { config.HeartbeatFanout, config.DeadTimeout = 2, 30*time.Second })
 	f := &treeFixture{Cluster: nodetest.Start(t, nodeCount, options...), t: t}
-	time.Sleep(time.Minute)
+	waitUntilBalanced(f.Cluster)
 	for index, member := range f.Nodes {
 		if member.Control.GetHeartbeatSurvey() != nil {
 			f.leader = index
@@ -77,7 +92,16 @@ func TestChildrenBypassARelayThatCannotReachTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startTree(t, 16)
 		f.Network.SetBlocked(f.Addresses[f.followers[0]], f.Addresses[f.leader], true)
-		require.Equal(t, core.Suspect, f.watchLiveness(f.Nodes[f.followers[0]].ID(), 20*time.Second))
+		wasSuspected, liveness := false, core.Alive
+		for start := time.Now(); time.Since(start) < 20*time.Second; {
+			liveness = f.watchLiveness(f.Nodes[f.followers[0]].ID(), time.Millisecond)
+			wasSuspected = wasSuspected || liveness == core.Suspect
+		}
+		require.True(t, wasSuspected)
+		// The control leadership may move to a node that the relay does reach.
+		if f.Nodes[f.leader].Control.GetHeartbeatSurvey() != nil {
+			require.Equal(t, core.Suspect, liveness)
+		}
 	})
 }
 
