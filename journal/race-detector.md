@@ -29,3 +29,16 @@ A test without any of our code, in which 8 goroutines of one bubble repeat `time
 |---|---|---|
 | An idle node made 1.4 to 2.6 calls/s in place of 0.5, also in 1 of 3 runs without `-race` | A follower whose tick is in phase with its leader's can count two ticks between two heartbeats. Its probe asked for a report, which marks the shard as active, so the shard never became idle. | The probe names no shard. |
 | A paused node was not suspected within 10 s | By the code, its removal from the heartbeat tree waited up to one interval at each relay. | A relay passes on a removal at once, like an addition. |
+
+Twelve further runs on a loaded 32-core VM made three more tests fail.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A manifest push was once refused with 400 | Probably this defect, which a directed test reproduces: a newly elected index leader answered "not stored" before it had applied its predecessor's last entries. | A query that may be stale waits for an entry of the leader's term. A save that has no bytes confirms a miss linearizably. |
+| A relay cut off from the control leader was alive at the end | The test: in all 12 failures of 60 runs, another node had become the leader. | It requires that the relay was suspected, and still is unless the leader changed. |
+| An idle node had five callers | The test: a shard moved 63 s after the start. | It waits until no shard has moved for a minute. |
+
+## Not in CI
+
+With the detector, `.ci/run` on two cores with an empty build cache had not reached the linters after
+18 minutes. The detector therefore has its own command.
