@@ -141,3 +141,18 @@ One of those, also overloaded, answered 981 saves with 503.
 The second check made no power cuts, so it does not test the fsyncs, those after direct I/O included.
 It used no client TLS, wrong clocks, forced recovery or outside clients such as rclone. The list under
 [Unchecked](#unchecked) still applies.
+
+### Repeat and second reading
+
+One product commit followed that check: `a6131fa`, on lookups after an index failover. The 5-node fault
+run with seed 41 was repeated once on `5506ee6`, and passed with 28 faults and 38,034 operations. The Go
+client failed none of its 6,273, and the blob files were empty 3.7 s after the last delete.
+
+A model that had written none of these changes reviewed that commit and three test corrections.
+
+| Change | Was the original wrong? | Remaining gap |
+|---|---|---|
+| `a6131fa` | Yes. Its test passes, and fails without the new barrier. | By the code, a native link by hash can still get `content_missing` from a deposed leader: it has a claimant, and only a link without one confirms a miss. The new test does not reach that confirmation. |
+| Relay tests, `a5730d2` | Yes. In 4 of 20 runs, the relay ended alive, each time under a new control leader. The fifth caller was not reproduced. | As strict while the leader stays. After a change of leader, the relay's final liveness is not asserted. |
+| Fault harness, `9b50214` | Yes, too lenient. Both checks are now stricter. | `TestExternalCluster` still accepts `NoSuchUpload`, as does any run with a clock offset. |
+| Two replicas corrupt in different blocks | Yes. One read need not meet both blocks. | As strict on the bytes, weaker on repair: `fsck --verify` runs first, so repair after a read alone is not asserted. |
