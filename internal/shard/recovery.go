@@ -36,7 +36,7 @@ type recovery struct {
 
 // canLead reports whether the replica may ask for votes.
 func (r *replica) canLead() bool {
-	return r.hasRequiredLog() && !r.needsSnapshot && !r.store.isDraining.Load()
+	return r.hasRequiredLog() && !r.store.isDraining.Load()
 }
 
 func (r *replica) hasRequiredLog() bool {

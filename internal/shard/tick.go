@@ -114,7 +114,9 @@ func (r *replica) inspectFollowers() {
 	} else if r.quietTickCount++; r.quietTickCount > quietTicksToIdle {
 		r.isIdle.Store(true)
 	}
-	if r.store.isDraining.Load() {
+	// A replica that needs a snapshot can serve nothing. It leads only to hand over its log, which
+	// may be the only one long enough to win an election.
+	if r.store.isDraining.Load() || r.needsSnapshot {
 		r.transferLeadership(0)
 	} else if r.store.writer.isStalled(stalledDiskTicks * r.store.config.TickInterval) {
 		durableIndex, _ := r.storage.LastIndex()
