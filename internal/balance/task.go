@@ -34,6 +34,7 @@ type task struct {
 	// pendingMove is an optional action that is due at moveAt, and never before backoffEnd.
 	pendingMove        action
 	moveAt, backoffEnd time.Time
+	backoff            time.Duration
 	// generation is that of the descriptor, and changedAt the time at which it was first seen.
 	generation uint64
 	changedAt  time.Time
@@ -181,9 +182,10 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 		return t.leader.RemoveReplica(ctx, descriptor.Generation, replica)
 	default:
 		t.leader.TransferLeadership(next.node)
-		// A successful handover ends ctx. A failed one stalls writes, so it is not repeated soon.
+		// A successful handover ends ctx. A failed one stalls writes, so the retries slow down.
 		core.Sleep(ctx, transferTimeout)
-		t.backoffEnd = time.Now().Add(t.LearnerTimeout)
+		t.backoff = min(max(2*t.backoff, transferTimeout), t.LearnerTimeout)
+		t.backoffEnd = time.Now().Add(t.backoff)
 		return nil
 	}
 }
