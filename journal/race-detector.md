@@ -35,8 +35,8 @@ Twelve further runs on a loaded 32-core VM made three more tests fail.
 | Symptom | Cause | Fix |
 |---|---|---|
 | A manifest push was once refused with 400 | Probably this defect, which a directed test reproduces: a newly elected index leader answered "not stored" before it had applied its predecessor's last entries. | A query that may be stale waits for an entry of the leader's term. A save that has no bytes confirms a miss linearizably. |
-| A relay cut off from the control leader was alive at the end | The test: in all 12 failures of 60 runs, another node had become the leader. | It requires that the relay was suspected, and still is unless the leader changed. |
-| An idle node had five callers | The test: a shard moved 63 s after the start. | It waits until no shard has moved for a minute. |
+| A relay cut off from the control leader was alive at the end | The test: in all 12 failures of 60 runs, another node had become the leader. | The relay must not be a control voter. The assertion is unchanged. |
+| An idle node had five callers | A leadership moved 63 s after the start, because a failed handover was retried only after a minute. That also failed a balancing test in 1 of 29 runs. | The backoff starts at 2 s and doubles. The test waits until no shard has moved for a minute, and for the audit that follows a start. |
 
 ## Not in CI
 

@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node/nodetest"
 	"github.com/wutong-build/dedupvol/internal/rpc"
 	"github.com/wutong-build/dedupvol/internal/rpc/rpctest"
+	"github.com/wutong-build/dedupvol/internal/shard"
 	"github.com/wutong-build/dedupvol/internal/traffic"
 )
 
@@ -60,6 +61,10 @@ func startTree(t *testing.T, nodeCount int, options ...nodetest.Option) *treeFix
 	return f
 }
 
+func (f *treeFixture) isControlReplica(index int) bool {
+	return slices.ContainsFunc(f.Nodes[index].Shards.ListStatuses(), func(status shard.Status) bool { return status.Descriptor.Kind == shard.Control })
+}
+
 // watchLiveness requires that no node but victim is ever suspected, and returns its final liveness.
 func (f *treeFixture) watchLiveness(victim core.NodeID, duration time.Duration) core.Liveness {
 	mirror := f.Nodes[f.followers[len(f.followers)-2]].Mirror
@@ -91,17 +96,12 @@ func TestOnlyThePausedNodeOfATreeIsSuspected(t *testing.T) {
 func TestChildrenBypassARelayThatCannotReachTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startTree(t, 16)
+		// A voter that is cut off would start an election, and could reach the next leader.
+		for f.isControlReplica(f.followers[0]) {
+			f = startTree(t, 16)
+		}
 		f.Network.SetBlocked(f.Addresses[f.followers[0]], f.Addresses[f.leader], true)
-		wasSuspected, liveness := false, core.Alive
-		for start := time.Now(); time.Since(start) < 20*time.Second; {
-			liveness = f.watchLiveness(f.Nodes[f.followers[0]].ID(), time.Millisecond)
-			wasSuspected = wasSuspected || liveness == core.Suspect
-		}
-		require.True(t, wasSuspected)
-		// The control leadership may move to a node that the relay does reach.
-		if f.Nodes[f.leader].Control.GetHeartbeatSurvey() != nil {
-			require.Equal(t, core.Suspect, liveness)
-		}
+		require.Equal(t, core.Suspect, f.watchLiveness(f.Nodes[f.followers[0]].ID(), 20*time.Second))
 	})
 }
 
@@ -170,6 +170,7 @@ func TestBusiestIdleNodeIsIndependentOfClusterSize(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log := &callLog{byteCounts: map[[2]string]int{}}
 				f := startTree(t, nodeCount, func(config *node.Config) { config.Transport = loggingTransport{config.Transport, config.Address, log} })
+				time.Sleep(3 * time.Minute) // Each node audits its blobs once, 3 minutes after its start.
 				log.takeMaximums()
 				time.Sleep(time.Minute)
 				callerCount, byteCount := log.takeMaximums()
