@@ -32,3 +32,10 @@ One seed failed. A `Link` applied, its idempotency key expired before the coordi
 and the coordinator's own retry was told "key expired", which promises that nothing changed.
 The shard now answers "outcome unknown" for a pruned key. After that fix, seeds 1 to 100,016 all passed
 on commit 8269be4.
+
+## After the speed and scale work
+
+Seed 17218 of 100,000 left a shard without a leader for good. One replica could not apply a merge and
+waited for a snapshot, so it did not campaign. The other two restarted, and their logs were shorter than
+the one that it reported, so they could not. Such a replica now campaigns, serves nothing, and hands over
+once a follower has its log. `make replay SEED=17218` fails on commit 5506ee6.
