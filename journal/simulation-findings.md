@@ -39,3 +39,13 @@ Seed 17218 of 100,000 left a shard without a leader for good. One replica could 
 waited for a snapshot, so it did not campaign. The other two restarted, and their logs were shorter than
 the one that it reported, so they could not. Such a replica now campaigns, serves nothing, and hands over
 once a follower has its log. `make replay SEED=17218` fails on commit 5506ee6.
+
+The next 100,000 seeds, on aacaa08, failed only at seed 22288, which is not fixed. A node joins on a lossy
+network and gets a control replica. The control leader's disk is erased two seconds later. The two other
+voters never learn the new node's address, and no leader is elected. Why the exchange of records between
+peers does not supply that address is not known.
+
+A soak on real processes at the same commit left content with 100 refs on two hosts. A directed test gives
+the same symptom: while only two hosts counted as alive, the repair request was complete, and the return of
+a host made no new one. The request now stays queued. A cluster that grows from two hosts to three has the
+same gap, by the code, and that is not fixed.
