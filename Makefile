@@ -27,9 +27,10 @@ test-unit:
 	go test $(if $(RACE),-race -cpu 1) ./client/... ./cmd/... ./internal/...
 
 # One package at a time, because each has a test that must not compete for the CPU.
+# The test cache cannot see the sources of the binary that these tests build.
 .PHONY: test-processes
 test-processes:
-	go test -p 1 -timeout 20m ./test/...
+	go test -count=1 -p 1 -timeout 20m ./test/...
 
 # Requires Node.js, and Chromium on PATH or in $CHROMIUM.
 .PHONY: test-browser
