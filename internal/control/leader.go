@@ -21,11 +21,7 @@ func (s *Service) lead(ctx context.Context, leader *shard.Leader) {
 	startDetection := sync.OnceFunc(func() { detection.Go(func() { s.detectFailures(ctx, leader) }) })
 	for ctx.Err() == nil {
 		applied := leader.Changed()
-		err := s.mirror.fetchChanges(ctx, func(since cursor) (page changes, err error) {
-			err = leader.Read(func(reader *shard.Reader) { page = readChanges(reader, since) })
-			return page, err
-		})
-		leader.LogFailure(ctx, "update the control mirror", err)
+		leader.LogFailure(ctx, "update the control mirror", s.syncFromReplica(ctx, leader.Read))
 		startDetection()
 		select {
 		case <-applied:

@@ -102,12 +102,12 @@ func NewService(config Config) *Service {
 }
 
 // Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
-func (s *Service) Run(ctx context.Context) {
+func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
 	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) { return s.buildReport(), nil })
 	subtreeMethod.Handle(s.endpoint, s.serveSubtree)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRefreshes(ctx) })
-	loops.Go(func() { s.runPeerSyncs(ctx) })
+	loops.Go(func() { s.runPeerSyncs(ctx, replicas) })
 	s.runHeartbeats(ctx)
 	loops.Wait()
 }

@@ -28,12 +28,13 @@ var syncMethod = rpc.NewMethod[syncRequest, syncResponse]("control.sync")
 
 // runPeerSyncs exchanges records with a few other nodes while no control leader answers. This is
 // how an empty node finds its cluster, and an old disk the current control replicas.
-func (s *Service) runPeerSyncs(ctx context.Context) {
+func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
+	readReplica := func(visit func(*shard.Reader)) error { return replicas.ReadLocal(shard.Control, visit) }
 	warning := rate.Sometimes{Interval: warningInterval}
 	for delay := time.Duration(0); core.Sleep(ctx, delay); {
 		var err error
 		if known := s.leader.Load(); known.node == 0 {
-			err = s.syncFromPeers(ctx)
+			err = errors.Join(s.syncFromReplica(ctx, readReplica), s.syncFromPeers(ctx))
 		} else {
 			select {
 			case <-known.replaced:
@@ -47,6 +48,15 @@ func (s *Service) runPeerSyncs(ctx context.Context) {
 			warning.Do(func() { s.config.Logger.Warn("no member of a cluster is reachable", "error", err) })
 		}
 	}
+}
+
+// syncFromReplica advances the mirror to the node's control replica, if it has one. After the loss
+// of the leader, only the replicas may have the address of a voter that the next election needs.
+func (s *Service) syncFromReplica(ctx context.Context, readReplica func(func(*shard.Reader)) error) error {
+	return s.mirror.fetchChanges(ctx, func(since cursor) (page changes, err error) {
+		err = readReplica(func(reader *shard.Reader) { page = readChanges(reader, since) })
+		return page, err
+	})
 }
 
 func (s *Service) syncFromPeers(ctx context.Context) error {

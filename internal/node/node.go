@@ -65,7 +65,7 @@ func Open(config Config) (*Node, error) {
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
-	n.startLoop(n.Control.Run)
+	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
 	n.startLoop(n.advanceEpochs)
 	n.startLoop(n.wakeOrphanedShards)
 	return n, nil

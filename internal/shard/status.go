@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -33,6 +34,17 @@ func (s *Store) ListStatuses() []Status {
 		return cmp.Or(cmp.Compare(a.Descriptor.Kind, b.Descriptor.Kind), cmp.Compare(a.Descriptor.Start, b.Descriptor.Start))
 	})
 	return statuses
+}
+
+// ReadLocal runs visit on the applied rows of each local replica of kind, which are committed but
+// may be stale. After an error, the caller discards what visit saw.
+func (s *Store) ReadLocal(kind Kind, visit func(*Reader)) (err error) {
+	for _, r := range s.listReplicas() {
+		if r.view.Load().state.Descriptor.Kind == kind {
+			err = errors.Join(err, r.read(func(reader *Reader, _ *state) { visit(reader) }))
+		}
+	}
+	return err
 }
 
 func (v *view) toStatus() Status {
