@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -77,7 +78,7 @@ func (s *situation) planAction() action {
 	target := s.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
 	candidate, hasCandidate := s.chooseCandidate(kept)
-	switch isShort := CountHosts(kept) < target; {
+	switch isShort := countHosts(kept) < target; {
 	case isShort && hasCandidate:
 		return action{operation: addLearner, node: candidate.ID}
 	case isShort:
@@ -131,23 +132,13 @@ func (s *situation) planRemoval(voters []core.Member) action {
 // shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
 // Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
 func (s *situation) computeVoterTarget(voterCount int) int {
-	usable, active := map[string]bool{}, map[string]bool{}
-	for _, member := range s.members {
-		if member.Role == core.Active {
-			active[member.Host] = true
-		}
-		if !member.NeedsReplacement() {
-			usable[member.Host] = true
-		}
-		if len(usable) >= max(s.largeClusterHosts, largeClusterVoters) {
-			break // more hosts change nothing
-		}
-	}
-	hostCount, target := len(usable), SmallClusterVoters
+	members, target := maps.Values(s.members), SmallClusterVoters
+	hostCount := core.CountHosts(members, max(s.largeClusterHosts, largeClusterVoters), func(member core.Member) bool { return !member.NeedsReplacement() })
+	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool { return member.Role == core.Active })
 	if hostCount >= s.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*s.largeClusterHosts) {
 		target = largeClusterVoters
 	}
-	return max(min(target, hostCount), min(SmallClusterVoters, len(active)), 2)
+	return max(min(target, hostCount), activeCount, 2)
 }
 
 func (s *situation) computeMeanCounts() map[string]int {
@@ -260,18 +251,13 @@ func (s *situation) compareBy(getRank func(core.Member) rank) func(a, b core.Mem
 	}
 }
 
-// CountHosts returns the number of distinct hosts of members.
-func CountHosts(members []core.Member) int {
-	hosts := map[string]bool{}
-	for _, member := range members {
-		hosts[member.Host] = true
-	}
-	return len(hosts)
+func countHosts(members []core.Member) int {
+	return core.CountHosts(slices.Values(members), len(members), func(core.Member) bool { return true })
 }
 
 // CountAcceptingHosts returns the number of hosts that have a member that accepts replicas.
 func CountAcceptingHosts(members []core.Member) int {
-	return CountHosts(slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return !member.AcceptsReplicas() }))
+	return core.CountHosts(slices.Values(members), len(members), func(member core.Member) bool { return member.AcceptsReplicas() })
 }
 
 func countSameHost(members []core.Member, reference core.Member) int {

@@ -1,5 +1,9 @@
 package core
 
+import (
+	"iter"
+)
+
 //msgp:vartuple Member
 
 // Liveness is the control shard's view of whether a node runs. It never affects safety.
@@ -48,6 +52,20 @@ func (m *Member) AcceptsReplicas() bool { return m.Role == Active && m.Liveness 
 
 // NeedsReplacement reports whether the replicas on m must be recreated elsewhere.
 func (m *Member) NeedsReplacement() bool { return m.Role != Active || m.Liveness == Dead }
+
+// CountHosts returns the number of distinct hosts of the members that match, and stops at limit.
+func CountHosts(members iter.Seq[Member], limit int, matches func(Member) bool) int {
+	hosts := map[string]bool{}
+	for member := range members {
+		if len(hosts) == limit {
+			break
+		}
+		if matches(member) {
+			hosts[member.Host] = true
+		}
+	}
+	return len(hosts)
+}
 
 // Membership is a node's cached, possibly stale view of the cluster. No method blocks.
 type Membership interface {

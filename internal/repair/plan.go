@@ -54,23 +54,8 @@ func hasSpareNode(members core.Membership, present []core.Location, evacuated co
 // CountUsableHosts returns the number of hosts that can hold replicas, up to one more than
 // index.MinReplicaCount, beyond which no entry's requirement changes.
 func CountUsableHosts(members core.Membership) int {
-	return countHosts(members, func(member *core.Member) bool { return !member.NeedsReplacement() })
-}
-
-// countActiveHosts is CountUsableHosts with the dead hosts, which may return.
-func countActiveHosts(members core.Membership) int {
-	return countHosts(members, func(member *core.Member) bool { return member.Role == core.Active })
-}
-
-func countHosts(members core.Membership, isCounted func(*core.Member) bool) int {
-	var hosts []string
 	all, _ := members.ListMembers()
-	for position := 0; position < len(all) && len(hosts) <= index.MinReplicaCount; position++ {
-		if member := &all[position]; isCounted(member) && !slices.Contains(hosts, member.Host) {
-			hosts = append(hosts, member.Host)
-		}
-	}
-	return len(hosts)
+	return core.CountHosts(slices.Values(all), index.MinReplicaCount+1, func(member core.Member) bool { return !member.NeedsReplacement() })
 }
 
 // SelectDistinctHosts returns the first of locations on each host. A node that members does not

@@ -61,7 +61,7 @@ func New(config Config, machine *shard.Machine) *Repairer {
 		urgentJobs: make(chan *job), jobs: map[core.Fingerprint]*job{},
 	}
 	repairQuery.Handle(machine, r.serveRepair)
-	machine.Tasks = append(machine.Tasks, r.runUrgentJobs, r.evacuateNodes, r.repairRequested)
+	machine.Tasks = append(machine.Tasks, r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.requestThirdReplicas)
 	return r
 }
 
@@ -93,7 +93,6 @@ type goal struct {
 
 // repair returns the replicas that the entry lists once it meets the goal.
 func (r *Repairer) repair(ctx context.Context, target goal) ([]core.Location, error) {
-	isRequested := !target.isUrgent && target.evacuated == 0
 	for range maxSteps {
 		entry, err := r.index.Lookup(ctx, target.fingerprint)
 		// An entry without refs is not worth moving. It needs its repair, since it may be linked again.
@@ -107,10 +106,6 @@ func (r *Repairer) repair(ctx context.Context, target goal) ([]core.Location, er
 		present := FindPresent(ctx, r.config.Content, r.config.Members, stored, len(stored.Replicas))
 		next := computePlan(r.config.Members, &entry, present, target.evacuated)
 		isComplete := next.missingCount == 0 && len(next.keep) == len(stored.Replicas)
-		if isComplete && isRequested && len(next.keep) < entry.CountRequiredReplicas(countActiveHosts(r.config.Members)) {
-			// The request must stay queued, because the return of a host makes no new one.
-			return nil, fmt.Errorf("%w: the third replica of %s waits for a dead host", core.ErrUnavailable, target.fingerprint)
-		}
 		if isComplete || (target.isUrgent && len(present) >= index.MinReplicaCount) {
 			return stored.Replicas, nil
 		}

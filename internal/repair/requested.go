@@ -73,3 +73,30 @@ func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequ
 		}
 	}
 }
+
+// requestThirdReplicas is the task that requests a repair of the content that became widely shared
+// while only two hosts were usable. It checks at its start, and whenever a third host appears.
+func (r *Repairer) requestThirdReplicas(ctx context.Context, leader *shard.Leader) {
+	for isChecked := false; ctx.Err() == nil; {
+		_, membersChanged := r.config.Members.ListMembers()
+		if CountUsableHosts(r.config.Members) <= index.MinReplicaCount {
+			isChecked = false
+		} else if !isChecked {
+			fingerprints, err := index.ListContentWithoutThirdReplica(leader)
+			if err == nil {
+				err = r.index.RequestRepairs(ctx, fingerprints)
+			}
+			leader.LogFailure(ctx, "request third replicas", err)
+			// After a change of members during the check, the third host may have left and returned.
+			_, latest := r.config.Members.ListMembers()
+			if isChecked = err == nil && latest == membersChanged; !isChecked {
+				core.Sleep(ctx, retryInterval)
+				continue
+			}
+		}
+		select {
+		case <-membersChanged:
+		case <-ctx.Done():
+		}
+	}
+}
