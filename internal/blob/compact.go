@@ -2,21 +2,23 @@ package blob
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
-// compactSegments merges the segments with the most garbage into one, and returns how many it
-// removed and their live bytes. A failure at any step leaves every live record readable.
-func (s *Store) compactSegments(threshold float64) (removedCount int, liveBytes int64, err error) {
+// compactSegments merges the due segments with the most garbage into one, and returns how many it
+// removed. A failure at any step leaves every live record readable.
+func (s *Store) compactSegments(ctx context.Context, policy compactionPolicy) (removedCount int, err error) {
 	s.compactionLock.acquire()
 	defer s.compactionLock.release()
-	sources, liveBytes, err := s.planCompaction(threshold)
+	sources, err := s.planCompaction(policy)
 	if len(sources) == 0 {
-		return 0, 0, err
+		return 0, err
 	}
 	s.log.lock.acquire()
 	if slices.Contains(sources, s.log.segment) {
@@ -24,15 +26,15 @@ func (s *Store) compactSegments(threshold float64) (removedCount int, liveBytes 
 	}
 	s.log.lock.release()
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
-	moveErr := s.moveRecords(sources)
+	moveErr := s.moveRecords(ctx, sources, policy.limiter)
 	removedCount, err = s.removeEmptySegments(sources)
-	return removedCount, liveBytes, errors.Join(moveErr, err)
+	return removedCount, errors.Join(moveErr, err)
 }
 
 // moveRecords copies the live records of sources to a new segment, and points the catalog at it.
-func (s *Store) moveRecords(sources []uint64) error {
+func (s *Store) moveRecords(ctx context.Context, sources []uint64, limiter *rate.Limiter) error {
 	var keys []Key
 	for _, source := range sources {
 		members, err := s.listKeys(tableMembers.appendNumber(source))
@@ -49,7 +51,7 @@ func (s *Store) moveRecords(sources []uint64) error {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.config.BlockSize, NoSyncOnClose: true})
-	offsets, size, err := s.copyRecords(keys, file)
+	offsets, size, err := s.copyRecords(ctx, keys, file, limiter)
 	if err := errors.Join(err, file.Close()); err != nil || size == 0 {
 		return errors.Join(err, s.removeFile(s.getSegmentPath(output)))
 	}
@@ -72,7 +74,7 @@ func (s *Store) moveRecords(sources []uint64) error {
 
 // copyRecords writes the blobs that still exist to file and syncs it. It returns their new offsets.
 // An unreadable blob is marked as corrupt and copied as zeros, so that it cannot retain its segment.
-func (s *Store) copyRecords(keys []Key, file vfs.File) (offsets map[Key]int64, size int64, err error) {
+func (s *Store) copyRecords(ctx context.Context, keys []Key, file vfs.File, limiter *rate.Limiter) (offsets map[Key]int64, size int64, err error) {
 	offsets = make(map[Key]int64, len(keys))
 	output := bufio.NewWriterSize(file, s.config.BlockSize)
 	buffer := make([]byte, headerSize+s.config.BlockSize)
@@ -93,6 +95,9 @@ func (s *Store) copyRecords(keys []Key, file vfs.File) (offsets map[Key]int64, s
 			continue
 		case err != nil:
 			clear(encoded)
+		}
+		if err := limiter.WaitN(ctx, len(encoded)); err != nil {
+			return nil, 0, err
 		}
 		if _, err := output.Write(encoded); err != nil {
 			return nil, 0, err

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -23,11 +25,11 @@ const (
 	lowGarbageRatio   = 0.06
 	storeGarbageRatio = 0.015
 
-	// Residual garbage, which is below these ratios, costs many copied bytes per freed byte. After
-	// each compaction of it the store waits residualDelay, and residualDelayPerSegment for each
-	// SegmentSize bytes copied. See journal/residual-garbage.md.
-	residualDelay           = 10 * time.Second
-	residualDelayPerSegment = 5 * time.Minute
+	// Residual garbage, which is below these ratios, costs many copied bytes per freed byte. A pass
+	// over it starts every residualInterval, and takes residualTimePerSegment to copy SegmentSize
+	// bytes. They set the delete rate up to which P5 holds: see journal/residual-garbage.md.
+	residualInterval       = 30 * time.Second
+	residualTimePerSegment = 2 * time.Second
 
 	// The output of a compaction is a fragment if it is below SegmentSize/fragmentDivisor.
 	fragmentDivisor = 16
@@ -37,31 +39,40 @@ func (u segmentUsage) getGarbageRatio() float64 {
 	return float64(u.GarbageBytes) / float64(u.GarbageBytes+u.LiveBytes)
 }
 
+// compactionPolicy selects the sources of a compaction, and limits its rate in bytes per second.
+type compactionPolicy struct {
+	isDue   func(segment uint64, usage segmentUsage) bool
+	limiter *rate.Limiter
+}
+
 func (s *Store) runCompactor(ctx context.Context) {
-	residualTimer := time.NewTimer(residualDelay)
-	defer residualTimer.Stop()
+	ticker := time.NewTicker(residualInterval)
+	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.compactionTrigger:
-			s.compactExcessGarbage(ctx)
-		case <-residualTimer.C:
-			residualTimer.Reset(residualDelay + s.compactResidualGarbage())
+			s.compactExcessGarbage(ctx, compactionDelay)
+		case <-ticker.C:
+			s.compactResidualGarbage(ctx)
 		}
 	}
 }
 
-// compactExcessGarbage compacts until every segment is below the garbage threshold.
-func (s *Store) compactExcessGarbage(ctx context.Context) {
-	for delay := compactionDelay; core.Sleep(ctx, delay); {
+// compactExcessGarbage waits for delay, then compacts until every segment is below the garbage threshold.
+func (s *Store) compactExcessGarbage(ctx context.Context, delay time.Duration) {
+	for core.Sleep(ctx, delay) {
 		start, threshold := time.Now(), highGarbageRatio
 		if totals := s.getState().Totals; float64(totals.GarbageBytes) > storeGarbageRatio*float64(totals.ContentBytes) {
 			threshold = lowGarbageRatio
 		}
-		removedCount, _, err := s.compactSegments(threshold)
+		removedCount, err := s.compactSegments(ctx, compactionPolicy{
+			isDue:   func(_ uint64, usage segmentUsage) bool { return usage.getGarbageRatio() >= threshold },
+			limiter: rate.NewLimiter(rate.Inf, 0),
+		})
 		delay = time.Since(start) // leaves at least half of the disk's time to clients
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("segment compaction failed", "error", err)
 			delay = compactionRetryDelay
 		} else if removedCount == 0 {
@@ -70,24 +81,36 @@ func (s *Store) compactExcessGarbage(ctx context.Context) {
 	}
 }
 
-// compactResidualGarbage runs one compaction without a threshold, and returns the delay for its copy.
-func (s *Store) compactResidualGarbage() time.Duration {
+// compactResidualGarbage compacts the segments that have garbage now. Other segments wait for the
+// next pass, so later deletes cannot starve a segment with a low garbage ratio.
+func (s *Store) compactResidualGarbage(ctx context.Context) {
 	if s.getState().Totals.GarbageBytes == 0 {
-		return 0
+		return
 	}
-	_, liveBytes, err := s.compactSegments(0)
-	if err != nil {
-		s.config.Logger.Warn("compaction of residual garbage failed", "error", err)
-		return 0
+	s.mu.Lock()
+	snapshot := maps.Clone(s.segments)
+	s.mu.Unlock()
+	policy := compactionPolicy{
+		isDue:   func(segment uint64, _ segmentUsage) bool { return snapshot[segment].GarbageBytes > 0 },
+		limiter: rate.NewLimiter(rate.Limit(s.config.SegmentSize)*rate.Every(residualTimePerSegment), headerSize+s.config.BlockSize),
 	}
-	return time.Duration(float64(residualDelayPerSegment) * float64(liveBytes) / float64(s.config.SegmentSize))
+	for ctx.Err() == nil {
+		removedCount, err := s.compactSegments(ctx, policy)
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("compaction of residual garbage failed", "error", err)
+		}
+		if removedCount == 0 {
+			return
+		}
+		s.compactExcessGarbage(ctx, 0) // A pass can take minutes, and a full disk must not wait for its end.
+	}
 }
 
-// planCompaction selects segments with a garbage ratio of at least threshold, whose live records fit
+// planCompaction selects segments with garbage that are due under policy, whose live records fit
 // into one segment and into half of the free space. That includes the reserve, so compaction
 // proceeds on a disk that refuses new blobs. Fragments join any compaction that has an output, because
 // each occasional delete would otherwise leave one more file.
-func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize int64, _ error) {
+func (s *Store) planCompaction(policy compactionPolicy) (sources []uint64, _ error) {
 	availableBytes := int64(math.MaxInt64)
 	if disk, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
 		availableBytes = int64(disk.AvailBytes / 2)
@@ -95,7 +118,7 @@ func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize 
 	s.mu.Lock()
 	candidates, hasGarbage := map[uint64]segmentUsage{}, false
 	for segment, usage := range s.segments {
-		if usage.GarbageBytes > 0 && usage.getGarbageRatio() >= threshold {
+		if usage.GarbageBytes > 0 && policy.isDue(segment, usage) {
 			candidates[segment], hasGarbage = usage, true
 		} else if segment%2 == compactedSegment && usage.GarbageBytes == 0 && usage.LiveBytes < s.config.SegmentSize/fragmentDivisor {
 			candidates[segment] = usage
@@ -103,6 +126,7 @@ func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize 
 	}
 	s.mu.Unlock()
 
+	var outputSize int64
 	for _, segment := range slices.SortedFunc(maps.Keys(candidates), func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(candidates[b].getGarbageRatio(), candidates[a].getGarbageRatio()), cmp.Compare(a, b))
 	}) {
@@ -115,7 +139,7 @@ func (s *Store) planCompaction(threshold float64) (sources []uint64, outputSize 
 		}
 	}
 	if len(sources) == 0 && hasGarbage {
-		return nil, 0, fmt.Errorf("%w: the live records of no segment fit into %d bytes", core.ErrNoSpace, availableBytes)
+		return nil, fmt.Errorf("%w: the live records of no segment fit into %d bytes", core.ErrNoSpace, availableBytes)
 	}
-	return sources, outputSize, nil
+	return sources, nil
 }

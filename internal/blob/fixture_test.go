@@ -18,10 +18,11 @@ import (
 )
 
 const (
-	testBlockSize = 4096
-	smallSize     = 1000
-	largeSize     = 3*testBlockSize + 100
-	testDirectory = "/data/blobs"
+	testBlockSize   = 4096
+	testSegmentSize = 64 << 10
+	smallSize       = 1000
+	largeSize       = 3*testBlockSize + 100
+	testDirectory   = "/data/blobs"
 )
 
 // fixture is a store on a crashable file system, whose operations under testDirectory can be intercepted.
@@ -57,7 +58,7 @@ func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
 		})),
 		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1), Logger: slog.New(slog.DiscardHandler),
 		OnFatal:   func(error) { f.fatalCount.Add(1) },
-		BlockSize: testBlockSize, SegmentSize: 64 << 10, ReserveBytes: 1 << 20,
+		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ReserveBytes: 1 << 20,
 	})
 	require.NoError(t, err)
 	return f
