@@ -85,6 +85,23 @@ func (p *resizePlanner) planResize(m measurement) resize {
 	return resize{}
 }
 
+// correctRowCount lowers estimate, the shard's inexact row counter, if a short scan by hasMoreRows
+// refutes it. A counter that is too high would keep an emptied shard from merging, or split a shard
+// into parts that merge again, without end.
+func (p *resizePlanner) correctRowCount(estimate int64, hasMoreRows func(limit int64) bool) int64 {
+	limit := estimate
+	switch {
+	case estimate > p.SplitRows:
+		limit = min(p.SplitRows/2, 4*maxMergeRows)
+	case estimate <= p.SplitRows/8:
+		limit = maxMergeRows
+	}
+	if limit < estimate && !hasMoreRows(limit) {
+		return limit
+	}
+	return estimate
+}
+
 // computeSplitRate lowers the rate while a large cluster has fewer shards than hosts. A slow host
 // saturates below SplitRate, and would otherwise limit a cluster in which most hosts lead nothing.
 func (p *resizePlanner) computeSplitRate(m measurement) float64 {

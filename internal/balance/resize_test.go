@@ -55,3 +55,33 @@ func TestLargeClusterWithFewShardsSplitsAtLowerRate(t *testing.T) {
 		require.EqualValues(t, test.expectedRate, planner.computeSplitRate(measurement{shardCount: test.shardCount, hostCount: test.hostCount}), test)
 	}
 }
+
+func TestInexactRowCounterIsCorrected(t *testing.T) {
+	for name, test := range map[string]struct {
+		splitRows, estimate, rowCount int64
+		expectsScan                   bool
+		expected                      resize
+	}{
+		"emptied":                           {100_000, 1000, 0, false, resize{mergesLeft: true}},
+		"emptied, counter too high":         {100_000, 12_500, 1000, true, resize{mergesLeft: true}},
+		"not empty":                         {100_000, 12_500, 1001, true, resize{}},
+		"between the thresholds":            {100_000, 100_000, 100_000, false, resize{}},
+		"large":                             {100_000, 100_001, 100_001, true, resize{splitsAtMedian: true}},
+		"halves too large to merge":         {100_000, 100_001, 4001, true, resize{splitsAtMedian: true}},
+		"halves would merge":                {100_000, 100_001, 2000, true, resize{}},
+		"low SplitRows, large":              {80, 81, 81, true, resize{splitsAtMedian: true}},
+		"low SplitRows, halves would merge": {80, 81, 20, true, resize{}},
+	} {
+		planner, hasScanned := resizePlanner{Thresholds: Thresholds{SplitRows: test.splitRows, SplitRate: 1000}}, false
+		rowCount := planner.correctRowCount(test.estimate, func(limit int64) bool {
+			hasScanned = true
+			return test.rowCount > limit
+		})
+		var actual resize
+		for range quietChecksToMerge {
+			actual = planner.planResize(measurement{descriptor: shard.Descriptor{Start: "a"}, rowCount: rowCount, elapsed: time.Second})
+		}
+		require.Equal(t, test.expected, actual, name)
+		require.Equal(t, test.expectsScan, hasScanned, name)
+	}
+}

@@ -198,14 +198,7 @@ func (t *task) resizeShard(ctx context.Context) error {
 		return nil
 	}
 	counted := t.censuses.getCensus(t.mirror)
-	rowCount := status.Counters.Rows
-	if rowCount > maxMergeRows && rowCount <= t.SplitRows/8 && !t.leader.HasMoreRows(maxMergeRows) {
-		rowCount = maxMergeRows
-	}
-	// A counter that is too high would split the shard into parts that merge again, without end.
-	if minRowCount := min(t.SplitRows/2, 4*maxMergeRows); rowCount > t.SplitRows && !t.leader.HasMoreRows(minRowCount) {
-		rowCount = minRowCount
-	}
+	rowCount := t.resizer.correctRowCount(status.Counters.Rows, t.leader.HasMoreRows)
 	planned := t.resizer.planResize(measurement{
 		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed,
 		hasSpareHost: counted.busyCounts[kind] < counted.hostCount, shardCount: counted.shardCounts[kind], hostCount: counted.hostCount,
