@@ -21,3 +21,19 @@ doubles: reserving the maximum would admit only three chunked manifests at a tim
 Documents reserve 16 times their size, because `<a/>` in a part list decodes to a struct of 48 bytes.
 That is an estimate of the live heap, and does not count the decoders' garbage. Responses are outside
 the budget; write deadlines bound how long they are held.
+
+## Slow clients
+
+Reserving the declared size was a mistake. A manifest request that declared 4 MiB held 64 MiB for as
+long as it sent a byte a minute. In `TestUnsentBodiesDoNotExhaustBudget`, requests that had sent one
+byte each made all three front ends refuse other buffered bodies.
+
+| Option | Result |
+|---|---|
+| A minimum rate for every body | Rejected. A slow, live upload of a file must succeed. |
+| Reserve as bytes arrive, and for the decoded form only at the end | Kept. Alone, it lets a client send all but the last byte. |
+| A timeout of 2 minutes for a buffered body | Kept. Alone, it lets a client repeat its requests. A body of 4 MiB now needs 35 kB/s. |
+| A token may hold three times what it leaves free | Kept. Alone, it does nothing for agents that share a token. One token's large bodies now get 168 MiB, down from 224. |
+
+A buffer grows eightfold from 8 KiB, so a batch of 1 MiB copies 584 KiB more than before, and 16,384
+connections that send nothing hold 128 MiB. Saves of single files do not use the budget.

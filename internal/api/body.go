@@ -9,24 +9,38 @@ import (
 	"time"
 )
 
-// BodyStallTimeout bounds the wait for a client to send or accept the next byte of a body.
-const BodyStallTimeout = time.Minute
+const (
+	// BodyStallTimeout bounds the wait for a client to send or accept the next byte of a body.
+	BodyStallTimeout = time.Minute
+	// BufferedBodyTimeout bounds the time to receive a body that occupies the BodyBudget.
+	BufferedBodyTimeout = 2 * time.Minute
+)
 
 // WrapBody returns the body of r. A read fails with ErrIncompleteBody if the body is truncated or
 // yields no byte for BodyStallTimeout; the total time is unlimited. Nothing is read, and so no
 // "100 Continue" is sent, before the first Read.
 func WrapBody(w http.ResponseWriter, r *http.Request) io.Reader {
+	return wrapBody(w, r, time.Time{})
+}
+
+// WrapBufferedBody is WrapBody for Reservation.ReadBody: reads also fail BufferedBodyTimeout from now.
+func WrapBufferedBody(w http.ResponseWriter, r *http.Request) io.Reader {
+	return wrapBody(w, r, time.Now().Add(BufferedBodyTimeout))
+}
+
+func wrapBody(w http.ResponseWriter, r *http.Request, totalDeadline time.Time) io.Reader {
 	if r.Body == http.NoBody {
 		return r.Body
 	}
-	return &requestBody{body: r.Body, controller: *http.NewResponseController(w)}
+	return &requestBody{body: r.Body, controller: *http.NewResponseController(w), totalDeadline: totalDeadline}
 }
 
 type requestBody struct {
-	body       io.Reader
-	controller http.ResponseController
-	byteCount  int64
-	err        error
+	body          io.Reader
+	controller    http.ResponseController
+	totalDeadline time.Time // zero if there is none
+	byteCount     int64
+	err           error
 }
 
 // Read ignores errors from SetReadDeadline: on a closed connection the read fails too.
@@ -34,7 +48,11 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	_ = b.controller.SetReadDeadline(time.Now().Add(BodyStallTimeout))
+	deadline := time.Now().Add(BodyStallTimeout)
+	if !b.totalDeadline.IsZero() && b.totalDeadline.Before(deadline) {
+		deadline = b.totalDeadline
+	}
+	_ = b.controller.SetReadDeadline(deadline)
 	count, err := b.body.Read(buffer)
 	b.byteCount += int64(count)
 	switch {
@@ -42,6 +60,8 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		// Time that the server spends between reads does not count against the client.
 		_ = b.controller.SetReadDeadline(time.Time{})
 		b.err = err
+	case errors.Is(err, os.ErrDeadlineExceeded) && deadline.Equal(b.totalDeadline):
+		b.err = fmt.Errorf("%w: only %d bytes arrived within the timeout of %s", ErrIncompleteBody, b.byteCount, BufferedBodyTimeout)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		b.err = fmt.Errorf("%w: no data for %s after %d bytes", ErrIncompleteBody, BodyStallTimeout, b.byteCount)
 	default:

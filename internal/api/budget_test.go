@@ -22,10 +22,11 @@ func TestReadBodyReservesWhatItAllocates(t *testing.T) {
 			} else {
 				require.NoError(t, err)
 				require.Equal(t, body, string(data))
-				require.EqualValues(t, 3*cap(data), memory.Budget.reservedBytes)
+				require.EqualValues(t, cap(data)+2*len(data), memory.Budget.reservedBytes)
 			}
 			memory.Release()
 			require.Zero(t, memory.Budget.reservedBytes)
+			require.Empty(t, memory.Budget.bytesByTokenID)
 		}
 	}
 }

@@ -36,9 +36,9 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
 		return fmt.Errorf("%w: a batch takes no If-Match or If-None-Match", core.ErrInvalid)
 	}
-	memory := api.Reservation{Budget: h.budget}
+	memory := api.Reservation{Budget: h.budget, TokenID: h.token.ID}
 	defer memory.Release()
-	body, err := memory.ReadBody(api.WrapBody(w, r), r.ContentLength, api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errBatchTooLarge, MemoryFactor: 1})
+	body, err := memory.ReadBody(api.WrapBufferedBody(w, r), r.ContentLength, api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errBatchTooLarge, MemoryFactor: 1})
 	if err != nil {
 		return err
 	}

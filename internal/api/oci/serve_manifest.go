@@ -82,7 +82,7 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 			return fmt.Errorf("%w: tag %.200q does not match %s", errManifestInvalid, tag, tagPattern)
 		}
 	}
-	memory := api.Reservation{Budget: c.handler.config.Budget}
+	memory := api.Reservation{Budget: c.handler.config.Budget, TokenID: c.token.ID}
 	defer memory.Release()
 	m, err := c.receiveManifest(&memory)
 	if err != nil {
@@ -104,7 +104,7 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 
 // receiveManifest reads the request body and checks it against a digest in the URL.
 func (c *call) receiveManifest(memory *api.Reservation) (*manifest, error) {
-	content, err := memory.ReadBody(api.WrapBody(c.response, c.request), c.request.ContentLength, manifestLimit)
+	content, err := memory.ReadBody(api.WrapBufferedBody(c.response, c.request), c.request.ContentLength, manifestLimit)
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ type call struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{handler: h, ctx: r.Context(), writer: w, request: r, memory: api.Reservation{Budget: h.Budget}}
+	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
 	defer c.memory.Release()
 	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
 	if err := c.serve(); err != nil {
@@ -73,6 +73,7 @@ func (c *call) serve() (err error) {
 	if c.identity, err = c.verifier.authenticate(c.request, c.query, time.Now()); err != nil {
 		return err
 	}
+	c.memory = api.Reservation{Budget: c.Budget, TokenID: c.token.ID}
 	c.moveQueryHeaders()
 	if err := c.parseResource(); err != nil {
 		return err

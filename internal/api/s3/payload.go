@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -50,10 +49,10 @@ type checksum struct {
 	hash hash.Hash
 }
 
-// openPayload interprets the payload mode and Content-MD5. It does not read the body.
-func (c *call) openPayload() (body *payload, err error) {
+// openPayload interprets the payload mode and Content-MD5. It does not read source, the request body.
+func (c *call) openPayload(source io.Reader) (body *payload, err error) {
 	header := c.request.Header
-	body = &payload{source: api.WrapBody(c.writer, c.request), size: c.request.ContentLength}
+	body = &payload{source: source, size: c.request.ContentLength}
 	switch mode := header.Get(payloadHashHeader); mode {
 	case "", unsignedPayload:
 	case unsignedChunksTrailer:
@@ -78,8 +77,8 @@ func (c *call) openPayload() (body *payload, err error) {
 }
 
 // openChecksummedPayload also applies the x-amz-checksum-* headers to the body.
-func (c *call) openChecksummedPayload() (*payload, error) {
-	body, err := c.openPayload()
+func (c *call) openChecksummedPayload(source io.Reader) (*payload, error) {
+	body, err := c.openPayload(source)
 	if err != nil {
 		return nil, err
 	}

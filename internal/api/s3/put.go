@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/volume"
@@ -41,7 +42,7 @@ func (c *call) putObject() (err error) {
 
 // saveBody saves the request body at target, or links stored content that has its declared SHA-256.
 func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
-	body, err := c.openChecksummedPayload()
+	body, err := c.openChecksummedPayload(api.WrapBody(c.writer, c.request))
 	if err != nil {
 		return core.File{}, nil, err
 	}

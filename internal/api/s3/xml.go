@@ -24,8 +24,8 @@ var xmlLimit = api.BodyLimit{
 }
 
 // decodeXML reads and verifies the whole body, then decodes it into document.
-func (c *call) decodeXML(openBody func() (*payload, error), document any) error {
-	body, err := openBody()
+func (c *call) decodeXML(openBody func(io.Reader) (*payload, error), document any) error {
+	body, err := openBody(api.WrapBufferedBody(c.writer, c.request))
 	if err != nil {
 		return err
 	}
