@@ -18,17 +18,18 @@ import (
 	"github.com/wutong-build/dedupvol/internal/shard"
 )
 
-// callFilter fails the calls of a node, which stalls its mirror, but passes its Raft messages.
+// callFilter drops the responses to a node, which stalls its mirror, but passes its Raft messages.
 type callFilter struct {
 	rpc.Transport
 	isBlocked func() bool
 }
 
 func (f callFilter) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	response, err := f.Transport.Call(ctx, address, request)
 	if f.isBlocked() {
 		return nil, core.ErrUnavailable
 	}
-	return f.Transport.Call(ctx, address, request)
+	return response, err
 }
 
 func countControlVoters(member *node.Node) int {
