@@ -76,3 +76,11 @@ Each connection had 272 KiB of buffers, and a loaded node has up to two for each
 1 KiB and grow with the traffic (5e02469). The gain was not measured by itself. The node that 1,000 others
 joined at once had 342 MiB two minutes later without the change and 394 with it, so that peak has another
 cause, which was not profiled. In a third run it had 123 MiB after 160 s.
+
+That change had a bug, found in review: the buffer for a TLS record grew in a temporary slice, so a stream
+of 1 MiB blocks allocated every record anew. `BenchmarkBulkFrame`, alternately on a busy 2-core VM:
+
+| Per 1 MiB frame | With the bug | Fixed |
+|---|---|---|
+| Allocated, kB | 1,051, 1,056, 1,052 | 5.6, 1.0, 5.4 |
+| CPU time of both ends, ms | 2.18, 2.89, 2.81 | 1.62, 1.98, 1.74 |

@@ -135,7 +135,8 @@ func (c *connection) writeFrames(frames ...frame) error {
 // appendBytes encrypts every full record but the last, so that c.record is never left empty.
 func (c *connection) appendBytes(data []byte) error {
 	for free := tlsRecordSize - len(c.record); len(data) > free; free = tlsRecordSize {
-		if _, err := c.tls.Write(append(c.record, data[:free]...)); err != nil {
+		c.record = append(c.record, data[:free]...)
+		if _, err := c.tls.Write(c.record); err != nil {
 			return err
 		}
 		c.record, data = c.record[:0], data[free:]
