@@ -30,7 +30,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 			a.applyEntry(entries[0])
 			entries = entries[1:]
 		}
-		if err := a.finish(); err != nil {
+		if err := a.commitEntries(); err != nil {
 			return err
 		}
 	}
@@ -102,9 +102,9 @@ func (a *application) acquireRangeLock() error {
 	return err
 }
 
-// finish commits the batch and answers its submissions. It needs no fsync: the entries are durable
+// commitEntries commits the batch and answers its submissions. It needs no fsync: the entries are durable
 // in the log, and are applied again if the batch is lost.
-func (a *application) finish() (err error) {
+func (a *application) commitEntries() (err error) {
 	r := a.replica
 	if a.hasRangeLock {
 		defer r.store.unlockRanges()

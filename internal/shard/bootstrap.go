@@ -43,7 +43,7 @@ func (s *Store) Bootstrap(ctx context.Context, batch *pebble.Batch, splitKeys ma
 		if err != nil {
 			return err
 		}
-		r.post(r.campaignEagerly)
+		r.postFunction(r.campaignEagerly)
 	}
 	return nil
 }

@@ -211,7 +211,7 @@ func (c *testCluster) findLeader(key Key) (leader *Leader) {
 	c.waitUntil("the shard has a leader", func() bool {
 		for _, store := range c.stores {
 			for _, r := range store.listReplicas() {
-				if r.view.Load().isLeader && r.submit(c.Context(), &submission{}) && r.view.Load().state.servesKey(key) {
+				if r.view.Load().isLeader && r.runSubmission(c.Context(), &submission{}) && r.view.Load().state.servesKey(key) {
 					leader = &Leader{r}
 				}
 			}

@@ -14,7 +14,7 @@ func (s *Store) removeSuperseded(r *replica, successor Descriptor) {
 	}
 	defer s.unlockRanges()
 	if s.findReplica(r.id) == r {
-		_ = s.fail(s.destroyReplica(r, successor))
+		_ = s.stopOnError(s.destroyReplica(r, successor))
 	}
 }
 

@@ -28,7 +28,7 @@ func (r *replica) probeSilentLeader() {
 		_, err := reportMethod.Call(ctx, r.store.endpoint, node, &reportRequest{})
 		// Followers tick in phase, and would split the vote without a random delay.
 		if errors.Is(err, rpc.ErrNotSent) && core.Sleep(ctx, rand.N(interval/2)) {
-			r.post(func() {
+			r.postFunction(func() {
 				if r.leaderID == leaderID && leader.responsiveUntilTick == responsiveUntilTick {
 					r.campaignEagerly()
 				}

@@ -94,11 +94,11 @@ func (s *Store) forceReplicas(ctx context.Context, r *replica, survivors []Repli
 	tx.setRaw(makeLogKey(r.id, forced.Index), forced)
 	tx.setRaw(makeReplicaKey(hardStatePrefix, r.id), &hardState{Term: forced.Term, Commit: forced.Index})
 	if err := tx.commit(pebble.Sync); err != nil {
-		return s.fail(err)
+		return s.stopOnError(err)
 	}
 	r.logger.Warn("forced recovery", "survivor_count", len(survivors), "last_index", r.last.Index)
 	_, err := s.startReplica(r.state, recovery{})
-	return s.fail(err)
+	return s.stopOnError(err)
 }
 
 func (a *application) applyForce(force *forceRequest) (codec.Empty, error) {

@@ -136,7 +136,7 @@ func (r *replica) startHandshake() {
 	}
 	r.store.group.Go(func() {
 		collected := r.store.collectReports(r.ctx, descriptor, senders)
-		r.post(func() { r.finishHandshake(collected) })
+		r.postFunction(func() { r.finishHandshake(collected) })
 	})
 }
 

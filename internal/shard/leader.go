@@ -35,7 +35,7 @@ func (l *Leader) Changed() <-chan struct{} { return l.replica.view.Load().replac
 
 // Read runs visit on the local rows. After an error, the caller discards what visit saw.
 func (l *Leader) Read(visit func(*Reader)) error {
-	return l.replica.read(func(reader *Reader, _ *state) { visit(reader) })
+	return l.replica.readRows(func(reader *Reader, _ *state) { visit(reader) })
 }
 
 // LogFailure logs the error of a background action, unless it is nil or the Task was canceled.
@@ -48,7 +48,7 @@ func (l *Leader) LogFailure(ctx context.Context, action string, err error) {
 // TransferLeadership starts a handover to the voter on node. Writes wait until it ends.
 func (l *Leader) TransferLeadership(node core.NodeID) {
 	r := l.replica
-	r.post(func() {
+	r.postFunction(func() {
 		if member, ok := r.state.Descriptor.FindReplica(node); ok && r.leadership != nil {
 			r.markActive()
 			r.raft.TransferLeader(uint64(member.ID))

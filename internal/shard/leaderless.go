@@ -13,7 +13,7 @@ func (r *replica) startLeaderlessSurvey() {
 	descriptor := r.state.Descriptor
 	r.store.group.Go(func() {
 		if newest := r.store.collectReports(r.ctx, descriptor, nil).descriptor; newest.ID == r.id {
-			r.post(func() { r.commitThrough(newest.Origin) })
+			r.postFunction(func() { r.commitThrough(newest.Origin) })
 		}
 	})
 }

@@ -38,10 +38,10 @@ func (l *keyLimiter) addUsers(key Key, delta int) *semaphore.Weighted {
 	return current.Weighted
 }
 
-// submitCommands is submit under the limit of the first command's key.
+// submitCommands is runSubmission under the limit of the first command's key.
 func (r *replica) submitCommands(ctx context.Context, submitted *submission) bool {
 	if r.machine.Kind == Control { // all its commands have the empty key
-		return r.submit(ctx, submitted)
+		return r.runSubmission(ctx, submitted)
 	}
 	key := submitted.operations[0].Key
 	slots := r.store.limiter.addUsers(key, 1)
@@ -55,5 +55,5 @@ func (r *replica) submitCommands(ctx context.Context, submitted *submission) boo
 		}
 	}
 	defer slots.Release(1)
-	return r.submit(ctx, submitted)
+	return r.runSubmission(ctx, submitted)
 }

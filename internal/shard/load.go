@@ -27,8 +27,8 @@ type loadSampler struct {
 	sampleCount int
 }
 
-// record counts a request of count operations, the first of which has key.
-func (s *loadSampler) record(key Key, count int) {
+// recordRequest counts a request of count operations, the first of which has key.
+func (s *loadSampler) recordRequest(key Key, count int) {
 	if s.operationCount.Add(int64(count))%loadSampleInterval >= int64(count) {
 		return
 	}

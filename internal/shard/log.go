@@ -69,25 +69,25 @@ func (r *replica) appendToLog(write *logWrite, request *raftpb.Message) {
 		write.remote = append(write.remote, r.encodeMessage(reply))
 	}
 	if !write.mustSync && r.pendingWriteCount == 0 {
-		r.store.send(write.remote...)
+		r.store.sendMessages(write.remote...)
 		r.stepAll(write.local)
 		return
 	}
 	r.pendingWriteCount++
-	r.store.writer.enqueue(write)
+	r.store.writer.enqueueWrite(write)
 }
 
-func (w *logWriter) enqueue(write *logWrite) {
+func (w *logWriter) enqueueWrite(write *logWrite) {
 	w.mu.Lock()
 	w.queue = append(w.queue, write)
 	w.mu.Unlock()
 	core.Notify(w.wake)
 }
 
-// flush returns when all earlier writes to the Pebble store are durable, or the Store has stopped.
-func (w *logWriter) flush() {
+// flushWrites returns when all earlier writes to the Pebble store are durable, or the Store has stopped.
+func (w *logWriter) flushWrites() {
 	barrier := &logWrite{flushed: make(chan struct{})}
-	w.enqueue(barrier)
+	w.enqueueWrite(barrier)
 	select {
 	case <-barrier.flushed:
 	case <-w.store.group.Context().Done():
@@ -101,7 +101,7 @@ func (w *logWriter) isStalled(timeout time.Duration) bool {
 	return !w.busySince.IsZero() && time.Since(w.busySince) > timeout
 }
 
-func (w *logWriter) run() {
+func (w *logWriter) runWriteLoop() {
 	var writes []*logWrite
 	for {
 		clear(writes)
@@ -120,21 +120,21 @@ func (w *logWriter) run() {
 				return
 			}
 		}
-		if err := w.persist(writes); err != nil {
-			_ = w.store.fail(fmt.Errorf("write Raft log: %w", err))
+		if err := w.persistWrites(writes); err != nil {
+			_ = w.store.stopOnError(fmt.Errorf("write Raft log: %w", err))
 			return
 		}
 	}
 }
 
-// persist makes writes durable, and only then releases the votes and acknowledgements in them.
-func (w *logWriter) persist(writes []*logWrite) error {
+// persistWrites makes writes durable, and only then releases the votes and acknowledgements in them.
+func (w *logWriter) persistWrites(writes []*logWrite) error {
 	tx := &Transaction{batch: w.store.config.DB.NewBatch()}
 	for _, write := range writes {
 		if write.flushed != nil {
 			tx.recordError(tx.batch.LogData(nil, nil)) // Pebble does not sync an empty batch
 		} else if write.mustSync {
-			write.encode(tx)
+			write.encodeRows(tx)
 		}
 	}
 	if err := tx.commit(pebble.Sync); err != nil {
@@ -148,13 +148,13 @@ func (w *logWriter) persist(writes []*logWrite) error {
 		if err := write.replica.storage.Append(write.entries); err != nil {
 			return err
 		}
-		w.store.send(write.remote...)
-		write.replica.enqueue(func(queued *inbox) { queued.writes = append(queued.writes, write) })
+		w.store.sendMessages(write.remote...)
+		write.replica.updateInbox(func(queued *inbox) { queued.writes = append(queued.writes, write) })
 	}
 	return nil
 }
 
-func (w *logWrite) encode(tx *Transaction) {
+func (w *logWrite) encodeRows(tx *Transaction) {
 	id := w.replica.id
 	tx.setRaw(makeReplicaKey(hardStatePrefix, id), &w.hardState)
 	lastIndex := w.previousLastIndex

@@ -55,7 +55,7 @@ func (l *Leader) RemoveReplica(ctx context.Context, generation uint64, removed R
 func (l *Leader) changeReplicas(ctx context.Context, change *replicaChange) error {
 	r := l.replica
 	submitted := &submission{done: make(chan bool, 1)}
-	r.post(func() {
+	r.postFunction(func() {
 		r.markActive()
 		isProposed := r.isSettledLeader() && change.isValid(&r.state) && r.raft.ProposeConfChange(change.toRaft()) == nil
 		if r.trackProposal([]*submission{submitted}, isProposed); isProposed {

@@ -35,7 +35,7 @@ func newFreezeCommand(kind Kind) Command[freezeRequest, codec.Empty] {
 func (l *Leader) MergeLeft(ctx context.Context) error {
 	r := l.replica
 	freeze, byteCount := &freezeRequest{Shard: r.id}, 0
-	err := r.read(func(reader *Reader, current *state) {
+	err := r.readRows(func(reader *Reader, current *state) {
 		freeze.MaxIndex = current.Applied.Index + maxEntriesBeforeFreeze
 		for key, value := range reader.scanAll() {
 			if byteCount += len(key) + len(value); byteCount > maxMergeBytes {
@@ -77,7 +77,7 @@ func completeMerge(ctx context.Context, leader *Leader) {
 
 func (r *replica) sendAbsorb(ctx context.Context) error {
 	absorb := &absorbRequest{}
-	err := r.read(func(reader *Reader, current *state) {
+	err := r.readRows(func(reader *Reader, current *state) {
 		absorb.Right = *current
 		for key, value := range reader.scanAll() {
 			absorb.Rows = append(absorb.Rows, rawRow{Key: bytes.Clone(key), Value: bytes.Clone(value)})

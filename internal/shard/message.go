@@ -39,7 +39,7 @@ type peer struct {
 	appendCommit uint64
 }
 
-func (s *Store) send(messages ...outboundMessage) {
+func (s *Store) sendMessages(messages ...outboundMessage) {
 	for _, outbound := range messages {
 		messageMethod.Send(s.endpoint, outbound.node, outbound.message)
 	}
@@ -52,7 +52,7 @@ func (s *Store) serveMessage(node core.NodeID, received *message) {
 		s.requestSnapshot(node, received)
 		return
 	}
-	r.enqueue(func(queued *inbox) {
+	r.updateInbox(func(queued *inbox) {
 		if len(queued.messages) < maxQueuedMessages {
 			queued.messages = append(queued.messages, inboundMessage{node, received})
 		}
@@ -62,7 +62,7 @@ func (s *Store) serveMessage(node core.NodeID, received *message) {
 func (s *Store) requestSnapshot(node core.NodeID, received *message) {
 	// A candidate may need the vote of a replica that missed the split that would have created it.
 	if received.isFromLeader() || received.getType() == raftpb.MsgPreVote {
-		s.send(outboundMessage{node, &message{Shard: received.Shard, From: received.To, To: received.From, Signal: signalNeedSnapshot}})
+		s.sendMessages(outboundMessage{node, &message{Shard: received.Shard, From: received.To, To: received.From, Signal: signalNeedSnapshot}})
 	}
 }
 
@@ -72,7 +72,7 @@ func (m *message) isFromLeader() bool {
 	return m.getType() == raftpb.MsgApp || m.getType() == raftpb.MsgHeartbeat
 }
 
-func (r *replica) receive(node core.NodeID, received *message) {
+func (r *replica) receiveMessage(node core.NodeID, received *message) {
 	sender := r.getPeer(received.From)
 	sender.node, sender.time = node, received.Time
 	switch {
@@ -111,8 +111,8 @@ func (r *replica) inspectResponse(received *message) {
 	}
 }
 
-// dispatch sends a Raft message that does not acknowledge anything.
-func (r *replica) dispatch(raftMessage *raftpb.Message, write *logWrite) {
+// dispatchMessage sends a Raft message that does not acknowledge anything.
+func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) {
 	switch messageType := raftMessage.GetType(); {
 	case messageType == raftpb.MsgSnap:
 		r.startSnapshot(ReplicaID(raftMessage.GetTo()))
@@ -122,7 +122,7 @@ func (r *replica) dispatch(raftMessage *raftpb.Message, write *logWrite) {
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))
 	default:
-		r.store.send(r.encodeMessage(raftMessage))
+		r.store.sendMessages(r.encodeMessage(raftMessage))
 	}
 }
 

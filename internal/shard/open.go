@@ -106,8 +106,8 @@ func (s *Store) startReplica(loaded state, recovery recovery) (*replica, error) 
 	s.replicas[r.id] = r
 	s.mu.Unlock()
 	core.Notify(s.activated)
-	r.post(r.startHandshake)
-	if !s.group.Go(r.run) {
+	r.postFunction(r.startHandshake)
+	if !s.group.Go(r.runEventLoop) {
 		r.closeInbox()
 		close(r.stopped)
 	}

@@ -42,7 +42,7 @@ type caller[Request, Response any] struct {
 func (c caller[Request, Response]) Call(ctx context.Context, router *Router, header Header, request *Request) (Response, error) {
 	var response Response
 	routed := c.encodeCall(header, request)
-	router.execute(ctx, c.kind, []*routedCall{routed})
+	router.executeCalls(ctx, c.kind, []*routedCall{routed})
 	err := routed.decodeResult(codec.AsMessage(&response))
 	return response, err
 }
@@ -53,7 +53,7 @@ func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router
 	for index := range calls {
 		routed[index] = c.encodeCall(calls[index].Header, &calls[index].Request)
 	}
-	router.execute(ctx, c.kind, routed)
+	router.executeCalls(ctx, c.kind, routed)
 	for index := range calls {
 		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
 	}

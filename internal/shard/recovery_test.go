@@ -63,7 +63,7 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 			}), "node %d has passed term %d", node, term)
 			return runOnReplica(2, func(r *replica) bool {
 				r.adoptTerm(term) // ends the lease of the previous leader
-				r.receive(node, &message{
+				r.receiveMessage(node, &message{
 					Type: int32(raftpb.MsgVote), From: candidate.ID, To: r.state.Self, Term: term, LogTerm: status.Applied.Term, Index: status.Applied.Index,
 				})
 				return r.raft.BasicStatus().GetVote() == uint64(candidate.ID)

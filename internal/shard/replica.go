@@ -87,8 +87,8 @@ type view struct {
 	replaced chan struct{}
 }
 
-// enqueue modifies the inbox and wakes the goroutine. It returns false if the replica has stopped.
-func (r *replica) enqueue(add func(*inbox)) bool {
+// updateInbox modifies the inbox and wakes the goroutine. It returns false if the replica has stopped.
+func (r *replica) updateInbox(add func(*inbox)) bool {
 	r.mu.Lock()
 	isOpen := !r.isClosed
 	if isOpen {
@@ -102,7 +102,7 @@ func (r *replica) enqueue(add func(*inbox)) bool {
 // callReplica runs function on the goroutine of r and returns its value.
 func callReplica[T any](ctx context.Context, r *replica, function func() T) (value T, err error) {
 	done := make(chan T, 1)
-	r.post(func() { done <- function() })
+	r.postFunction(func() { done <- function() })
 	select {
 	case value = <-done:
 		return value, nil
@@ -112,19 +112,19 @@ func callReplica[T any](ctx context.Context, r *replica, function func() T) (val
 	return value, fmt.Errorf("%w: the replica of shard %s did not respond", core.ErrUnavailable, r.id)
 }
 
-// post queues function for the replica's goroutine.
-func (r *replica) post(function func()) {
-	r.enqueue(func(queued *inbox) { queued.functions = append(queued.functions, function) })
+// postFunction queues function for the replica's goroutine.
+func (r *replica) postFunction(function func()) {
+	r.updateInbox(func(queued *inbox) { queued.functions = append(queued.functions, function) })
 }
 
 // stop returns when the goroutine has ended and its log writes are durable.
 func (r *replica) stop() {
 	r.cancel()
 	<-r.stopped
-	r.store.writer.flush()
+	r.store.writer.flushWrites()
 }
 
-func (r *replica) run() {
+func (r *replica) runEventLoop() {
 	defer close(r.stopped)
 	defer r.closeInbox()
 	var work inbox
@@ -144,7 +144,7 @@ func (r *replica) run() {
 		}
 	}
 	if !errors.Is(err, context.Canceled) {
-		_ = r.store.fail(fmt.Errorf("shard %s: %w", r.id, err))
+		_ = r.store.stopOnError(fmt.Errorf("shard %s: %w", r.id, err))
 	}
 }
 
@@ -171,13 +171,13 @@ func (r *replica) processInbox(work *inbox) error {
 		r.stepAll(write.local)
 	}
 	for _, inbound := range work.messages {
-		r.receive(inbound.node, inbound.message)
+		r.receiveMessage(inbound.node, inbound.message)
 	}
 	if work.hasWake {
 		r.wakeGroup()
 	}
 	if work.hasTick {
-		r.tick()
+		r.handleTick()
 	}
 	return r.processReady()
 }
@@ -195,7 +195,7 @@ func (r *replica) processReady() error {
 			case raftpb.MsgStorageApply:
 				committed = raftMessage
 			default:
-				r.dispatch(raftMessage, write)
+				r.dispatchMessage(raftMessage, write)
 			}
 		}
 		isTermStale := r.leadership != nil && r.leadership.term != r.hardState.Term

@@ -58,8 +58,8 @@ func (c *routedCall) decodeResult(response codec.Message) error {
 	return codec.Decode(c.result.Payload, response)
 }
 
-// execute sets the result of every call.
-func (r *Router) execute(ctx context.Context, kind Kind, calls []*routedCall) {
+// executeCalls sets the result of every call.
+func (r *Router) executeCalls(ctx context.Context, kind Kind, calls []*routedCall) {
 	r.executeUntil(ctx, time.Now().Add(callTimeout), kind, calls)
 }
 

@@ -19,7 +19,7 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 			r.enqueueWake()
 		} else {
 			var err error
-			if reply.Results, err = r.execute(ctx, received.Operations); err != nil {
+			if reply.Results, err = r.executeOperations(ctx, received.Operations); err != nil {
 				return nil, err
 			}
 		}
@@ -37,15 +37,15 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 	return reply, nil
 }
 
-// execute returns no results if the replica does not lead, or stops leading first.
-func (r *replica) execute(ctx context.Context, operations []operation) ([]result, error) {
+// executeOperations returns no results if the replica does not lead, or stops leading first.
+func (r *replica) executeOperations(ctx context.Context, operations []operation) ([]result, error) {
 	first := &operations[0]
-	r.load.record(first.Key, len(operations))
+	r.load.recordRequest(first.Key, len(operations))
 	switch registered := &r.machine.handlers[first.Code]; {
 	case registered.query != nil:
 		// A new leader may not have applied what its predecessor acknowledged.
 		current := r.view.Load()
-		if needsBarrier := !registered.isStale || current.state.Applied.Term != current.term; needsBarrier && !r.submit(ctx, &submission{}) {
+		if needsBarrier := !registered.isStale || current.state.Applied.Term != current.term; needsBarrier && !r.runSubmission(ctx, &submission{}) {
 			return nil, nil
 		}
 		return r.runQueries(ctx, registered, operations), nil
@@ -63,7 +63,7 @@ func (r *replica) execute(ctx context.Context, operations []operation) ([]result
 
 func (r *replica) runQueries(ctx context.Context, registered *handler, operations []operation) []result {
 	results := make([]result, len(operations))
-	err := r.read(func(reader *Reader, current *state) {
+	err := r.readRows(func(reader *Reader, current *state) {
 		for index, query := range operations {
 			if !current.servesKey(query.Key) {
 				results[index].IsMisrouted = true
@@ -80,9 +80,9 @@ func (r *replica) runQueries(ctx context.Context, registered *handler, operation
 	return results
 }
 
-// read runs visit on the live store, from any goroutine. It fails if the replica stopped or lost
+// readRows runs visit on the live store, from any goroutine. It fails if the replica stopped or lost
 // part of its range meanwhile, because those rows may have been deleted under the reader.
-func (r *replica) read(visit func(*Reader, *state)) error {
+func (r *replica) readRows(visit func(*Reader, *state)) error {
 	before := r.view.Load()
 	reader := &Reader{source: r.store.config.DB, descriptor: &before.state.Descriptor, primaryTable: r.machine.PrimaryTable}
 	visit(reader, &before.state)

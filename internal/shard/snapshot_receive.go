@@ -22,9 +22,9 @@ import (
 // serveSnapshot writes a snapshot to a table file, and replaces or creates the replica by ingesting
 // that file, which is atomic.
 func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
-	abort := func() { _ = stream.Close() }
-	defer context.AfterFunc(s.group.Context(), abort)()
-	watchdog := time.AfterFunc(snapshotStallTimeout, abort)
+	closeStream := func() { _ = stream.Close() }
+	defer context.AfterFunc(s.group.Context(), closeStream)()
+	watchdog := time.AfterFunc(snapshotStallTimeout, closeStream)
 	defer watchdog.Stop()
 
 	if err := s.checkSnapshot(&header.State); err != nil {
@@ -37,7 +37,7 @@ func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, strea
 	if err != nil {
 		return err
 	}
-	defer table.discard(s.config.FS)
+	defer table.discardFile(s.config.FS)
 	for {
 		var batch rowBatch
 		if err := stream.ReceiveMessage(&batch); err != nil {
@@ -92,21 +92,21 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	}
 	err := errors.Join(s.group.Context().Err(), s.checkSnapshot(incoming))
 	if err == nil {
-		err = table.finish(incoming, previous)
+		err = table.finishFile(incoming, previous)
 	}
 	if err != nil {
 		if previous != nil {
 			_, restartErr := s.startReplica(previous.state, previous.recovery)
-			err = errors.Join(err, s.fail(restartErr))
+			err = errors.Join(err, s.stopOnError(restartErr))
 		}
 		return err
 	}
 	if previous == nil {
 		// The ingestion must not outlive the unsynced split or removal that vacated its range.
-		s.writer.flush()
+		s.writer.flushWrites()
 	}
 	if err := s.config.DB.Ingest(context.WithoutCancel(ctx), []string{table.path}); err != nil {
-		return s.fail(fmt.Errorf("ingest snapshot of shard %s: %w", incoming.Descriptor.ID, err))
+		return s.stopOnError(fmt.Errorf("ingest snapshot of shard %s: %w", incoming.Descriptor.ID, err))
 	}
 	// A replica that this node has no record of may still have existed on a newer disk.
 	var inherited recovery
@@ -115,7 +115,7 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	}
 	_, err = s.startReplica(*incoming, inherited)
 	s.config.Logger.Info("installed snapshot", "shard", incoming.Descriptor.ID, "index", incoming.Applied.Index)
-	return s.fail(err)
+	return s.stopOnError(err)
 }
 
 type snapshotTable struct {
@@ -135,9 +135,9 @@ func (s *Store) createSnapshotTable() (*snapshotTable, error) {
 	return table, nil
 }
 
-// finish adds the new state and the deletion of what the stopped replica previous, if any, had
+// finishFile adds the new state and the deletion of what the stopped replica previous, if any, had
 // stored, and syncs the file. Range deletions do not affect the rows in the same file.
-func (t *snapshotTable) finish(incoming *state, previous *replica) error {
+func (t *snapshotTable) finishFile(incoming *state, previous *replica) error {
 	id := incoming.Descriptor.ID
 	var failures []error
 	if previous != nil {
@@ -157,8 +157,8 @@ func (t *snapshotTable) finish(incoming *state, previous *replica) error {
 	return errors.Join(append(failures, t.Set(makeReplicaKey(statePrefix, id), codec.Encode(incoming)), t.Close())...)
 }
 
-// discard removes the file, unless Pebble has taken it. Open removes what a failure here leaves.
-func (t *snapshotTable) discard(fs vfs.FS) {
+// discardFile removes the file, unless Pebble has taken it. Open removes what a failure here leaves.
+func (t *snapshotTable) discardFile(fs vfs.FS) {
 	if !t.isClosed {
 		_ = t.Close()
 	}

@@ -39,12 +39,12 @@ func (r *replica) startSnapshot(to ReplicaID) {
 		if err := r.sendSnapshot(member); err != nil {
 			r.logger.Debug("snapshot failed", "node", member.Node, "error", err)
 		}
-		r.post(func() {
+		r.postFunction(func() {
 			follower.hasSnapshot = true
 			r.markActive()
 		})
 		core.Sleep(r.ctx, snapshotRetryTicks*r.store.config.TickInterval)
-		r.post(func() {
+		r.postFunction(func() {
 			follower.isSendingSnapshot = false
 			// Raft did not choose the snapshot's index. Reporting a failure makes it assume
 			// nothing, and the follower's next heartbeat response tells it where to continue.

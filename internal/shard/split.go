@@ -106,7 +106,7 @@ func (r *replica) startRightHalf(created *state) error {
 	right, err := r.store.startReplica(*created, inherited)
 	if err == nil && r.leadership != nil {
 		r.logger.Info("split", "key", fmt.Sprintf("%q", created.Descriptor.Start), "right", right.id)
-		right.post(right.campaignEagerly)
+		right.postFunction(right.campaignEagerly)
 	}
 	return err
 }

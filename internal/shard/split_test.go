@@ -119,7 +119,7 @@ func TestCountersStayExactAcrossRandomRangeChanges(t *testing.T) {
 
 func TestMapKeepsNewestDescriptorForEachKey(t *testing.T) {
 	var shards Map
-	update := func(id ID, start, end Key, generation uint64) {
+	updateMap := func(id ID, start, end Key, generation uint64) {
 		shards.Update(Descriptor{ID: id, Kind: Index, Start: start, End: end, Generation: generation, Replicas: []Replica{{}}})
 	}
 	requireOwners := func(expected ...ID) {
@@ -129,13 +129,13 @@ func TestMapKeepsNewestDescriptorForEachKey(t *testing.T) {
 			require.Equal(t, expected[index], owner.ID, "key %q", key)
 		}
 	}
-	update(2, "m", "t", 3)
+	updateMap(2, "m", "t", 3)
 	requireOwners(0, 2, 0)
-	update(1, "", "", 1)
+	updateMap(1, "", "", 1)
 	requireOwners(1, 2, 1)
-	update(3, "t", "", 3)
+	updateMap(3, "t", "", 3)
 	requireOwners(1, 2, 3)
-	update(1, "", "t", 4)
+	updateMap(1, "", "t", 4)
 	requireOwners(1, 1, 3)
 	require.Len(t, shards.List(Index), 2)
 }
@@ -147,7 +147,7 @@ func TestLateMergeKeepsRowsOfNewerShard(t *testing.T) {
 		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
 		c.waitForShardCount(2)
 		lagging, resume := c.stores[3].findReplica(c.findLeader("").replica.id), make(chan struct{})
-		lagging.post(func() { <-resume })
+		lagging.postFunction(func() { <-resume })
 
 		require.NoError(c, c.findLeader("m").MergeLeft(c.Context()))
 		c.incrementCounter("z", 1)

@@ -41,7 +41,7 @@ func (s *Store) ListStatuses() []Status {
 func (s *Store) ReadLocal(kind Kind, visit func(*Reader)) (err error) {
 	for _, r := range s.listReplicas() {
 		if r.view.Load().state.Descriptor.Kind == kind {
-			err = errors.Join(err, r.read(func(reader *Reader, _ *state) { visit(reader) }))
+			err = errors.Join(err, r.readRows(func(reader *Reader, _ *state) { visit(reader) }))
 		}
 	}
 	return err

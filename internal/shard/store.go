@@ -85,7 +85,7 @@ func Open(config Config) (*Store, error) {
 		machine.registerBuiltins()
 		s.machines[machine.Kind] = machine
 	}
-	s.group.Go(s.writer.run)
+	s.group.Go(s.writer.runWriteLoop)
 	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory), config.FS.MkdirAll(config.SnapshotDirectory, 0o700), s.startStoredReplicas())
 	if err != nil {
 		s.Close()
@@ -146,8 +146,8 @@ func (s *Store) Close() {
 	s.group.Close()
 }
 
-// fail stops the Store if err is not nil, and returns err.
-func (s *Store) fail(err error) error {
+// stopOnError stops the Store if err is not nil, and returns err.
+func (s *Store) stopOnError(err error) error {
 	if err != nil {
 		s.group.Cancel()
 		s.config.OnFatal(err)

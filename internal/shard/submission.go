@@ -53,10 +53,10 @@ type leadership struct {
 	cancelTasks context.CancelFunc
 }
 
-// submit hands submitted to the replica's goroutine and reports whether it succeeded.
-func (r *replica) submit(ctx context.Context, submitted *submission) bool {
+// runSubmission hands submitted to the replica's goroutine and reports whether it succeeded.
+func (r *replica) runSubmission(ctx context.Context, submitted *submission) bool {
 	submitted.done = make(chan bool, 1)
-	if !r.enqueue(func(queued *inbox) { queued.submissions = append(queued.submissions, submitted) }) {
+	if !r.updateInbox(func(queued *inbox) { queued.submissions = append(queued.submissions, submitted) }) {
 		return false
 	}
 	select {

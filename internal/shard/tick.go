@@ -51,13 +51,13 @@ func (s *Store) tickReplicas(isIdle bool) (hasAny bool) {
 	for _, r := range s.listReplicas() {
 		if r.isIdle.Load() == isIdle {
 			hasAny = true
-			r.enqueue(func(queued *inbox) { queued.hasTick = true })
+			r.updateInbox(func(queued *inbox) { queued.hasTick = true })
 		}
 	}
 	return hasAny
 }
 
-func (r *replica) tick() {
+func (r *replica) handleTick() {
 	descriptor := &r.state.Descriptor
 	if owner, _ := r.store.shards.Lookup(descriptor.Kind, descriptor.Start); r.state.isSupersededBy(&owner) {
 		r.cancel()
@@ -159,7 +159,7 @@ func (r *replica) trackActivity(received *message) {
 // enqueueWake is called when a router looks for the leader here, which suggests that it failed.
 func (r *replica) enqueueWake() {
 	if r.isIdle.Load() {
-		r.enqueue(func(queued *inbox) { queued.hasWake = true })
+		r.updateInbox(func(queued *inbox) { queued.hasWake = true })
 	}
 }
 
@@ -169,7 +169,7 @@ func (r *replica) wakeGroup() {
 		if member.ID != r.state.Self {
 			outbound := r.newMessage(member.ID)
 			outbound.message.Signal = signalWake
-			r.store.send(outbound)
+			r.store.sendMessages(outbound)
 		}
 	}
 }
