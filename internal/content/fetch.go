@@ -61,7 +61,7 @@ func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*buffer, error) 
 			return block, err
 		},
 		discard: (*buffer).release,
-	}.run(ctx, f)
+	}.runOnReplicas(ctx, f)
 }
 
 // replicaOperation is an operation that must succeed on any one replica.
@@ -70,8 +70,8 @@ type replicaOperation[Result any] struct {
 	discard func(Result)
 }
 
-// run tries the known replicas. If all fail, it refreshes them and tries once more.
-func (o replicaOperation[Result]) run(ctx context.Context, f *fetcher) (Result, error) {
+// runOnReplicas tries the known replicas. If all fail, it refreshes them and tries once more.
+func (o replicaOperation[Result]) runOnReplicas(ctx context.Context, f *fetcher) (Result, error) {
 	start, replicas := time.Now(), f.replicas.Load()
 	result, err := o.tryReplicas(ctx, f, *replicas, refreshDelay)
 	if err == nil || ctx.Err() != nil {
@@ -111,7 +111,7 @@ func (o replicaOperation[Result]) tryReplicas(ctx context.Context, f *fetcher, r
 			return result, err
 		},
 		discard: o.discard,
-	}.run(ctx, f.service.peers)
+	}.runAttempts(ctx, f.service.peers)
 	if err != nil {
 		return result, err
 	}

@@ -37,9 +37,9 @@ type outcome[Result any] struct {
 	err    error
 }
 
-// run returns the results so far, with a *hedgeError if they are fewer than requiredCount. It
+// runAttempts returns the results so far, with a *hedgeError if they are fewer than requiredCount. It
 // records failed and overtaken nodes in peers.
-func (h hedge[Result]) run(ctx context.Context, peers *peerTable) ([]Result, error) {
+func (h hedge[Result]) runAttempts(ctx context.Context, peers *peerTable) ([]Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome[Result])

@@ -21,7 +21,7 @@ func (f *fetcher) pinReplica(ctx context.Context) (release func(), err error) {
 			return pin{location: core.Location{Node: node, Blob: key.ID}, release: release}, err
 		},
 		discard: func(late pin) { late.release() },
-	}.run(ctx, f)
+	}.runOnReplicas(ctx, f)
 	f.pinned = []core.Location{pinned.location}
 	return pinned.release, err
 }

@@ -139,13 +139,13 @@ func TestIsolatedReaderFailsWithinReadTimeout(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.preferSecondNode()
 		content := c.saveData(c.generateData(largeSize))
-		refresh := func(ctx context.Context) (core.Content, error) {
+		refreshLocations := func(ctx context.Context) (core.Content, error) {
 			core.Sleep(ctx, 10*time.Second)
 			return core.Content{}, core.ErrUnavailable
 		}
 		var readers []io.Reader
 		for range 2 {
-			reader, err := c.nodes[2].Open(t.Context(), content, 0, largeSize, refresh)
+			reader, err := c.nodes[2].Open(t.Context(), content, 0, largeSize, refreshLocations)
 			require.NoError(t, err)
 			defer reader.Close()
 			readers = append(readers, reader)

@@ -46,7 +46,7 @@ func (s *Service) copySmallBlob(ctx context.Context, source pullSource, selectNo
 			}
 			return outcome[sealedBlob]{result: sealed}, err
 		},
-	}.run(ctx, s.peers)
+	}.runAttempts(ctx, s.peers)
 	if err != nil {
 		return sealedBlob{}, err
 	}

@@ -64,7 +64,7 @@ func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 			defer memory.release()
 			return s.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.data})
 		},
-	}.run(ctx, s.peers)
+	}.runAttempts(ctx, s.peers)
 }
 
 // putBlob creates a small blob on node.
@@ -133,7 +133,7 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 			return replacement.copyBlob(ctx, pullSource{Content: source})
 		},
 		discard: func(late sealedBlob) { late.session.close() },
-	}.run(ctx, s.peers)
+	}.runAttempts(ctx, s.peers)
 	u.sessions = nil
 	for _, result := range sealed {
 		u.sessions = append(u.sessions, result.session)

@@ -49,7 +49,7 @@ func (s *Service) openSessions(ctx context.Context, count int, expectedSize int6
 			return s.openSession(ctx, node, expectedSize)
 		},
 		discard: (*session).close,
-	}.run(ctx, s.peers)
+	}.runAttempts(ctx, s.peers)
 	if err != nil {
 		closeSessions(sessions)
 		return nil, err
