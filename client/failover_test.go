@@ -105,7 +105,7 @@ func TestReadResumesOnlyTheSameVerifiedContent(t *testing.T) {
 		w.Header().Set(wire.ChecksumHeader, fmt.Sprintf("%x", sha256.Sum256(declared)))
 		w.Header().Set("Etag", fmt.Sprintf(`"%x"`, sha256.Sum256(declared)))
 	}
-	connect := func(isPaused bool, declared, served []byte) *Client {
+	connectClient := func(isPaused bool, declared, served []byte) *Client {
 		var requestCount atomic.Int64
 		return newTestClient(t, "", startMock(t, func(w http.ResponseWriter, r *http.Request) {
 			switch {
@@ -123,12 +123,12 @@ func TestReadResumesOnlyTheSameVerifiedContent(t *testing.T) {
 			}
 		}))
 	}
-	requireContent(t, connect(false, data, data), "a", nil, data)
-	requireContent(t, connect(true, data, data), "a", nil, data)
-	received, err := readFile(t, connect(false, data, corrupt), "a", nil)
+	requireContent(t, connectClient(false, data, data), "a", nil, data)
+	requireContent(t, connectClient(true, data, data), "a", nil, data)
+	received, err := readFile(t, connectClient(false, data, corrupt), "a", nil)
 	require.ErrorIs(t, err, ErrHashMismatch)
 	require.Less(t, len(received), len(data))
-	_, err = readFile(t, connect(false, corrupt, corrupt), "a", nil)
+	_, err = readFile(t, connectClient(false, corrupt, corrupt), "a", nil)
 	require.ErrorContains(t, err, "412 Precondition Failed")
 }
 

@@ -19,7 +19,7 @@ import (
 // headers; it sees Content-Range if the response is partial.
 func ServeFile(w http.ResponseWriter, r *http.Request, source Volume, path core.Path, amendHeader func(http.Header, core.File)) error {
 	read := fileRead{header: r.Header}
-	body, err := read.open(r, source, path)
+	body, err := read.openBody(r, source, path)
 	if body != nil {
 		defer body.Close()
 	}
@@ -60,8 +60,8 @@ type fileRead struct {
 	isPartial bool
 }
 
-// open returns a nil reader for HEAD.
-func (f *fileRead) open(r *http.Request, source Volume, path core.Path) (io.ReadCloser, error) {
+// openBody returns a nil reader for HEAD.
+func (f *fileRead) openBody(r *http.Request, source Volume, path core.Path) (io.ReadCloser, error) {
 	if r.Method == http.MethodHead {
 		file, err := source.Stat(r.Context(), path)
 		if err == nil {

@@ -33,7 +33,7 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 		CheckReady: func(context.Context) error { return core.ErrUnavailable },
 		Registry:   prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(&log, nil)),
 	})
-	send := func(target string) *httptest.ResponseRecorder {
+	sendRequest := func(target string) *httptest.ResponseRecorder {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, target, strings.NewReader("12345")))
 		return response
@@ -42,11 +42,11 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 		"/v1/files": "native", "/v1/files/a//../b": "native", "/v1/batch": "native", "/v1/filesystem": "admin",
 		"/v2/": "oci", "/-/ui/app.js": "ui", "/": "s3", "/v10/key": "s3", "/bucket/../v1/status": "s3",
 	} {
-		require.Equal(t, expected+" "+path, send(path).Body.String())
+		require.Equal(t, expected+" "+path, sendRequest(path).Body.String())
 	}
-	require.Equal(t, http.StatusOK, send("/-/healthy").Code)
-	require.Equal(t, http.StatusServiceUnavailable, send("/-/ready").Code)
-	require.Equal(t, http.StatusNotFound, send("/-/unknown").Code)
+	require.Equal(t, http.StatusOK, sendRequest("/-/healthy").Code)
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest("/-/ready").Code)
+	require.Equal(t, http.StatusNotFound, sendRequest("/-/unknown").Code)
 	require.Empty(t, log.String())
 
 	navigation, redirect := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
@@ -54,13 +54,13 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 	handler.ServeHTTP(redirect, navigation)
 	require.Equal(t, "/-/ui", redirect.Header().Get("Location"))
 
-	failure := send("/bucket/key?signature=secret")
+	failure := sendRequest("/bucket/key?signature=secret")
 	require.Equal(t, "1", failure.Header().Get("Retry-After"))
 	require.Contains(t, log.String(), "request_id="+failure.Header().Get(api.RequestIDHeader)+" ")
-	send("/v1/tokens/secret?fail")
+	sendRequest("/v1/tokens/secret?fail")
 	require.Contains(t, log.String(), "path=/v1/tokens ")
 	require.NotContains(t, log.String(), "secret")
-	metrics := send("/-/metrics").Body.String()
+	metrics := sendRequest("/-/metrics").Body.String()
 	require.Contains(t, metrics, `dedupvol_http_requests_total{front_end="s3",operation="get",status="503"} 1`)
 	require.Contains(t, metrics, `dedupvol_http_received_bytes_total{front_end="native",operation="get"} 15`)
 }

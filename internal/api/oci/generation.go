@@ -171,15 +171,15 @@ func (g generation) runWithIntent(ctx context.Context, change func(intent core.F
 		return err
 	}
 	changeErr := change(intent.File)
-	if err := g.settleIntent(ctx, intent.File); err != nil && changeErr == nil {
+	if err := g.resolveIntent(ctx, intent.File); err != nil && changeErr == nil {
 		return fmt.Errorf("%w: clean up after changing manifest %s: %s", core.ErrOutcomeUnknown, g.manifest.digest, err.Error())
 	}
 	return changeErr
 }
 
-// settleIntent removes the generation's paths unless it is live, and then the intent. It is safe at
+// resolveIntent removes the generation's paths unless it is live, and then the intent. It is safe at
 // any time: a push that is still running fails its preconditions and starts a new generation.
-func (g generation) settleIntent(ctx context.Context, intent core.File) error {
+func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 	isLive, err := g.fenceCommit(ctx)
 	if err != nil {
 		return err

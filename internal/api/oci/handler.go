@@ -108,7 +108,7 @@ func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error 
 	if r.Method == http.MethodHead && token.HasGrant(auth.Write) {
 		route.grants = auth.Write // Every client sends HEAD during a push.
 	}
-	if err := repository.authorize(token, route.grants); err != nil {
+	if err := repository.authorizeToken(token, route.grants); err != nil {
 		return err
 	}
 	return route.serve(&call{repository, h, w, r, token, match[3]}, r.Context())

@@ -52,7 +52,7 @@ func openRepository(volume api.Volume, name string) (repository, error) {
 	return repository{volume, name}, nil
 }
 
-func (r repository) authorize(token *auth.Token, grants auth.Grant) error {
+func (r repository) authorizeToken(token *auth.Token, grants auth.Grant) error {
 	return token.Authorize(grants, core.Path(r.name+"/"))
 }
 

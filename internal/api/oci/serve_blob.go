@@ -66,7 +66,7 @@ func (c *call) serveBlobDelete(ctx context.Context) error {
 // A source that the token cannot read gives the same result as one without the blob.
 func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceName string) (isMounted bool, err error) {
 	blob, err := core.File{}, errBlobUnknown
-	if source, nameErr := openRepository(c.volume, sourceName); nameErr == nil && source.authorize(c.token, auth.Read) == nil {
+	if source, nameErr := openRepository(c.volume, sourceName); nameErr == nil && source.authorizeToken(c.token, auth.Read) == nil {
 		blob, err = source.findBlob(ctx, blobDigest)
 	}
 	if errors.Is(err, errBlobUnknown) && c.token.HasGrant(auth.Link) {

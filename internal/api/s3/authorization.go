@@ -63,7 +63,7 @@ func parseHeaderAuthorization(header http.Header, fields string, now time.Time) 
 			parsed.timestamp = date.Format(timestampLayout)
 		}
 	}
-	signed, err := parsed.validate()
+	signed, err := parsed.validateFields()
 	switch {
 	case err != nil:
 	case parsed.payloadHash == "":
@@ -83,7 +83,7 @@ func parseQueryAuthorization(query url.Values, now time.Time) (authorization, er
 		signature:     query.Get("X-Amz-Signature"),
 	}
 	parsed.accessKey, parsed.scope, _ = strings.Cut(query.Get("X-Amz-Credential"), "/")
-	signed, err := parsed.validate()
+	signed, err := parsed.validateFields()
 	if err != nil {
 		return parsed, err
 	}
@@ -99,8 +99,8 @@ func parseQueryAuthorization(query url.Values, now time.Time) (authorization, er
 	return parsed, err
 }
 
-// validate checks the syntax of the fields and returns the time of signing.
-func (a *authorization) validate() (time.Time, error) {
+// validateFields checks the syntax of the fields and returns the time of signing.
+func (a *authorization) validateFields() (time.Time, error) {
 	signed, err := time.Parse(timestampLayout, a.timestamp)
 	date, _, _ := strings.Cut(a.scope, "/")
 	switch {

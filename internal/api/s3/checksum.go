@@ -58,7 +58,7 @@ func findAlgorithm(name string) (*checksumAlgorithm, error) {
 	return nil, notImplemented.errorf("checksum %.80q is not implemented", name)
 }
 
-func (a *checksumAlgorithm) decode(text string) ([]byte, error) {
+func (a *checksumAlgorithm) decodeDigest(text string) ([]byte, error) {
 	digest, err := base64.StdEncoding.DecodeString(text)
 	if err == nil && len(digest) == a.size {
 		return digest, nil
@@ -82,11 +82,11 @@ func getChecksumType(checksum string) string {
 // combineCRC returns the CRC of two concatenated byte sequences from the CRC of each. Over GF(2)
 // and modulo the generator, it is first * x^(8*secondSize) + second.
 func (a *checksumAlgorithm) combineCRC(first, second []byte, secondSize int64) []byte {
-	decode := func(digest []byte) uint64 {
+	decodePolynomial := func(digest []byte) uint64 {
 		return binary.BigEndian.Uint64(append(make([]byte, 8-len(digest), 8), digest...))
 	}
 	one := uint64(1) << (8*a.size - 1) // The highest bit is the coefficient of x^0.
-	multiply := func(left, right uint64) (product uint64) {
+	multiplyPolynomials := func(left, right uint64) (product uint64) {
 		for term := one; term != 0; term >>= 1 {
 			if left&term != 0 {
 				product ^= right
@@ -95,11 +95,11 @@ func (a *checksumAlgorithm) combineCRC(first, second []byte, secondSize int64) [
 		}
 		return product
 	}
-	shifted := decode(first)
-	for power := one >> 8; secondSize > 0; power, secondSize = multiply(power, power), secondSize>>1 {
+	shifted := decodePolynomial(first)
+	for power := one >> 8; secondSize > 0; power, secondSize = multiplyPolynomials(power, power), secondSize>>1 {
 		if secondSize&1 != 0 {
-			shifted = multiply(shifted, power)
+			shifted = multiplyPolynomials(shifted, power)
 		}
 	}
-	return binary.BigEndian.AppendUint64(nil, shifted^decode(second))[8-a.size:]
+	return binary.BigEndian.AppendUint64(nil, shifted^decodePolynomial(second))[8-a.size:]
 }

@@ -94,7 +94,7 @@ func (r *chunkedReader) verifyChunk() error {
 		return nil
 	}
 	defer r.chunkHash.Reset()
-	return r.chain.verify(signatureAlgorithm+"-PAYLOAD", r.chunkSignature, core.EmptyFingerprint, [sha256.Size]byte(r.chunkHash.Sum(nil)))
+	return r.chain.verifySignature(signatureAlgorithm+"-PAYLOAD", r.chunkSignature, core.EmptyFingerprint, [sha256.Size]byte(r.chunkHash.Sum(nil)))
 }
 
 // readTrailer verifies the final chunk and what follows it, and returns io.EOF on success. Clients
@@ -132,7 +132,7 @@ func (r *chunkedReader) verifyTrailer(signature string) error {
 	}
 	if r.trailerName != "" && r.chain != nil {
 		digest := sha256.Sum256([]byte(r.trailerName + ":" + r.trailerValue + "\n"))
-		if err := r.chain.verify(signatureAlgorithm+"-TRAILER", signature, digest); err != nil {
+		if err := r.chain.verifySignature(signatureAlgorithm+"-TRAILER", signature, digest); err != nil {
 			return err
 		}
 	}

@@ -58,19 +58,19 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
 	defer c.memory.Release()
 	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
-	if err := c.serve(); err != nil {
+	if err := c.serveRequest(); err != nil {
 		c.writeError(err)
 	}
 }
 
-// serve returns an error only if no response was sent, as do the operations.
-func (c *call) serve() (err error) {
+// serveRequest returns an error only if no response was sent, as do the operations.
+func (c *call) serveRequest() (err error) {
 	if rawQuery := c.request.URL.RawQuery; rawQuery != "" {
 		if c.query, err = url.ParseQuery(rawQuery); err != nil {
 			return invalidArgument.errorf("query string: %v", err)
 		}
 	}
-	if c.identity, err = c.verifier.authenticate(c.request, c.query, time.Now()); err != nil {
+	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, time.Now()); err != nil {
 		return err
 	}
 	c.memory = api.Reservation{Budget: c.Budget, TokenID: c.token.ID}
@@ -83,7 +83,7 @@ func (c *call) serve() (err error) {
 		return err
 	}
 	api.RecordOperation(c.writer, selected.name)
-	if err := c.authorize(selected); err != nil {
+	if err := c.authorizeOperation(selected); err != nil {
 		return err
 	}
 	return c.refinePreconditionError(selected.serve(c))
@@ -122,8 +122,8 @@ func parsePath(text string) (core.Path, error) {
 	return path, err
 }
 
-// authorize checks the resource in the URL. An operation checks any other path that it uses.
-func (c *call) authorize(selected *operation) error {
+// authorizeOperation checks the resource in the URL. An operation checks any other path that it uses.
+func (c *call) authorizeOperation(selected *operation) error {
 	if selected.level != objectLevel && c.token.HasGrant(selected.grant) && c.isVisible(c.path) {
 		return nil
 	}

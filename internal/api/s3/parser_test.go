@@ -55,7 +55,7 @@ func signRequest(t testing.TB, path string, query url.Values) (signed, presigned
 }
 
 func authenticateAfter(request *http.Request, delay time.Duration) error {
-	_, err := newVerifier(testTokenSource{}).authenticate(request, request.URL.Query(), signingTime.Add(delay))
+	_, err := newVerifier(testTokenSource{}).authenticateRequest(request, request.URL.Query(), signingTime.Add(delay))
 	return err
 }
 
@@ -130,7 +130,7 @@ func FuzzSignedChunks(f *testing.F) {
 	require.NoError(f, err)
 	request.Trailer = http.Header{trailerName: {trailerValue}}
 	request = signer.StreamingSignV4(request, testToken.ID, testToken.Secret, "", "us-east-1", int64(len(content)), signingTime, closableHash{sha256.New()})
-	authenticated, err := newVerifier(testTokenSource{}).authenticate(request, nil, signingTime)
+	authenticated, err := newVerifier(testTokenSource{}).authenticateRequest(request, nil, signingTime)
 	require.NoError(f, err)
 	original, err := io.ReadAll(request.Body)
 	require.NoError(f, err)
@@ -181,7 +181,7 @@ func BenchmarkAuthenticate(b *testing.B) {
 	verifier := newVerifier(testTokenSource{})
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := verifier.authenticate(request, nil, signingTime); err != nil {
+		if _, err := verifier.authenticateRequest(request, nil, signingTime); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -117,7 +117,7 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 		case verified != "" && value != verified:
 			return invalidPart.errorf("part %d has the %s %s, not %.100q", part.PartNumber, algorithm.name, verified, listed)
 		case value != "":
-			if digests[index], err = algorithm.decode(value); err != nil {
+			if digests[index], err = algorithm.decodeDigest(value); err != nil {
 				return err
 			}
 		}

@@ -129,7 +129,7 @@ func (p *payload) decodeChunks(header http.Header, chain *signatureChain) error 
 }
 
 func (p *payload) addChecksum(algorithm *checksumAlgorithm, text string) error {
-	expected, err := algorithm.decode(text)
+	expected, err := algorithm.decodeDigest(text)
 	if err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (p *payload) verifyChecksums() (err error) {
 			continue
 		}
 		if declared.expected == nil {
-			if declared.expected, err = declared.algorithm.decode(p.chunks.trailerValue); err != nil {
+			if declared.expected, err = declared.algorithm.decodeDigest(p.chunks.trailerValue); err != nil {
 				return err
 			}
 		}

@@ -41,8 +41,8 @@ func newVerifier(tokens auth.TokenSource) *verifier {
 	return &verifier{tokens: tokens, keys: keys}
 }
 
-// authenticate verifies the signature of r. The caller must verify the body against its declared hash.
-func (v *verifier) authenticate(r *http.Request, query url.Values, now time.Time) (identity, error) {
+// authenticateRequest verifies the signature of r. The caller must verify the body against its declared hash.
+func (v *verifier) authenticateRequest(r *http.Request, query url.Values, now time.Time) (identity, error) {
 	parsed, err := parseAuthorization(r.Header, query, now)
 	if err != nil {
 		return identity{}, err
@@ -60,7 +60,7 @@ func (v *verifier) authenticate(r *http.Request, query url.Values, now time.Time
 		key = deriveSigningKey(token.Secret, parsed.scope)
 	}
 	chain := signatureChain{key: key, timestamp: parsed.timestamp, scope: parsed.scope}
-	if err := chain.verify(signatureAlgorithm, parsed.signature, sha256.Sum256(canonical)); err != nil {
+	if err := chain.verifySignature(signatureAlgorithm, parsed.signature, sha256.Sum256(canonical)); err != nil {
 		return identity{}, err
 	}
 	if !isCached {
@@ -98,7 +98,7 @@ type signatureChain struct {
 	timestamp, scope, previous string
 }
 
-func (s *signatureChain) verify(algorithm, signature string, digests ...[sha256.Size]byte) error {
+func (s *signatureChain) verifySignature(algorithm, signature string, digests ...[sha256.Size]byte) error {
 	message := append(make([]byte, 0, 320), algorithm...)
 	for _, line := range [...]string{s.timestamp, s.scope, s.previous} {
 		if line != "" {
