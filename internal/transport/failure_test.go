@@ -61,7 +61,7 @@ func (c *pipeConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (n *pipeNetwork) dial(context.Context, string) (net.Conn, error) {
+func (n *pipeNetwork) dialServer(context.Context, string) (net.Conn, error) {
 	client, server := net.Pipe()
 	index := n.dialCount.Add(1) - 1
 	n.openCount.Add(2)
@@ -80,7 +80,7 @@ func runOnPipes(t *testing.T, test func(t *testing.T, network *pipeNetwork, clie
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		network := &pipeNetwork{}
-		test(t, network, newTransport(t, Config{Secret: testSecret, Dial: network.dial}), network.startServer(t))
+		test(t, network, newTransport(t, Config{Secret: testSecret, Dial: network.dialServer}), network.startServer(t))
 	})
 }
 

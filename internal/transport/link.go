@@ -73,7 +73,7 @@ func (t *Transport) Send(address string, message []byte) {
 		t.config.Logger.Error("dropped a peer message", "address", address, "error", err)
 		return
 	}
-	t.getLink(address).queue.enqueue(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
+	t.getLink(address).queue.enqueueFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
 }
 
 func (t *Transport) getLink(address string) *link {
@@ -95,7 +95,7 @@ func (t *Transport) getLink(address string) *link {
 
 func (t *Transport) runLink(address string, l *link) {
 	defer t.goroutines.Done()
-	if conn, err := t.connect(l.ctx, address, linkProtocol); err != nil {
+	if conn, err := t.openConnection(l.ctx, address, linkProtocol); err != nil {
 		l.cancel(err)
 	} else {
 		close(l.connected)
@@ -157,7 +157,7 @@ func (l *link) sendRequest(ctx context.Context, request []byte, result chan []by
 		return 0, err
 	}
 	l.lastTag++
-	if !l.queue.enqueue(frame{frameRequest, l.lastTag, request}, callQueueLimit) {
+	if !l.queue.enqueueFrame(frame{frameRequest, l.lastTag, request}, callQueueLimit) {
 		return 0, errQueueFull
 	}
 	l.pending[l.lastTag] = result

@@ -17,8 +17,8 @@ type sendQueue struct {
 
 func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
 
-// enqueue adds f unless more than byteLimit bytes are waiting. It never blocks.
-func (q *sendQueue) enqueue(f frame, byteLimit int) bool {
+// enqueueFrame adds f unless more than byteLimit bytes are waiting. It never blocks.
+func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
 	q.mu.Lock()
 	wasEmpty, hasRoom := len(q.frames) == 0, q.byteCount <= byteLimit
 	if hasRoom {

@@ -100,14 +100,14 @@ func (s *server) serveLink(conn *connection) error {
 			}
 			activeCalls.Add(1)
 			s.submitTask(func() {
-				queue.enqueue(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)}, math.MaxInt)
+				queue.enqueueFrame(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)}, math.MaxInt)
 				activeCalls.Add(-1)
 			})
 		}
 	})
 	for core.Sleep(ctx, core.ComputeTickDelay(keepaliveInterval)) {
 		if activeCalls.Load() > 0 || !conn.socket.wroteLast.Load() {
-			queue.enqueue(frame{frameType: frameKeepalive}, 0)
+			queue.enqueueFrame(frame{frameType: frameKeepalive}, 0)
 		}
 	}
 	conn.close()

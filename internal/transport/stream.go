@@ -34,7 +34,7 @@ func (t *Transport) OpenStream(ctx context.Context, address string) (rpc.FrameSt
 		// The older connections have probably failed too.
 		t.closeIdleConnections(address, func(*connection) bool { return true })
 	}
-	conn, err := t.connect(ctx, address, streamProtocol)
+	conn, err := t.openConnection(ctx, address, streamProtocol)
 	if err != nil {
 		return nil, newNotSentError(ctx, address, err)
 	}

@@ -83,8 +83,8 @@ func (t *Transport) Close() error {
 	return nil
 }
 
-// connect returns an authenticated connection that outlives ctx.
-func (t *Transport) connect(ctx context.Context, address, protocol string) (*connection, error) {
+// openConnection returns an authenticated connection that outlives ctx.
+func (t *Transport) openConnection(ctx context.Context, address, protocol string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	raw, err := t.config.Dial(ctx, address)

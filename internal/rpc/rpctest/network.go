@@ -73,14 +73,14 @@ func (n *Network) NewTransport(address string) rpc.Transport {
 
 // Attach makes handler serve address.
 func (n *Network) Attach(address string, handler rpc.Handler) {
-	n.update(func() { n.getProcess(address).handler = handler })
+	n.updateState(func() { n.getProcess(address).handler = handler })
 }
 
 // Detach acts like killing the process at address. Its calls and streams break in both directions,
 // the contexts of its handlers end, its transports stay dead, and new callers get rpc.ErrNotSent.
 // Frames that it has already sent may still arrive.
 func (n *Network) Detach(address string) {
-	n.update(func() {
+	n.updateState(func() {
 		n.getProcess(address).cancel()
 		delete(n.processes, address)
 	})
@@ -88,28 +88,30 @@ func (n *Network) Detach(address string) {
 
 // SetBlocked silently drops calls and messages, and stalls streams, in one direction.
 func (n *Network) SetBlocked(from, to string, blocked bool) {
-	n.update(func() { n.blocked[route{from, to}] = blocked })
+	n.updateState(func() { n.blocked[route{from, to}] = blocked })
 }
 
 // Heal unblocks every route. It changes neither the faults nor the paused addresses.
-func (n *Network) Heal() { n.update(func() { clear(n.blocked) }) }
+func (n *Network) Heal() { n.updateState(func() { clear(n.blocked) }) }
 
 // SetFaults applies faults to the frames sent from now on.
-func (n *Network) SetFaults(faults Faults) { n.update(func() { n.faults = faults }) }
+func (n *Network) SetFaults(faults Faults) { n.updateState(func() { n.faults = faults }) }
 
 // Pause holds all traffic to and from address until Resume.
-func (n *Network) Pause(address string) { n.update(func() { n.getProcess(address).paused = true }) }
+func (n *Network) Pause(address string) {
+	n.updateState(func() { n.getProcess(address).paused = true })
+}
 
 // Resume delivers the traffic held since Pause.
 func (n *Network) Resume(address string) {
-	n.update(func() {
+	n.updateState(func() {
 		process := n.getProcess(address)
 		process.paused = false
-		n.enqueue(process)
+		n.enqueueTasks(process)
 	})
 }
 
-func (n *Network) update(change func()) {
+func (n *Network) updateState(change func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change()
@@ -135,12 +137,12 @@ func (n *Network) drawFate() (delay time.Duration, lost bool) {
 	return delay, n.random.Float64() < n.faults.LossRate
 }
 
-// transmit runs deliver, which must not block, once for each copy of a frame that reaches to.
-func (n *Network) transmit(from, to *process, deliver func()) {
+// transmitFrame runs deliver, which must not block, once for each copy of a frame that reaches to.
+func (n *Network) transmitFrame(from, to *process, deliver func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if from.paused {
-		n.enqueue(from, func() { n.transmit(from, to, deliver) })
+		n.enqueueTasks(from, func() { n.transmitFrame(from, to, deliver) })
 		return
 	}
 	if from.ctx.Err() != nil || n.blocked[route{from.address, to.address}] {
@@ -154,19 +156,19 @@ func (n *Network) transmit(from, to *process, deliver func()) {
 		switch delay, lost := n.drawFate(); {
 		case lost:
 		case delay == 0:
-			n.enqueue(to, deliver)
+			n.enqueueTasks(to, deliver)
 		default:
 			time.AfterFunc(delay, func() {
 				n.mu.Lock()
 				defer n.mu.Unlock()
-				n.enqueue(to, deliver)
+				n.enqueueTasks(to, deliver)
 			})
 		}
 	}
 }
 
-// enqueue appends tasks to the queue of p and makes sure that it drains. It requires n.mu.
-func (n *Network) enqueue(p *process, tasks ...func()) {
+// enqueueTasks appends tasks to the queue of p and makes sure that it drains. It requires n.mu.
+func (n *Network) enqueueTasks(p *process, tasks ...func()) {
 	p.queue = append(p.queue, tasks...)
 	if !p.draining && !p.paused {
 		p.draining = true

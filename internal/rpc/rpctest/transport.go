@@ -13,8 +13,8 @@ type transport struct {
 	self    *process
 }
 
-// connect returns the process at address and its handler.
-func (t *transport) connect(ctx context.Context, address string, frameSize int) (*process, rpc.Handler, error) {
+// connectPeer returns the process at address and its handler.
+func (t *transport) connectPeer(ctx context.Context, address string, frameSize int) (*process, rpc.Handler, error) {
 	n := t.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -33,15 +33,15 @@ func (t *transport) connect(ctx context.Context, address string, frameSize int) 
 }
 
 func (t *transport) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
-	peer, handler, err := t.connect(ctx, address, len(request))
+	peer, handler, err := t.connectPeer(ctx, address, len(request))
 	if err != nil {
 		return nil, err
 	}
 	responses := make(chan []byte, 1)
-	t.network.transmit(t.self, peer, func() {
+	t.network.transmitFrame(t.self, peer, func() {
 		go func() {
 			response := handler.ServeCall(peer.ctx, bytes.Clone(request))
-			t.network.transmit(peer, t.self, func() {
+			t.network.transmitFrame(peer, t.self, func() {
 				select {
 				case responses <- response:
 				default:
@@ -62,13 +62,13 @@ func (t *transport) Call(ctx context.Context, address string, request []byte) ([
 }
 
 func (t *transport) Send(address string, message []byte) {
-	if peer, handler, err := t.connect(context.Background(), address, len(message)); err == nil {
-		t.network.transmit(t.self, peer, func() { handler.ServeMessage(bytes.Clone(message)) })
+	if peer, handler, err := t.connectPeer(context.Background(), address, len(message)); err == nil {
+		t.network.transmitFrame(t.self, peer, func() { handler.ServeMessage(bytes.Clone(message)) })
 	}
 }
 
 func (t *transport) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {
-	peer, handler, err := t.connect(ctx, address, 0)
+	peer, handler, err := t.connectPeer(ctx, address, 0)
 	if err != nil {
 		return nil, err
 	}
