@@ -107,7 +107,7 @@ func runListing(ctx context.Context, r *run) error {
 	}
 	// The path IDs are 1 to Count, so the page after ID n starts at files[n].
 	deletedCount := 0
-	list := func(ctx context.Context, r *run, after file) error {
+	listPage := func(ctx context.Context, r *run, after file) error {
 		paths, err := r.store.listPage(ctx, r.prefix, r.formatPath(after))
 		expected := files[max(int(after.pathID), deletedCount):]
 		expected = expected[:min(len(expected), pageSize)]
@@ -117,7 +117,7 @@ func runListing(ctx context.Context, r *run) error {
 		return err
 	}
 	if err := r.runClosedLoop(ctx, r.Clients, generateOperations(timedPageCount, func(int) operation {
-		return operation{class: "list", action: list, file: file{pathID: r.random.Uint64N(uint64(max(r.Count-pageSize, 1)))}}
+		return operation{class: "list", action: listPage, file: file{pathID: r.random.Uint64N(uint64(max(r.Count-pageSize, 1)))}}
 	})); err != nil {
 		return err
 	}
@@ -127,6 +127,6 @@ func runListing(ctx context.Context, r *run) error {
 		return err
 	}
 	return r.runClosedLoop(ctx, r.Clients, generateOperations(timedPageCount, func(int) operation {
-		return operation{class: "list-after-delete", action: list} // It starts before all deleted paths.
+		return operation{class: "list-after-delete", action: listPage} // It starts before all deleted paths.
 	}))
 }

@@ -13,12 +13,12 @@ import (
 
 func newClusterCommand() *cli.Command {
 	var config localcluster.Config
-	up := func(ctx context.Context, command *cli.Command) (err error) {
+	startCluster := func(ctx context.Context, command *cli.Command) (err error) {
 		if config.Executable, err = os.Executable(); err != nil {
 			return err
 		}
 		config.ServeFlags = command.Args().Slice()
-		cluster, err := localcluster.Up(ctx, config)
+		cluster, err := localcluster.Start(ctx, config)
 		if err == nil {
 			fmt.Fprintf(command.Root().Writer, "%d nodes are ready, the first at %s. To use them, source %s\n", cluster.NodeCount, cluster.GetURL(1), cluster.GetEnvironmentPath())
 		}
@@ -29,7 +29,7 @@ func newClusterCommand() *cli.Command {
 		Flags: []cli.Flag{&cli.StringFlag{Name: "dir", Value: ".dedupvol", Destination: &config.Directory, Usage: "`DIR` for the nodes' data, logs and credentials"}},
 		Commands: []*cli.Command{
 			{
-				Name: "up", Usage: "start the nodes that are down, and wait until all are ready", ArgsUsage: "[-- SERVE_FLAGS]", Action: up,
+				Name: "up", Usage: "start the nodes that are down, and wait until all are ready", ArgsUsage: "[-- SERVE_FLAGS]", Action: startCluster,
 				Flags: []cli.Flag{
 					&cli.IntFlag{
 						Name: "nodes", Destination: &config.NodeCount, Validator: requireMinimum(2),
@@ -43,7 +43,7 @@ func newClusterCommand() *cli.Command {
 			},
 			{
 				Name: "down", Usage: "stop the nodes and keep their data", Before: requireArguments,
-				Action: func(ctx context.Context, _ *cli.Command) error { return localcluster.Down(ctx, config.Directory) },
+				Action: func(ctx context.Context, _ *cli.Command) error { return localcluster.Stop(ctx, config.Directory) },
 			},
 		},
 	}

@@ -36,7 +36,7 @@ const (
 	attemptTimeout = 10 * time.Second
 )
 
-// Config configures Up. A zero NodeCount or BasePort, or empty ServeFlags, keeps the saved value.
+// Config configures Start. A zero NodeCount or BasePort, or empty ServeFlags, keeps the saved value.
 type Config struct {
 	Directory string
 	// Executable is the path of the dedupvol binary.
@@ -46,9 +46,9 @@ type Config struct {
 	ServeFlags []string
 }
 
-// Up starts the nodes that are down, creates the cluster on the first call, and returns once every
+// Start starts the nodes that are down, creates the cluster on the first call, and returns once every
 // node is ready.
-func Up(ctx context.Context, config Config) (*Cluster, error) {
+func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err := c.applyConfig(config); err != nil {
 		return nil, err
 	}
-	if err := c.save(); err != nil {
+	if err := c.saveState(); err != nil {
 		return nil, err
 	}
 	if len(config.ServeFlags) > 0 {
@@ -70,16 +70,16 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	defer cancel()
 	nodes, ctx := errgroup.WithContext(ctx)
 	for number := 1; number <= c.NodeCount; number++ {
-		nodes.Go(func() error { return c.bringUpNode(ctx, config.Executable, number) })
+		nodes.Go(func() error { return c.ensureNodeReady(ctx, config.Executable, number) })
 	}
 	if err := nodes.Wait(); err != nil {
 		return nil, err
 	}
-	return c, c.save()
+	return c, c.saveState()
 }
 
-// bringUpNode also starts a node that was found running but was in fact exiting.
-func (c *Cluster) bringUpNode(ctx context.Context, executable string, number int) error {
+// ensureNodeReady also starts a node that was found running but was in fact exiting.
+func (c *Cluster) ensureNodeReady(ctx context.Context, executable string, number int) error {
 	var reason error
 	wasStarted := false
 	for start := time.Now(); ctx.Err() == nil; core.Sleep(ctx, min(20*time.Millisecond+time.Since(start)/20, time.Second)) {
@@ -107,7 +107,7 @@ func (c *Cluster) checkNode(ctx context.Context, number int) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if number == 1 && !c.IsInitialized {
-		if err := c.initialize(ctx); err != nil {
+		if err := c.initializeCluster(ctx); err != nil {
 			return err
 		}
 	}
@@ -128,7 +128,7 @@ func (c *Cluster) checkNode(ctx context.Context, number int) error {
 	return err
 }
 
-func (c *Cluster) initialize(ctx context.Context) error {
+func (c *Cluster) initializeCluster(ctx context.Context) error {
 	peers, err := transport.New(transport.Config{Secret: c.Secret, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
@@ -138,11 +138,11 @@ func (c *Cluster) initialize(ctx context.Context) error {
 		return err
 	}
 	c.IsInitialized = true
-	return c.save()
+	return c.saveState()
 }
 
-// Down stops all nodes of the cluster in directory and keeps their data.
-func Down(ctx context.Context, directory string) error {
+// Stop stops all nodes of the cluster in directory and keeps their data.
+func Stop(ctx context.Context, directory string) error {
 	c, lock, err := lockCluster(directory)
 	if err != nil {
 		return err

@@ -56,13 +56,13 @@ func lockCluster(directory string) (c *Cluster, _ io.Closer, err error) {
 		return nil, nil, err
 	}
 	c = &Cluster{directory: directory}
-	if err := cmp.Or(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX), c.load()); err != nil {
+	if err := cmp.Or(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX), c.loadState()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("load %s: %w", filepath.Join(directory, stateFile), err), lock.Close())
 	}
 	return c, lock, nil
 }
 
-func (c *Cluster) load() error {
+func (c *Cluster) loadState() error {
 	data, err := os.ReadFile(filepath.Join(c.directory, stateFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		c.Secret, c.RootToken = rand.Text()+rand.Text(), node.NewRootToken()
@@ -96,7 +96,7 @@ func (c *Cluster) applyConfig(config Config) error {
 	return nil
 }
 
-func (c *Cluster) save() error {
+func (c *Cluster) saveState() error {
 	state, err := json.MarshalIndent(c, "", "  ")
 	if err != nil {
 		return err
