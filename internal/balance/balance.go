@@ -73,7 +73,7 @@ func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresh
 				}
 			}
 		})
-		t.run(ctx)
+		t.runSteps(ctx)
 		close(t.unpublished)
 		publisher.Wait()
 	}

@@ -244,10 +244,10 @@ type rank [5]int
 // compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
 // and different shards choose differently.
 func (s *situation) compareBy(getRank func(core.Member) rank) func(a, b core.Member) int {
-	hash := func(node core.NodeID) uint64 { return (uint64(node) ^ uint64(s.descriptor.ID)) * 0x9e3779b97f4a7c15 }
+	hashNode := func(node core.NodeID) uint64 { return (uint64(node) ^ uint64(s.descriptor.ID)) * 0x9e3779b97f4a7c15 }
 	return func(a, b core.Member) int {
 		rankA, rankB := getRank(a), getRank(b)
-		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(hash(a.ID), hash(b.ID)))
+		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(hashNode(a.ID), hashNode(b.ID)))
 	}
 }
 

@@ -59,7 +59,7 @@ func (t *task) startMeasurement() {
 	t.measuredAt, t.checkAt, t.pendingMove = time.Now(), time.Now().Add(delay), action{}
 }
 
-func (t *task) run(ctx context.Context) {
+func (t *task) runSteps(ctx context.Context) {
 	for ctx.Err() == nil {
 		_, membersChanged := t.mirror.ListMembers()
 		select {

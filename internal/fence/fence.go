@@ -68,14 +68,14 @@ func (r Resolver) Handle(machine *shard.Machine, isNamed func(reader *shard.Read
 
 // Inspect reports whether each item is named now, and changes nothing. Absent is not final.
 func (r Resolver) Inspect(ctx context.Context, router *shard.Router, items []Item) []Outcome {
-	return askShards(ctx, router, r.query.CallBatch, items)
+	return queryShards(ctx, router, r.query.CallBatch, items)
 }
 
 // Resolve is Inspect with a final Absent, after which the item may be removed. Present items, the
 // usual case, cost no log write.
 func (r Resolver) Resolve(ctx context.Context, router *shard.Router, items []Item) []Outcome {
 	outcomes := r.Inspect(ctx, router, items)
-	fenced := askShards(ctx, router, r.command.CallBatch, Select(items, outcomes, Absent))
+	fenced := queryShards(ctx, router, r.command.CallBatch, Select(items, outcomes, Absent))
 	for index, outcome := range outcomes {
 		if outcome == Absent {
 			outcomes[index], fenced = fenced[0], fenced[1:]
@@ -97,7 +97,7 @@ func Select[Value any](values []Value, outcomes []Outcome, selected Outcome) []V
 
 type call = shard.Call[question, answer]
 
-func askShards(ctx context.Context, router *shard.Router, callBatch func(context.Context, *shard.Router, []call), items []Item) []Outcome {
+func queryShards(ctx context.Context, router *shard.Router, callBatch func(context.Context, *shard.Router, []call), items []Item) []Outcome {
 	calls := make([]call, len(items))
 	for index, item := range items {
 		calls[index] = call{Header: shard.Header{Key: item.Key}, Request: question{ID: item.ID, Epoch: item.Epoch}}

@@ -92,7 +92,7 @@ func (a *audit) checkLinks(ctx context.Context) error {
 			return err
 		}
 		for _, ref := range dangling {
-			a.report.record(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path, ref.Fingerprint)
+			a.report.recordProblem(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path, ref.Fingerprint)
 		}
 	}
 	return nil
@@ -115,13 +115,13 @@ func (a *audit) checkBacklog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.report.record(PendingRefs, int64(len(refs)), "path %q", refs[0].Path)
+		a.report.recordProblem(PendingRefs, int64(len(refs)), "path %q", refs[0].Path)
 	}
 	for releases, err := range shard.ScanOutbox[core.Fingerprint](ctx, a.config.Router, shard.Namespace) {
 		if err != nil {
 			return err
 		}
-		a.report.record(OutboxRows, int64(len(releases)), "release for path %q", releases[0].Key)
+		a.report.recordProblem(OutboxRows, int64(len(releases)), "release for path %q", releases[0].Key)
 	}
 	for deletions, err := range shard.ScanOutbox[core.NodeID](ctx, a.config.Router, shard.Index) {
 		if err != nil {
@@ -130,7 +130,7 @@ func (a *audit) checkBacklog(ctx context.Context) error {
 		for _, deletion := range deletions {
 			// A dead node is outside the cluster until it returns, and then gets its deletions.
 			if member, _ := a.config.Members.GetMember(deletion.Value); member.Liveness != core.Dead {
-				a.report.record(OutboxRows, 1, "deletion of blob %x on node %s", deletion.ID, deletion.Value)
+				a.report.recordProblem(OutboxRows, 1, "deletion of blob %x on node %s", deletion.ID, deletion.Value)
 			}
 		}
 	}

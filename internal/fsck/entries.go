@@ -48,10 +48,10 @@ func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, ref
 	report.EntryCount++
 	report.DistinctBytes += entry.Size
 	if refCount != entry.RefCount {
-		report.record(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs", fingerprint, entry.RefCount, refCount)
+		report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs", fingerprint, entry.RefCount, refCount)
 	}
 	if entry.RefCount == 0 {
-		report.record(AwaitingReclaims, 1, "SHA-256 %s", fingerprint)
+		report.recordProblem(AwaitingReclaims, 1, "SHA-256 %s", fingerprint)
 		return
 	}
 	var intact []core.Location
@@ -59,17 +59,17 @@ func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, ref
 		if isIntact[location.Blob] {
 			intact = append(intact, location)
 		} else if a.isReachable[location.Node] {
-			report.record(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s", location.Blob, fingerprint, location.Node)
+			report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s", location.Blob, fingerprint, location.Node)
 		}
 	}
 	hostCount, requiredCount := len(repair.SelectDistinctHosts(members, intact)), entry.CountRequiredReplicas(repair.CountUsableHosts(members))
 	switch {
 	case hostCount == 0:
-		report.record(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
+		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
 	case hostCount < requiredCount:
-		report.record(UnderReplicated, 1, "SHA-256 %s is on %d of %d hosts", fingerprint, hostCount, requiredCount)
+		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is on %d of %d hosts", fingerprint, hostCount, requiredCount)
 	case len(entry.Replicas) > requiredCount:
-		report.record(SurplusReplicas, 1, "SHA-256 %s has %d replicas, not %d", fingerprint, len(entry.Replicas), requiredCount)
+		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d replicas, not %d", fingerprint, len(entry.Replicas), requiredCount)
 	}
 }
 
@@ -93,7 +93,7 @@ func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, 
 		case refKey == key:
 			count, path = count+1, c.page[0].Path
 		case refKey < key || key == "":
-			c.report.record(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", c.page[0].Fingerprint)
+			c.report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", c.page[0].Fingerprint)
 		default:
 			return count, path, nil
 		}
@@ -107,7 +107,7 @@ func (c *refCursor) loadPage(ctx context.Context) (err error) {
 	c.report.RefCount += int64(len(c.page))
 	orphaned, err := c.selectRefs(ctx, c.page, fence.Absent)
 	for _, ref := range orphaned {
-		c.report.record(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path)
+		c.report.recordProblem(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path)
 	}
 	return err
 }

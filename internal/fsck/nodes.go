@@ -43,7 +43,7 @@ func (a *audit) checkNodes(ctx context.Context) error {
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				a.report.record(UnreachableNodes, 1, "node %s on host %q: %v", member.ID, member.Host, err)
+				a.report.recordProblem(UnreachableNodes, 1, "node %s on host %q: %v", member.ID, member.Host, err)
 				return
 			}
 			a.isReachable[member.ID] = true
@@ -123,10 +123,10 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 	}
 	report, self := &Report{Problems: map[string]Finding{}}, c.config.Router.Endpoint().Self()
 	for problem, count := range map[Problem]int64{MissingBlobs: files.MissingBlobs, CorruptBlobs: files.CorruptBlobs, OrphanedFiles: files.OrphanedFiles} {
-		report.record(problem, count, "node %s: %s", self, strings.Join(files.Examples, "; "))
+		report.recordProblem(problem, count, "node %s: %s", self, strings.Join(files.Examples, "; "))
 	}
 	usage := c.config.Blobs.GetUsage()
-	report.record(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed", self, usage.PendingCount, usage.UploadCount)
+	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed", self, usage.PendingCount, usage.UploadCount)
 	return report, maintenance.VisitBlobs(c.config.Blobs.Scan, func(infos []blob.Info) error {
 		for _, info := range infos {
 			report.BlobCount++
@@ -134,7 +134,7 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 		}
 		orphaned, err := selectByOutcome(infos, index.BlobResolver.Inspect(ctx, c.config.Router, maintenance.ListBlobItems(infos)), fence.Absent)
 		for _, info := range orphaned {
-			report.record(OrphanedBlobs, 1, "blob %s on node %s", info.Key.ID, self)
+			report.recordProblem(OrphanedBlobs, 1, "blob %s on node %s", info.Key.ID, self)
 		}
 		return err
 	})

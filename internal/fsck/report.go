@@ -68,8 +68,8 @@ type auditRequest struct{ VerifyBytes bool }
 
 type keyList struct{ Keys []blob.Key }
 
-// record adds count occurrences of problem, with one example.
-func (r *Report) record(problem Problem, count int64, format string, args ...any) {
+// recordProblem adds count occurrences of problem, with one example.
+func (r *Report) recordProblem(problem Problem, count int64, format string, args ...any) {
 	if count > 0 {
 		r.addFinding(string(problem), Finding{Count: count, Examples: []string{fmt.Sprintf(format, args...)}})
 	}
