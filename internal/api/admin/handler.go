@@ -76,7 +76,7 @@ func NewHandler(config Config) *Handler {
 		h.addRoute("GET /v1/debug/pprof/"+name, auth.Admin, http.StripPrefix("/v1", serve))
 	}
 	h.addRoute("/", 0, respondWithJSON(func(r *http.Request) (any, error) {
-		return nil, fmt.Errorf("%w: no route matches %s %.200q", core.ErrNotFound, r.Method, r.URL.Path)
+		return nil, fmt.Errorf("%w: no route matches this path and the method %s", core.ErrNotFound, r.Method)
 	}))
 	return h
 }

@@ -99,8 +99,9 @@ func TestChangesAreLoggedWithTheirToken(t *testing.T) {
 		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=builds/&max_age=1d")
 		f.requireCode(http.StatusNoContent, "DELETE /v1/tokens/"+revoked.ID)
 		require.Regexp(t, "token="+f.RootToken.ID+` .* route="PUT /v1/retention" target=builds/\n.* target=`+revoked.ID, f.log.String())
-		f.sendRequest("DELETE /v1/tokens/" + revoked.FormatBearer())
-		f.sendRequest("DELETE /v1/tokens/" + revoked.Secret)
+		for _, prefix := range []string{"DELETE /v1/tokens/", "DELETE /v1/tokens/" + revoked.ID + ".", "GET /v1/tokens/"} {
+			require.NotContains(t, f.requireCode(http.StatusNotFound, prefix+revoked.Secret), revoked.Secret, "the gateway logs this error")
+		}
 		require.NotContains(t, f.log.String(), revoked.Secret)
 	})
 }

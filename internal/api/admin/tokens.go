@@ -81,5 +81,6 @@ func (h *Handler) listTokens(r *http.Request) (any, error) {
 }
 
 func (h *Handler) revokeToken(r *http.Request) (any, error) {
-	return nil, h.config.Control.RevokeToken(r.Context(), r.PathValue("id"))
+	// The error for an unknown ID quotes it, and is logged.
+	return nil, h.config.Control.RevokeToken(r.Context(), auth.RedactID(r.PathValue("id")))
 }
