@@ -71,7 +71,7 @@ func (v *Volume) linkAlias(ctx context.Context, target Target, aliasPath core.Pa
 	if err != nil {
 		return SaveResult{}, err
 	}
-	return v.Link(ctx, LinkRequest{Target: target, Fingerprint: fingerprint, Size: size})
+	return v.Link(ctx, LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, CanUpload: true})
 }
 
 // recordAlias may fail, which costs the next identical concatenation a read of its parts.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/index"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/rpc/rpctest"
@@ -46,6 +47,36 @@ func TestNewIndexLeaderFindsTheLatestContent(t *testing.T) {
 			link.Claimant = "duplicate"
 			_, err := c.getVolume(c.waitForIndexLeader(data, previous)).Link(c.Context(), link)
 			require.NoError(c, err)
+		})
+	}
+}
+
+func (c testCluster) isolateNode(isolated int) {
+	for position, address := range c.Addresses {
+		c.Network.SetBlocked(c.Addresses[isolated], address, position != isolated)
+		c.Network.SetBlocked(address, c.Addresses[isolated], position != isolated)
+	}
+}
+
+func TestMissOnDeposedIndexLeaderIsNotFinal(t *testing.T) {
+	for _, claimant := range []string{"", "duplicate"} {
+		t.Run("claimant="+claimant, func(t *testing.T) {
+			runCluster(t, func(c testCluster) {
+				data := generateData(100)
+				time.Sleep(2 * time.Minute)
+				deposed := c.waitForIndexLeader(data, -1)
+				_, err := c.getVolume(deposed).Link(c.Context(), newLink("early", data)) // sets the route to the leader
+				require.ErrorIs(c, err, core.ErrContentMissing)
+				time.Sleep(5 * time.Second) // The leader of an idle shard is slow to notice the loss of its quorum.
+				c.isolateNode(deposed)
+				c.putFile(deposed+1, "original", data)
+				require.True(c, leadsContent(c.Nodes[deposed], data), "the deposed leader has stepped down")
+				time.AfterFunc(500*time.Millisecond, c.Network.Heal)
+				link := newLink("duplicate", data)
+				link.Claimant = claimant
+				_, err = c.getVolume(deposed).Link(c.Context(), link)
+				require.NoError(c, err)
+			})
 		})
 	}
 }

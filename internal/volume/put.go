@@ -16,7 +16,7 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	}
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
 	if request.isDigestFirst() {
-		if result, err := v.linkOrClaim(ctx, &request.Target, request.Size, claim); !errors.Is(err, core.ErrContentMissing) {
+		if result, err := v.linkOrClaim(ctx, &request.Target, request.Size, true, claim); !errors.Is(err, core.ErrContentMissing) {
 			return result, err
 		}
 	} else if request.Size != core.UnknownSize && request.Size < index.ClaimProgressBytes {
@@ -71,17 +71,18 @@ func (v *Volume) Link(ctx context.Context, request LinkRequest) (SaveResult, err
 	if err := v.validateTarget(&request.Target); err != nil {
 		return SaveResult{}, err
 	}
-	return v.linkOrClaim(ctx, &request.Target, request.Size, index.Claim{
+	return v.linkOrClaim(ctx, &request.Target, request.Size, request.CanUpload || request.Claimant != "", index.Claim{
 		Fingerprint: request.Fingerprint, Claimant: request.Claimant, IsReentrant: request.IsReentrant, MaxWait: request.MaxWait,
 	})
 }
 
 // linkOrClaim returns core.ErrContentMissing if the caller must supply the bytes.
-func (v *Volume) linkOrClaim(ctx context.Context, target *Target, size int64, claim index.Claim) (SaveResult, error) {
+func (v *Volume) linkOrClaim(ctx context.Context, target *Target, size int64, canUpload bool, claim index.Claim) (SaveResult, error) {
 	for isCached := v.locations.Contains(claim.Fingerprint); ; isCached = false {
 		stored, err := v.findContent(ctx, claim)
-		if errors.Is(err, core.ErrContentMissing) && claim.Claimant == "" {
-			// The caller has no bytes to send, so a miss on a deposed leader must not be final.
+		if errors.Is(err, core.ErrContentMissing) && !claim.HasBody {
+			// The miss may come from a deposed leader. With a body, that costs only an upload, but this
+			// caller reports it to a client.
 			stored, err = v.refreshLocations(ctx, claim.Fingerprint)
 		}
 		if err != nil {
@@ -92,7 +93,7 @@ func (v *Volume) linkOrClaim(ctx context.Context, target *Target, size int64, cl
 				core.ErrSizeMismatch, size, claim.Fingerprint, stored.Size)
 		}
 		// After a miss on a cached location, the second pass takes the claim.
-		if result, err := (&save{Volume: v, target: target, content: stored}).run(ctx); !isCached || !errors.Is(err, core.ErrContentMissing) {
+		if result, err := (&save{Volume: v, target: target, content: stored, canUpload: canUpload}).run(ctx); !isCached || !errors.Is(err, core.ErrContentMissing) {
 			return result, err
 		}
 	}

@@ -1,9 +1,11 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/blob"
@@ -11,6 +13,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/index"
 	"github.com/wutong-build/dedupvol/internal/repair"
 )
+
+// ErrUnconfirmed asks for the bytes of content that the index lists. They replace its replicas.
+var ErrUnconfirmed = fmt.Errorf("%w: no host confirms a replica", core.ErrContentMissing)
 
 func (v *Volume) probeReplicas(ctx context.Context, stored core.Content) []core.Location {
 	return repair.FindPresent(ctx, v.config.Content, v.config.Members, stored, index.MinReplicaCount)
@@ -55,13 +60,23 @@ func fenceIfMissing(err error) error {
 	return err
 }
 
-// awaitRepair has the index leader copy a present replica. Without one, it asks for the bytes.
+// awaitRepair has the index leader copy a replica, which tells lost content from unreachable content.
+// Without a present replica, it prefers to ask for the bytes.
 func (s *save) awaitRepair(ctx context.Context, present []core.Location) (err error) {
-	if len(present) == 0 {
-		return fmt.Errorf("%w: no host confirms a replica of %s", core.ErrContentMissing, s.content.Fingerprint)
+	if len(present) == 0 && s.canUpload {
+		return fmt.Errorf("%w of %s", ErrUnconfirmed, s.content.Fingerprint)
 	}
+	probed := s.content.Replicas
 	s.content.Replicas, err = repair.Await(ctx, s.config.Router, s.content.Fingerprint)
-	return err
+	if !errors.Is(err, core.ErrContentMissing) {
+		return err
+	}
+	// The repair is shared and may predate this save, so it may have tried replicas that were replaced.
+	current, lookupErr := s.refreshLocations(ctx, s.content.Fingerprint)
+	if lookupErr == nil && (!slices.Equal(current.Replicas, probed) || len(s.probeReplicas(ctx, current)) > 0) {
+		return core.ErrFenced // restarts the save
+	}
+	return cmp.Or(lookupErr, err)
 }
 
 // dropSealed removes the blobs of an upload that lost to another. The resolver removes any left.

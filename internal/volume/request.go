@@ -48,6 +48,9 @@ type LinkRequest struct {
 	Fingerprint core.Fingerprint
 	// Size is the declared size of the content, or core.UnknownSize.
 	Size int64
+	// CanUpload means that the caller supplies the bytes after a miss. Stored content of which no host
+	// confirms a replica then gives ErrUnconfirmed instead of core.ErrUnavailable. Claimant implies it.
+	CanUpload bool
 	// Claimant, if not empty, makes a miss wait for a progressing upload of the content, or else
 	// take the claim under this name. A Put takes over the claim whose claimant is its path.
 	Claimant string

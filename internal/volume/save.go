@@ -30,6 +30,8 @@ type save struct {
 	content core.Content
 	// upload holds the client's bytes. It is nil in a save by hash.
 	upload *content.Upload
+	// canUpload has the meaning of LinkRequest.CanUpload.
+	canUpload bool
 
 	// The remaining fields belong to one attempt.
 	ref index.Ref

@@ -136,13 +136,14 @@ func TestLinkRepairsBeforeItAcknowledges(t *testing.T) {
 	})
 }
 
-type probeDelayer struct {
+type callDelayer struct {
 	rpc.Transport
-	delay time.Duration
+	method string
+	delay  time.Duration
 }
 
-func (d probeDelayer) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
-	if bytes.Contains(request, []byte("content.Probe")) {
+func (d callDelayer) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	if bytes.Contains(request, []byte(d.method)) {
 		core.Sleep(ctx, d.delay)
 	}
 	return d.Transport.Call(ctx, address, request)
@@ -156,21 +157,44 @@ func TestDuplicateIsStoredAgainOnlyAfterTheProbeTimeout(t *testing.T) {
 			require.Equal(c, isDeduplicated, c.putFile(0, "b", data).Deduplicated)
 			require.EqualValues(c, 2, c.waitForConvergence().BlobCount)
 			c.requireContent(1, "a", data)
-		}, func(config *node.Config) { config.Transport = probeDelayer{config.Transport, delay} })
+		}, func(config *node.Config) { config.Transport = callDelayer{config.Transport, "content.Probe", delay} })
 	}
+}
+
+func (c testCluster) deleteFirstBlobs() {
+	for _, n := range c.Nodes {
+		infos, err := n.Blobs.Scan(blob.Key{}, 1)
+		require.NoError(c, err)
+		for _, info := range infos {
+			require.NoError(c, n.Blobs.Delete([]blob.Key{info.Key}))
+		}
+	}
+}
+
+func TestFailedRepairOfReplacedReplicasIsNotAMiss(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		time.Sleep(2 * time.Minute) // A leader that moves would delay the upload past the repair.
+		data := generateData(100)
+		c.putFile(0, "a", data)
+		c.deleteFirstBlobs()
+		var linker errgroup.Group
+		linker.Go(func() error {
+			_, err := c.getVolume(1).Link(c.Context(), newLink("b", data))
+			return err
+		})
+		time.Sleep(100 * time.Millisecond) // The link's repair now waits for the lost replicas.
+		require.False(c, c.putFile(2, "c", data).Deduplicated)
+		require.NoError(c, linker.Wait())
+	}, func(config *node.Config) {
+		config.Transport = callDelayer{config.Transport, "content.GetBlock", 400 * time.Millisecond}
+	})
 }
 
 func TestDuplicateUploadHealsLostContent(t *testing.T) {
 	runCluster(t, func(c testCluster) {
 		data := generateData(100)
 		c.putFile(0, "a", data)
-		for _, n := range c.Nodes {
-			infos, err := n.Blobs.Scan(blob.Key{}, 1)
-			require.NoError(c, err)
-			for _, info := range infos {
-				require.NoError(c, n.Blobs.Delete([]blob.Key{info.Key}))
-			}
-		}
+		c.deleteFirstBlobs()
 		_, _, err := c.getVolume(1).Get(c.Context(), "a", nil)
 		require.ErrorIs(c, err, core.ErrCorrupt)
 		_, err = c.getVolume(1).Link(c.Context(), newLink("b", data))

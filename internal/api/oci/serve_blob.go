@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
 func (c *call) serveBlobGet(ctx context.Context) error {
@@ -74,7 +75,8 @@ func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceNa
 		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
 	}
 	if err == nil {
-		err = c.linkContent(ctx, c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
+		target := c.newLeaseTarget(blobDigest, core.Precondition{})
+		_, err = c.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, CanUpload: true})
 	}
 	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {
 		return false, nil
