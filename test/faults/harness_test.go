@@ -79,9 +79,6 @@ func (h *harness) runFaults(faults ...fault) {
 		h.t.Logf("fault %q took %.1f s", current.name, time.Since(start).Seconds())
 	}
 	h.load.Verify()
-	if counts := h.load.GetCounts(); counts[clockOffsetEvent] == 0 {
-		require.Zero(h.t, counts[workload.LostUploadEvent], "only a wrong clock may expire a multipart upload early")
-	}
 }
 
 func (h *harness) chooseNode() *testcluster.Node { return h.Nodes[h.random.IntN(len(h.Nodes))] }

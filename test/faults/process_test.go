@@ -1,7 +1,6 @@
 package faults_test
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -18,8 +17,6 @@ import (
 
 // longestPeerTimeout is the time after which a node drops the upload or the pin of a silent peer.
 const longestPeerTimeout = 30 * time.Second
-
-const clockOffsetEvent = "clock offset"
 
 var processFaults = []fault{
 	{"kill", (*harness).killNode},
@@ -106,7 +103,7 @@ func (h *harness) shiftClock(sign int) {
 	victim := h.chooseVictim()
 	offset := time.Duration(sign) * []time.Duration{10 * time.Minute, 30 * time.Hour, 10 * 365 * 24 * time.Hour}[h.random.IntN(3)]
 	readCount := victim.GetReport().ShiftedClockReadCount
-	h.load.RecordEvent(clockOffsetEvent, "offset", fmt.Sprint(offset))
+	defer h.load.BeginClockJump(victim.Endpoint, offset)()
 	victim.SetFaults(faultinject.Settings{ClockOffset: offset})
 	victim.WaitForReport(func(report faultinject.Report) bool { return report.ShiftedClockReadCount > readCount })
 	h.holdFault()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -29,9 +28,6 @@ const (
 	// tagFormat holds a unique number and a Content, so that any read can be compared byte by byte.
 	tagFormat = "%d-%d-%d"
 )
-
-// LostUploadEvent is recorded when S3 no longer knows a multipart upload that it has acknowledged.
-const LostUploadEvent = "s3 lost upload"
 
 // Operation is a request on one path. Execute sets its Value.
 type Operation struct {
@@ -84,10 +80,6 @@ func (w *Workload) Execute(driver Driver, operation Operation) history.Outcome {
 	defer cancel()
 	finish := w.log.beginOperation(driver.getName(), operation)
 	received := driver.sendOperation(ctx, operation)
-	if failure, ok := errors.AsType[*testcluster.StatusError](received.err); ok && bytes.Contains(failure.Body, []byte("<Code>NoSuchUpload</Code>")) {
-		received.outcome = history.Refused // this 404 says nothing about the path
-		w.RecordEvent(LostUploadEvent, "path", operation.Path)
-	}
 	var observed history.Value
 	if operation.Kind == history.Get && received.outcome == history.Succeeded {
 		observed = w.verifyRead(operation, received)

@@ -60,10 +60,11 @@ func (r *registry) uploadBlob(ctx context.Context, pushed *image, blob Content) 
 		return err
 	}
 	location, content := response.Header.Get("Location"), blob.Generate()
-	if _, err = r.sendRequest(ctx, http.MethodPatch, location, content[:blob.Size/2]); err == nil {
-		_, err = r.sendRequest(ctx, http.MethodPut, fmt.Sprint(location, "?digest=sha256:", blob.Hash()), content[blob.Size/2:])
+	if response, err = r.sendRequest(ctx, http.MethodPatch, location, content[:blob.Size/2]); err == nil {
+		response, err = r.sendRequest(ctx, http.MethodPut, fmt.Sprint(location, "?digest=sha256:", blob.Hash()), content[blob.Size/2:])
 	}
 	if err != nil {
+		r.workload.checkUploadIsKnown(location, response)
 		pushed.uploadURLs = append(pushed.uploadURLs, location)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 
@@ -17,7 +18,7 @@ import (
 )
 
 // s3Driver signs its own requests, because an SDK would hide retries from the history.
-type s3Driver struct{ endpoints []testcluster.Endpoint }
+type s3Driver struct{ workload *Workload }
 
 func (*s3Driver) getName() string { return "s3" }
 
@@ -41,7 +42,10 @@ func (d *s3Driver) sendOperation(ctx context.Context, operation Operation) reply
 
 // sendRequest goes to a random node.
 func (d *s3Driver) sendRequest(ctx context.Context, method, target string, body []byte, headers ...string) (testcluster.Response, error) {
-	endpoint := chooseEndpoint(d.endpoints)
+	return sendSignedRequest(ctx, chooseEndpoint(d.workload.config.Endpoints), method, target, body, headers...)
+}
+
+func sendSignedRequest(ctx context.Context, endpoint testcluster.Endpoint, method, target string, body []byte, headers ...string) (testcluster.Response, error) {
 	request := endpoint.NewRequest(ctx, method, "/"+target, bytes.NewReader(body), append(headers, "X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")...)
 	accessKey, secretKey := auth.SplitBearer(endpoint.Token)
 	return testcluster.SendRequest(signer.SignV4(*request, accessKey, secretKey, "", "us-east-1"))
@@ -76,14 +80,23 @@ func (d *s3Driver) uploadParts(ctx context.Context, operation Operation) reply {
 	for index, part := range slices.Collect(slices.Chunk(operation.Content.Generate(), s3PartSize)) {
 		response, err := d.sendRequest(ctx, http.MethodPut, fmt.Sprint(upload.formatTarget(), "&partNumber=", index+1), part)
 		if err != nil {
+			d.workload.checkUploadIsKnown(upload.formatTarget(), response)
 			return reply{outcome: history.Refused, err: err}
 		}
 		parts = fmt.Appendf(parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, response.Header.Get("ETag"))
 	}
 	body := []byte("<CompleteMultipartUpload>" + string(parts) + "</CompleteMultipartUpload>")
-	response, err := d.sendRequest(ctx, http.MethodPost, upload.formatTarget(), body, listHeaders(operation)...)
+	endpoint, start := chooseEndpoint(d.workload.config.Endpoints), time.Now()
+	response, err := sendSignedRequest(ctx, endpoint, http.MethodPost, upload.formatTarget(), body, listHeaders(operation)...)
 	if err == nil && !bytes.Contains(response.Body, []byte("</CompleteMultipartUploadResult>")) {
 		err = fmt.Errorf("error after status 200: %s", response.Body)
+	}
+	if !d.workload.clockJumps.canExpireCompletion(endpoint.URL, start) {
+		d.workload.checkUploadIsKnown(upload.formatTarget(), response)
+	}
+	if isUnknownUpload(response) {
+		d.workload.RecordEvent("s3 completion of an unknown upload", "path", operation.Path, "endpoint", endpoint.URL)
+		return reply{outcome: history.Refused, err: err} // this 404 says nothing about the path
 	}
 	return newReply(response, err)
 }

@@ -50,6 +50,7 @@ type Workload struct {
 	gate           sync.RWMutex
 	operationCount atomic.Int64
 	log            *operationLog
+	clockJumps     clockJumpLog
 	registry       *registry
 	s3             *s3Driver
 }
@@ -57,7 +58,7 @@ type Workload struct {
 // Start starts the workers.
 func Start(t testing.TB, config Config) *Workload {
 	w := &Workload{t: t, config: config, log: newOperationLog(t, config.LogDirectory), Client: clientDriver{NewClient(t, config.Endpoints)}}
-	w.registry, w.s3 = &registry{workload: w}, &s3Driver{config.Endpoints}
+	w.registry, w.s3 = &registry{workload: w}, &s3Driver{w}
 	steps := []func(*rand.Rand){w.checkListing, w.registry.pushImage}
 	for _, driver := range []Driver{w.Client, NewHTTPDriver(config.Endpoints...), w.s3} {
 		for range 4 {
