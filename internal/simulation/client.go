@@ -25,7 +25,7 @@ const (
 
 func (s *simulation) runClient(ctx context.Context) {
 	for core.Sleep(ctx, choose(0, rand.N(4*s.thinkTime))) {
-		operation := choose(s.putFile, s.putFile, s.putFile, s.putFile, s.copyFile, s.deleteFile, s.deleteFile, s.getFile, s.getFile, s.listFile)
+		operation := choose(s.putFile, s.putFile, s.putFile, s.putFile, s.copyFile, s.linkFile, s.deleteFile, s.deleteFile, s.getFile, s.getFile, s.listFile)
 		_ = operation(choose(s.paths...)) // The history holds the outcome.
 	}
 }
@@ -142,10 +142,40 @@ func (s *simulation) copyFile(path core.Path) error {
 			finish = s.recorder.Begin(request)
 			return target, nil
 		})
+		if errors.Is(err, core.ErrCorrupt) {
+			s.reportViolation("a copy found its source lost: %v", err)
+		}
 		if errors.Is(err, core.ErrNotFound) {
 			finish(history.Refused, history.Value{}) // The source is absent.
 		} else {
 			finish(classifyError(err), history.Value{})
+		}
+		return err
+	})
+}
+
+// linkFile saves by hash the content that another node has just found at some path.
+func (s *simulation) linkFile(path core.Path) error {
+	var source core.File
+	err := choose(s.hosts...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
+		source, err = n.Volume.Stat(ctx, choose(s.paths...))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	request, target := s.drawWrite(history.Put, path, source.Fingerprint)
+	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
+		link := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size, Claimant: choose("", string(path))}
+		link.Idempotency = idempotency
+		_, err := n.Volume.Link(ctx, link)
+		if errors.Is(err, core.ErrContentMissing) && !errors.Is(err, volume.ErrUnconfirmed) {
+			s.startCheck(func(ctx context.Context, n *node.Node) error {
+				if isStillLinked(ctx, n, source) {
+					s.reportViolation("a link missed stored content: path %s: %v", source.Path, err)
+				}
+				return nil
+			})
 		}
 		return err
 	})
