@@ -12,7 +12,7 @@ import (
 )
 
 func TestPlanResize(t *testing.T) {
-	uniform := func(_, sample int) int { return sample }
+	getUniformBuild := func(_, sample int) int { return sample }
 	for name, test := range map[string]struct {
 		descriptor     shard.Descriptor
 		rowCount, rate int64
@@ -23,13 +23,13 @@ func TestPlanResize(t *testing.T) {
 	}{
 		"small":                  {rowCount: 5000},
 		"large":                  {rowCount: 10_001, expected: resize{splitsAtMedian: true}},
-		"below the split rate":   {rate: 999, getBuild: uniform},
-		"uniform load":           {rate: 1000, getBuild: uniform, expected: resize{splitKey: "builds/0050"}},
-		"no spare host":          {rate: 1000, getBuild: uniform, isSaturated: true},
+		"below the split rate":   {rate: 999, getBuild: getUniformBuild},
+		"uniform load":           {rate: 1000, getBuild: getUniformBuild, expected: resize{splitKey: "builds/0050"}},
+		"no spare host":          {rate: 1000, getBuild: getUniformBuild, isSaturated: true},
 		"concurrent builds":      {rate: 1000, getBuild: func(interval, sample int) int { return 10*interval + sample }, expected: resize{splitKey: "builds/0050"}},
 		"sequential builds":      {rate: 1000, getBuild: func(interval, sample int) int { return 100*interval + sample }},
 		"one hot key":            {rate: 1000, getBuild: func(_, sample int) int { return min(sample, 10) }},
-		"not a fingerprint":      {descriptor: shard.Descriptor{Kind: shard.Index}, rate: 1000, getBuild: uniform},
+		"not a fingerprint":      {descriptor: shard.Descriptor{Kind: shard.Index}, rate: 1000, getBuild: getUniformBuild},
 		"emptied":                {descriptor: shard.Descriptor{Start: "a"}, expected: resize{mergesLeft: true}},
 		"empty but busy":         {descriptor: shard.Descriptor{Start: "a"}, rate: 300},
 		"not empty":              {descriptor: shard.Descriptor{Start: "a"}, rowCount: 1001},

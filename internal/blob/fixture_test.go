@@ -65,12 +65,12 @@ func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
 }
 
 func (f *fixture) close() {
-	f.intercept(nil)
+	f.setInterceptor(nil)
 	require.NoError(f.t, f.Close())
 	require.NoError(f.t, f.config.DB.Close())
 }
 
-func (f *fixture) intercept(interceptor func(errorfs.Op) error) { f.interceptor.Store(&interceptor) }
+func (f *fixture) setInterceptor(interceptor func(errorfs.Op) error) { f.interceptor.Store(&interceptor) }
 
 func isSync(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData

@@ -49,7 +49,7 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 					images = append(images, crashImage{f.memory.CrashClone(cloneConfig), slices.Clone(live), slices.Clone(deleted)})
 				}
 				compactionCount := 0
-				f.intercept(func(op errorfs.Op) (err error) {
+				f.setInterceptor(func(op errorfs.Op) (err error) {
 					if seed == 1 { // as when a Raft log write syncs the shared WAL
 						err = f.syncCatalog()
 					}
@@ -78,7 +78,7 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 					}
 				}
 				f.requireConsistent() // orders the compactor's captures before the reads below
-				f.intercept(nil)
+				f.setInterceptor(nil)
 				require.Positive(t, compactionCount)
 				for _, image := range images {
 					image.requireRecovery(t)

@@ -64,7 +64,7 @@ func TestPutsShareOneSync(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.addBlob(1)
 		var syncCount atomic.Int32
-		f.intercept(func(op errorfs.Op) error {
+		f.setInterceptor(func(op errorfs.Op) error {
 			if isSync(op) {
 				syncCount.Add(1)
 				time.Sleep(time.Millisecond)
@@ -88,9 +88,9 @@ func TestFailedSyncIsFatal(t *testing.T) {
 	for _, firstSize := range []int{smallSize, largeSize} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			existing := f.addBlob(smallSize)
-			f.intercept(func(op errorfs.Op) error {
+			f.setInterceptor(func(op errorfs.Op) error {
 				if isSync(op) {
-					f.intercept(nil)
+					f.setInterceptor(nil)
 					return syscall.EIO
 				}
 				return nil
@@ -207,9 +207,9 @@ func TestDeleteDuringCompaction(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := f.addBlobs(10, smallSize)
 		require.NoError(t, f.Delete(keys[2:]))
-		f.intercept(func(op errorfs.Op) error {
+		f.setInterceptor(func(op errorfs.Op) error {
 			if isWrite(op) {
-				f.intercept(nil)
+				f.setInterceptor(nil)
 				return f.Delete(keys[1:2])
 			}
 			return nil
@@ -231,7 +231,7 @@ func TestFullDisk(t *testing.T) {
 				require.ErrorIs(t, writeBlob(f.Store, key, data), core.ErrNoSpace)
 			}
 		}
-		f.intercept(func(op errorfs.Op) error {
+		f.setInterceptor(func(op errorfs.Op) error {
 			if isWrite(op) {
 				return syscall.ENOSPC
 			}
@@ -243,7 +243,7 @@ func TestFullDisk(t *testing.T) {
 		require.Equal(t, initialSize, f.sumFileSizes(), "failed compactions leave no output")
 		require.Equal(t, keys[:30], f.requireConsistent())
 
-		f.intercept(nil)
+		f.setInterceptor(nil)
 		f.setAvailableBytes(32 << 10)
 		requireRefusal()
 		time.Sleep(time.Minute)
