@@ -70,7 +70,9 @@ func (f *fixture) close() {
 	require.NoError(f.t, f.config.DB.Close())
 }
 
-func (f *fixture) setInterceptor(interceptor func(errorfs.Op) error) { f.interceptor.Store(&interceptor) }
+func (f *fixture) setInterceptor(interceptor func(errorfs.Op) error) {
+	f.interceptor.Store(&interceptor)
+}
 
 func isSync(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
