@@ -40,12 +40,28 @@ waited for a snapshot, so it did not campaign. The other two restarted, and thei
 the one that it reported, so they could not. Such a replica now campaigns, serves nothing, and hands over
 once a follower has its log. `make replay SEED=17218` fails on commit 5506ee6.
 
-The next 100,000 seeds, on aacaa08, failed only at seed 22288, which is not fixed. A node joins on a lossy
-network and gets a control replica. The control leader's disk is erased two seconds later. The two other
-voters never learn the new node's address, and no leader is elected. Why the exchange of records between
-peers does not supply that address is not known.
+### A voter without an address
+
+The next 100,000 seeds, on aacaa08, failed only at seed 22288. A node joined and became the control
+shard's fourth voter, and a second later the leader's disk was erased. The election now needed all three
+survivors, but two had no address for the third. Addresses came from the mirrors, and only a leader fed
+those. The record was in the applied rows of every survivor's control replica, where nothing read it.
+
+| Option | Verdict |
+|---|---|
+| Let peer syncs push as well as pull | The first guess at the cause. It helps only if some mirror has the record. |
+| Keep the address that an unknown caller gives | Not built. A node calls 3 random members in a round, so among 1,000 it would take minutes to reach the voters. |
+| Without a leader, update the mirror from the local replica | Kept. A node is registered before it is added, in the same log, so a replica has the address of every voter that it knows. |
+
+Any change of the schedule makes a seed run differently, and with the fix seed 22288 passed without even a join.
+A build that enabled the fix only from simulated minute 3 reproduced the deadlock, and elected a leader
+0.3 s into that minute. The first regression test passed without the fix, because an open heartbeat
+delivered the record. The corrected one fails 20 of 20 runs without it, and passes 200 of 200 with it.
+
+### A third replica that nobody requested
 
 A soak on real processes at the same commit left content with 100 refs on two hosts. A directed test gives
 the same symptom: while only two hosts counted as alive, the repair request was complete, and the return of
-a host made no new one. The request now stays queued. A cluster that grows from two hosts to three has the
-same gap, by the code, and that is not fixed.
+a host made no new one. Commit 67f490d kept the request queued while a host was dead. That missed a cluster
+that grows from two hosts to three, and extending it would have left such a cluster with failing repairs for good.
+Since ff1a8c3, an index leader scans its most shared entries when it starts and when a third host appears.
