@@ -74,3 +74,22 @@ func TestAuditFindsEachKindOfDamage(t *testing.T) {
 		require.EqualValues(t, 4, f.GetUsage().CorruptCount)
 	})
 }
+
+func TestScrubberIsPaced(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const blobCount = 20
+		for _, key := range f.addBlobs(blobCount, largeSize) {
+			f.flipBit(key, largeSize-1)
+		}
+		config := f.config
+		config.ScrubBytesPerSecond = largeSize
+		require.NoError(t, f.Close())
+		var err error
+		f.Store, err = Open(config)
+		require.NoError(t, err)
+		time.Sleep(config.ScrubInterval + blobCount/2*time.Second)
+		require.InDelta(t, blobCount/2, f.GetUsage().CorruptCount, 2)
+		time.Sleep(blobCount * time.Second)
+		require.EqualValues(t, blobCount, f.GetUsage().CorruptCount)
+	})
+}

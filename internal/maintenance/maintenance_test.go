@@ -174,3 +174,27 @@ func TestFullNodeMovesBlobsAway(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairOfADeadHostIsSpreadOverAllOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 200
+		cluster := nodetest.Start(t, 6, func(config *node.Config) { config.DeadTimeout = 30 * time.Second })
+		time.Sleep(time.Minute)
+		for index := range fileCount {
+			putFile(t, cluster.Nodes[0], index)
+		}
+		waitForBlobCount(t, cluster, 2*fileCount)
+		require.EqualValues(t, fileCount, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
+		initialCounts := map[*node.Node]int64{}
+		for _, survivor := range cluster.Nodes[1:] {
+			initialCounts[survivor] = survivor.Blobs.GetUsage().BlobCount
+		}
+		cluster.StopNode(0)
+		waitForBlobCount(t, cluster, 2*fileCount)
+		for survivor, initialCount := range initialCounts {
+			copyCount := survivor.Blobs.GetUsage().BlobCount - initialCount
+			require.Positive(t, copyCount)
+			require.Less(t, copyCount, int64(fileCount/2))
+		}
+	})
+}
