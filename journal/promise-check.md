@@ -121,8 +121,8 @@ Operations include the final reads. On the earlier commit `6a4a737`, the two fau
 **Sparse garbage outlasts P5's 10 minutes.** On `6a4a737`, three nodes with default intervals stored 400
 files of 500 kB and 20 of 1 kB, and the small ones were deleted. Of their 40 copies, 17 were still in
 segments after 10 minutes and 3 after 22, while `fsck` passed from minute 4. The blob store's page
-described that rate limit, but the README promised no orphaned bytes. It now names the exception. The
-code is unchanged.
+described that rate limit, but the README promised no orphaned bytes. Compaction has since been
+[made faster](residual-garbage.md#the-first-rate-missed-p5).
 
 **A revocation is asynchronous.** While a relay or the control leader was paused, connected nodes accepted
 a revoked token for up to 3 s after the acknowledgement. The docs had named only nodes that are cut
@@ -148,11 +148,47 @@ One product commit followed that check: `a6131fa`, on lookups after an index fai
 run with seed 41 was repeated once on `5506ee6`, and passed with 28 faults and 38,034 operations. The Go
 client failed none of its 6,273, and the blob files were empty 3.7 s after the last delete.
 
-A model that had written none of these changes reviewed that commit and three test corrections.
+A model that had written none of these changes reviewed that commit and four test corrections.
 
 | Change | Was the original wrong? | Remaining gap |
 |---|---|---|
-| `a6131fa` | Yes. Its test passes, and fails without the new barrier. | By the code, a native link by hash can still get `content_missing` from a deposed leader: it has a claimant, and only a link without one confirms a miss. The new test does not reach that confirmation. |
-| Relay tests, `a5730d2` | Yes. In 4 of 20 runs, the relay ended alive, each time under a new control leader. The fifth caller was not reproduced. | As strict while the leader stays. After a change of leader, the relay's final liveness is not asserted. |
-| Fault harness, `9b50214` | Yes, too lenient. Both checks are now stricter. | `TestExternalCluster` still accepts `NoSuchUpload`, as does any run with a clock offset. |
-| Two replicas corrupt in different blocks | Yes. One read need not meet both blocks. | As strict on the bytes, weaker on repair: `fsck --verify` runs first, so repair after a read alone is not asserted. |
+| `a6131fa` | Yes. Its test passes, and fails without the new barrier. | It left a link with a claimant open to a miss from a deposed leader. That is [fixed](#false-misses). |
+| Relay tests, `a5730d2` | Yes. In 4 of 20 runs, the relay ended alive, each time under a new control leader. The fifth caller was not reproduced. | As strict while the leader stays. After a change of leader, the relay's final liveness was not asserted. `aacaa08` replaced it. |
+| Relay tests, `aacaa08`: the relay is not a voter | Yes. Of 20 runs, the relay was a control replica in 4, and in 3 of those it ended alive under a new leader. It ended suspect in the other 16. | As strict as the first version, for relays that do not vote. It fails (3 of 3) if no node is ever suspected, or if children never leave their relay. But it passes (5 of 5) without the bypass itself, because children also leave a suspect relay. The test of a paused node catches that (5 of 5). It also passes (15 of 15) without the deadline for a relay that has no leader. |
+| The same commit: the wait for the audit | Yes, as a test of heartbeats. Its minute began about 2 minutes after the start, and could reach the audit at 3. | As strict on heartbeats: a flat tree fails with 7 callers. It no longer sees the audit, whose fan-in does grow: 7 callers on 8 nodes, and 29 on 30. |
+| Fault harness, `9b50214` | Yes, too lenient. Both checks are now stricter. | `TestExternalCluster` accepted `NoSuchUpload`, as did any run with a clock offset. Both are now [strict](#lost-uploads). The power-cut runs and soaks above predate that. |
+| Two replicas corrupt in different blocks | Yes. One read need not meet both blocks. | As strict on the bytes, weaker on repair: `fsck --verify` runs first, so it does not assert repair after a read alone. `volume.TestReadAloneRepairsCorruptReplica` now does, and fails if the reader does not report the block. |
+
+### False misses
+
+Every answer that can come from a local or stale read was traced to the client.
+
+| Source | Finding |
+|---|---|
+| The claim query, for a native link, a batch link or a registry `HEAD` | **Wrong.** A deposed leader's miss was final in 15 of 15 runs of a directed test. A save without a body now confirms it by a linearizable lookup. |
+| The probe of the replicas, for a copy, a manifest push or a completion | **Wrong.** Two unreachable hosts counted as lost content, which the front ends report as 400, 404 or 500. The index leader now tries a repair, which fails with 503 unless every host lacks the content. |
+| The shared repair | It may predate the save, and try replicas that were replaced. The save checks the list and the hosts again before it reports a loss. |
+| The claim query, for a save with a body | Unchanged. A stale miss costs an upload, and `Commit` decides. |
+| Cached locations | Unchanged. A save proves them by `AddRef`, and a read refreshes them linearizably before it fails. |
+| Stat, listings, registry links and S3 upload markers | Linearizable namespace reads |
+| Tokens | An unknown one refreshes the node's copy. A revocation stays asynchronous. |
+| The most shared content, the endpoint list, and the member check of a forced recovery | May be stale. The first two are advisory, and the last must work without a quorum. |
+
+A caller that can send the bytes still gets a miss when no host confirms a replica. A 503 would stop a
+digest-first save that an upload can complete. The confirmation costs each miss of a save by hash one
+more query, which was not timed. A linearizable claim query would instead slow every hit.
+
+The simulation now links by hash, and fails if a link or a copy misses content that stayed linked. It
+catches a build in which every uncached link with a claimant misses. It found neither real defect in
+700 seeds each, so the directed tests in `internal/volume` guard them.
+
+### Lost uploads
+
+The load now fails on any `NoSuchUpload`, after status 200 too, and on any `BLOB_UPLOAD_UNKNOWN` of an
+open upload. Records expire by a majority's clocks, so one wrong clock can only make its own node refuse
+the one-hour idempotency key of a completion. Just that is excused: a completion on that node, during
+an offset of at least an hour forward or nearly 7 days back.
+
+A one-off test made 850 multipart uploads during nine jumps. It had 183 refusals, all excused, and none
+at ±10 minutes or −30 hours. `TestExternalCluster` passed on three local nodes, and reported 9 lost
+uploads in 10 s on a build that forgets one in 16.
