@@ -40,9 +40,9 @@ func (c *claim) getDeadline() (deadline time.Time) {
 	return deadline
 }
 
-// acquire reports whether the claimant of request should upload. Successive rounds admit 1, 1, 2,
+// admitClaimant reports whether the claimant of request should upload. Successive rounds admit 1, 1, 2,
 // 4, ... claimants, so a series of failing holders delays the others only logarithmically.
-func (c *claim) acquire(now time.Time, request *claimRequest) bool {
+func (c *claim) admitClaimant(now time.Time, request *claimRequest) bool {
 	reserved := c.holders[request.Claimant]
 	if reserved != nil && request.IsReentrant {
 		return true
@@ -65,9 +65,9 @@ func (c *claim) acquire(now time.Time, request *claimRequest) bool {
 	return true
 }
 
-// renew records a holder's progress or its failure. An unknown claimant becomes a holder, which
+// recordRenewal records a holder's progress or its failure. An unknown claimant becomes a holder, which
 // restores the claim on a new leader.
-func (c *claim) renew(now time.Time, request *renewRequest) {
+func (c *claim) recordRenewal(now time.Time, request *renewRequest) {
 	current := c.holders[request.Claimant]
 	switch {
 	case request.IsAbandoned:

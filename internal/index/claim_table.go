@@ -60,7 +60,7 @@ func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key s
 	var changed <-chan struct{}
 	var remaining time.Duration
 	c.updateClaim(key, func(now time.Time, current *claim) {
-		response.IsGranted = current.acquire(now, request)
+		response.IsGranted = current.admitClaimant(now, request)
 		changed, remaining = current.changed, current.getDeadline().Sub(now)
 	})
 	// The entry may have appeared, and ended the previous claim, since the first read.
@@ -83,7 +83,7 @@ func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key s
 
 func (c *claimTable) serveRenew(_ context.Context, reader *shard.Reader, key shard.Key, request *renewRequest) (codec.Empty, error) {
 	if _, exists := getEntry(reader, key); !exists {
-		c.updateClaim(key, func(now time.Time, current *claim) { current.renew(now, request) })
+		c.updateClaim(key, func(now time.Time, current *claim) { current.recordRenewal(now, request) })
 	}
 	return codec.Empty{}, nil
 }

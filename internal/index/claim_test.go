@@ -16,7 +16,7 @@ func TestFailedRoundsDoubleTheHolders(t *testing.T) {
 	for round := range 5 {
 		grantCount := 0
 		for waiter := range 100 {
-			if tested.acquire(claimStart.Add(time.Duration(round)*claimTimeout), &claimRequest{Claimant: strconv.Itoa(waiter)}) {
+			if tested.admitClaimant(claimStart.Add(time.Duration(round)*claimTimeout), &claimRequest{Claimant: strconv.Itoa(waiter)}) {
 				grantCount++
 			}
 		}
@@ -27,12 +27,12 @@ func TestFailedRoundsDoubleTheHolders(t *testing.T) {
 
 func TestOnlyOneBodyTakesOverClaim(t *testing.T) {
 	tested := newClaim()
-	require.True(t, tested.acquire(claimStart, &claimRequest{Claimant: "a"}))
-	require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "a"}))
-	require.True(t, tested.acquire(claimStart, &claimRequest{Claimant: "a", IsReentrant: true}))
-	require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "b", HasBody: true}))
-	require.True(t, tested.acquire(claimStart, &claimRequest{Claimant: "a", HasBody: true}))
-	require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "a", HasBody: true}))
+	require.True(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a"}))
+	require.False(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a"}))
+	require.True(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a", IsReentrant: true}))
+	require.False(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "b", HasBody: true}))
+	require.True(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a", HasBody: true}))
+	require.False(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a", HasBody: true}))
 }
 
 func TestOnlyProgressExtendsClaim(t *testing.T) {
@@ -46,15 +46,15 @@ func TestOnlyProgressExtendsClaim(t *testing.T) {
 	} {
 		// The first renewal alone restores the claim, as after a failover.
 		tested := newClaim()
-		tested.renew(claimStart, &renewRequest{})
-		require.False(t, tested.acquire(claimStart, &claimRequest{Claimant: "waiter"}), name)
-		tested.renew(claimStart.Add(claimTimeout/2), &test.renewal)
-		require.Equal(t, !test.isExtended, tested.acquire(claimStart.Add(claimTimeout), &claimRequest{Claimant: "waiter"}), name)
+		tested.recordRenewal(claimStart, &renewRequest{})
+		require.False(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "waiter"}), name)
+		tested.recordRenewal(claimStart.Add(claimTimeout/2), &test.renewal)
+		require.Equal(t, !test.isExtended, tested.admitClaimant(claimStart.Add(claimTimeout), &claimRequest{Claimant: "waiter"}), name)
 	}
 }
 
 func TestNewLeaderKeepsWaitersUntilHolderRenews(t *testing.T) {
 	tested, waiter := newClaim(), &claimRequest{Claimant: "waiter", ShouldWait: true}
-	require.False(t, tested.acquire(claimStart, waiter))
-	require.True(t, tested.acquire(claimStart.Add(claimTimeout), waiter))
+	require.False(t, tested.admitClaimant(claimStart, waiter))
+	require.True(t, tested.admitClaimant(claimStart.Add(claimTimeout), waiter))
 }

@@ -45,8 +45,8 @@ func getEntry(reader *shard.Reader, key shard.Key) (entry Entry, exists bool) {
 	return entry, exists
 }
 
-// measure counts entries as Items and their sizes as Bytes.
-func (e *Entry) measure() shard.Counters {
+// measureCounters counts entries as Items and their sizes as Bytes.
+func (e *Entry) measureCounters() shard.Counters {
 	return shard.Counters{Rows: 1 + e.RefCount, Items: 1, Bytes: e.Size}
 }
 
@@ -68,7 +68,7 @@ func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.E
 		relistReplicas(tx, key, entry.Replicas, nil)
 		tx.Delete(shard.Row{Table: entryTable, Key: key})
 		tx.Delete(makeUnreferencedRow(key, &entry))
-		tx.Counters().Subtract(entry.measure())
+		tx.Counters().Subtract(entry.measureCounters())
 	}
 	return codec.Empty{}, nil
 }

@@ -15,7 +15,7 @@ func NewMachine() *shard.Machine {
 		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry
 			reader.Decode(value, &entry)
-			return entry.measure()
+			return entry.measureCounters()
 		},
 	}
 	claims := &claimTable{claims: map[shard.Key]*claim{}}

@@ -53,7 +53,7 @@ func (c *claimTable) applyAddRef(tx *shard.Transaction, key shard.Key, request *
 	case !exists:
 		entry = Entry{Size: request.Size, Replicas: request.Replicas}
 		relistReplicas(tx, key, nil, entry.Replicas)
-		tx.Counters().Add(entry.measure())
+		tx.Counters().Add(entry.measureCounters())
 		tx.AfterCommit(func() { c.endClaim(key) })
 	case entry.RefCount == 0:
 		tx.Delete(makeUnreferencedRow(key, &entry))
