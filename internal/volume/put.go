@@ -37,7 +37,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 	defer v.endTransfer()
 	if !claim.Fingerprint.IsZero() {
 		renewer := v.startRenewer(ctx, claim, request.Body)
-		defer func() { renewer.stop(ctx, err != nil) }()
+		defer func() { renewer.stopRenewals(ctx, err != nil) }()
 		request.Body = renewer
 	}
 	stage := v.config.Content.Stage
@@ -63,7 +63,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 		return SaveResult{}, err
 	}
 	stored.Fingerprint, stored.Size = fingerprint, upload.Size()
-	return (&save{Volume: v, target: &request.Target, content: stored, upload: upload}).run(ctx)
+	return (&save{Volume: v, target: &request.Target, content: stored, upload: upload}).runAttempts(ctx)
 }
 
 // Link saves stored content by hash.
@@ -93,7 +93,7 @@ func (v *Volume) linkOrClaim(ctx context.Context, target *Target, size int64, ca
 				core.ErrSizeMismatch, size, claim.Fingerprint, stored.Size)
 		}
 		// After a miss on a cached location, the second pass takes the claim.
-		if result, err := (&save{Volume: v, target: target, content: stored, canUpload: canUpload}).run(ctx); !isCached || !errors.Is(err, core.ErrContentMissing) {
+		if result, err := (&save{Volume: v, target: target, content: stored, canUpload: canUpload}).runAttempts(ctx); !isCached || !errors.Is(err, core.ErrContentMissing) {
 			return result, err
 		}
 	}

@@ -33,7 +33,7 @@ func (s *save) ensureRedundancy(ctx context.Context, present []core.Location) er
 			return s.awaitRepair(ctx, present)
 		}
 		// The client's bytes replace the damaged or unreachable replicas.
-		err := s.seal(ctx)
+		err := s.sealUpload(ctx)
 		if err == nil {
 			err = s.index.SetReplicas(ctx, s.content, s.sealed, s.sealedEpoch)
 		}

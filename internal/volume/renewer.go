@@ -51,8 +51,8 @@ func (r *renewer) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// stop ends the renewals. A successful commit has ended the claim already.
-func (r *renewer) stop(ctx context.Context, hasFailed bool) {
+// stopRenewals ends the renewals. A successful commit has ended the claim already.
+func (r *renewer) stopRenewals(ctx context.Context, hasFailed bool) {
 	r.timer.Stop()
 	r.cancel()
 	if hasFailed {

@@ -50,7 +50,7 @@ func retryFenced(attempt func() error) error {
 	return fmt.Errorf("%w: the operation was fenced %d times", core.ErrUnavailable, maxAttempts)
 }
 
-func (s *save) run(ctx context.Context) (SaveResult, error) {
+func (s *save) runAttempts(ctx context.Context) (SaveResult, error) {
 	defer s.config.Content.PrioritizeSave(s.upload)()
 	result := SaveResult{Deduplicated: s.content.Size > 0}
 	err := retryFenced(func() (err error) {
@@ -64,7 +64,7 @@ func (s *save) run(ctx context.Context) (SaveResult, error) {
 			s.locations.Add(s.content.Fingerprint, s.content)
 			result.Deduplicated = result.Deduplicated && !slices.Equal(s.content.Replicas, s.sealed)
 		}
-		result.File, err = s.link(ctx)
+		result.File, err = s.linkPath(ctx)
 		return err
 	})
 	return result, err
@@ -112,7 +112,7 @@ func (s *save) addRef(ctx context.Context) error {
 
 // commitUpload stores the upload and creates its entry, unless another upload was faster.
 func (s *save) commitUpload(ctx context.Context) error {
-	if err := s.seal(ctx); err != nil {
+	if err := s.sealUpload(ctx); err != nil {
 		return err
 	}
 	s.renewRef(s.sealedEpoch)
@@ -126,15 +126,15 @@ func (s *save) commitUpload(ctx context.Context) error {
 	return s.ensureRedundancy(ctx, s.probeReplicas(ctx, s.content))
 }
 
-// seal makes the upload durable, once in each attempt.
-func (s *save) seal(ctx context.Context) (err error) {
+// sealUpload makes the upload durable, once in each attempt.
+func (s *save) sealUpload(ctx context.Context) (err error) {
 	if s.sealed == nil {
 		s.sealed, s.sealedEpoch, err = s.upload.Seal(ctx)
 	}
 	return err
 }
 
-func (s *save) link(ctx context.Context) (core.File, error) {
+func (s *save) linkPath(ctx context.Context) (core.File, error) {
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.ref.Epoch)
 	file := core.File{Fingerprint: s.content.Fingerprint, Size: s.content.Size, Ref: s.ref.ID, Attributes: s.target.Attributes}
 	linked, err := s.namespace.Link(ctx, header, file, s.target.Precondition)
