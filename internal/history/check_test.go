@@ -21,7 +21,7 @@ func newGet(fingerprint string) Operation {
 func checkSequence(operations ...Operation) error {
 	var recorder Recorder
 	for _, operation := range operations {
-		recorder.Begin(operation.Request)(operation.Outcome, operation.Observed)
+		recorder.BeginOperation(operation.Request)(operation.Outcome, operation.Observed)
 	}
 	return CheckLinearizability(recorder.ListOperations())
 }

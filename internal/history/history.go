@@ -71,9 +71,9 @@ type Recorder struct {
 	operations []Operation
 }
 
-// Begin must be called before request is sent, and finish after its response has arrived. Until
+// BeginOperation must be called before request is sent, and finish after its response has arrived. Until
 // then the outcome is Unknown.
-func (r *Recorder) Begin(request Request) (finish func(outcome Outcome, observed Value)) {
+func (r *Recorder) BeginOperation(request Request) (finish func(outcome Outcome, observed Value)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.eventCount++

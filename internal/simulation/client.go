@@ -73,7 +73,7 @@ func (s *simulation) runWrite(request history.Request, attempt func(context.Cont
 		expiry := time.Now().Add(choose(2*time.Second, time.Minute))
 		idempotency, attemptCount = volume.Idempotency{Key: request.Value.Tag, Expires: core.NewTimestamp(expiry)}, maxAttempts
 	}
-	finish, outcome := s.recorder.Begin(request), history.Refused
+	finish, outcome := s.recorder.BeginOperation(request), history.Refused
 	for ; attemptCount > 0 && (outcome == history.Refused || outcome == history.Unknown); attemptCount-- {
 		// The request ends on the node before the client gives up, at that time, or long after.
 		timeout, coordinator := drawClientTimeout(), choose(s.hosts...)
@@ -139,7 +139,7 @@ func (s *simulation) copyFile(path core.Path) error {
 		_, err := n.Volume.Copy(ctx, choose(s.paths...), func(source core.File) (volume.Target, error) {
 			finish(history.Refused, history.Value{})
 			request, target := s.drawWrite(history.Put, path, source.Fingerprint)
-			finish = s.recorder.Begin(request)
+			finish = s.recorder.BeginOperation(request)
 			return target, nil
 		})
 		if errors.Is(err, core.ErrCorrupt) {
@@ -183,7 +183,7 @@ func (s *simulation) linkFile(path core.Path) error {
 
 // runRead returns nil if the read has found the file or its absence.
 func (s *simulation) runRead(path core.Path, read func(context.Context, *node.Node) (core.File, error)) error {
-	finish, coordinator := s.recorder.Begin(history.Request{Kind: history.Get, Path: string(path)}), choose(s.hosts...)
+	finish, coordinator := s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)}), choose(s.hosts...)
 	var file core.File
 	err := coordinator.callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
 		file, err = read(ctx, n)

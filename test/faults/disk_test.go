@@ -68,7 +68,7 @@ func (h *harness) saveReplicaOn(node *testcluster.Node, size int) []byte {
 	content := workload.Content{Seed: h.random.Uint64(), Size: size}
 	testcluster.WaitUntil(h.t, func() error {
 		content.Seed++
-		outcome := h.load.Execute(workload.NewHTTPDriver(node.Endpoint), workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content))
+		outcome := h.load.ExecuteOperation(workload.NewHTTPDriver(node.Endpoint), workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content))
 		return testcluster.Checkf(outcome == history.Succeeded && len(node.FindReplicas(content.Generate())) > 0, "%s has no replica after a save that is %s", node.Host, outcome)
 	})
 	return content.Generate()

@@ -69,7 +69,7 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 		content.Size += 1 << 20
 	}
 	if step.isDuplicate {
-		h.load.Execute(h.load.Client, workload.NewPut(path+"-original", content))
+		h.load.ExecuteOperation(h.load.Client, workload.NewPut(path+"-original", content))
 	}
 	fingerprint := content.Hash()
 	save := suspendedSave{indexLeader: findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:]))}
@@ -78,11 +78,11 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 	operation.Variant = workload.VariantDigestFirst
 	breakpoint := faultinject.Breakpoint{Step: step.step, Fingerprint: fingerprint, IsAfter: step.isAfter}
 	outcomes, isSuspended := runToBreakpoint(save.coordinator, breakpoint, func() history.Outcome {
-		return h.load.Execute(workload.NewHTTPDriver(save.coordinator.Endpoint), operation)
+		return h.load.ExecuteOperation(workload.NewHTTPDriver(save.coordinator.Endpoint), operation)
 	})
 	if isSuspended {
 		if step.isDuplicate { // The suspended save now holds the last ref, if it holds any.
-			h.load.Execute(h.load.Client, workload.NewDelete(path+"-original"))
+			h.load.ExecuteOperation(h.load.Client, workload.NewDelete(path+"-original"))
 		}
 		report := save.coordinator.GetReport()
 		save.callee = h.Nodes[slices.IndexFunc(h.Nodes, func(node *testcluster.Node) bool { return node.PeerAddress == report.BreakpointPeer })]
@@ -90,7 +90,7 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 	}
 	save.coordinator.SetFaults(faultinject.Settings{})
 	h.load.RecordEvent(fmt.Sprint(action.name, ": ", <-outcomes), "path", path)
-	h.load.Execute(h.load.Client, workload.NewGet(path))
+	h.load.ExecuteOperation(h.load.Client, workload.NewGet(path))
 	h.StartNodes()
 	return isSuspended
 }

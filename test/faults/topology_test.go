@@ -52,7 +52,7 @@ func (h *harness) splitAndMerge() {
 	executeAll := func(newOperation func(path string, index int) workload.Operation) {
 		done := runInBackground(func() error {
 			return testcluster.RunParallel(3*splitRows, 16, func(index int) error {
-				outcome := h.load.Execute(h.load.Client, newOperation(fmt.Sprint(prefix, index), index))
+				outcome := h.load.ExecuteOperation(h.load.Client, newOperation(fmt.Sprint(prefix, index), index))
 				return testcluster.Checkf(outcome == history.Succeeded, "operation %d under %s is %s", index, prefix, outcome)
 			})
 		})

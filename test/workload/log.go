@@ -34,7 +34,7 @@ func newOperationLog(t testing.TB, directory string) *operationLog {
 }
 
 func (l *operationLog) beginOperation(driver string, operation Operation) (finish func(reply, history.Value)) {
-	start, record := time.Now(), l.Begin(operation.Request)
+	start, record := time.Now(), l.BeginOperation(operation.Request)
 	return func(received reply, observed history.Value) {
 		record(received.outcome, observed)
 		if received.outcome == history.Succeeded && operation.Kind != history.Get {

@@ -69,8 +69,8 @@ type reply struct {
 	body []byte
 }
 
-// Execute runs and records one operation. A read that returns wrong bytes fails the test.
-func (w *Workload) Execute(driver Driver, operation Operation) history.Outcome {
+// ExecuteOperation runs and records one operation. A read that returns wrong bytes fails the test.
+func (w *Workload) ExecuteOperation(driver Driver, operation Operation) history.Outcome {
 	if number := w.operationCount.Add(1); operation.Kind == history.Put {
 		content := operation.Content
 		operation.Value = history.Value{Fingerprint: content.Hash().String(), Tag: fmt.Sprintf(tagFormat, number, content.Seed, content.Size)}

@@ -59,7 +59,7 @@ func TestOnlyAClockJumpOfItsNodeExcusesALostCompletion(t *testing.T) {
 			}
 			operation := NewPut(Prefix+"a", Content{Size: 1})
 			operation.Variant = variantMultipart
-			require.Equal(t, history.Refused, w.Execute(&s3Driver{w}, operation))
+			require.Equal(t, history.Refused, w.ExecuteOperation(&s3Driver{w}, operation))
 			require.Equal(t, !test.isExcused, recorder.hasError)
 		})
 	}

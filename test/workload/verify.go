@@ -21,7 +21,7 @@ import (
 func (w *Workload) checkListing(random *rand.Rand) {
 	path := fmt.Sprintf("%slisted/%016x", Prefix, random.Uint64())
 	for _, operation := range []Operation{NewPut(path, w.chooseContent(random)), NewDelete(path)} {
-		if w.Execute(w.Client, operation) != history.Succeeded {
+		if w.ExecuteOperation(w.Client, operation) != history.Succeeded {
 			return
 		}
 		ctx, cancel := context.WithTimeout(w.t.Context(), requestTimeout)
@@ -87,7 +87,7 @@ func (w *Workload) readAllPaths() {
 	}
 	paths, driver := slices.Sorted(maps.Keys(isUsed)), NewHTTPDriver(w.config.Endpoints...)
 	require.NoError(w.t, testcluster.RunParallel(len(paths), 8, func(index int) error {
-		outcome := w.Execute(driver, NewGet(paths[index]))
+		outcome := w.ExecuteOperation(driver, NewGet(paths[index]))
 		if outcome == history.NotFound {
 			paths[index] = ""
 			return nil

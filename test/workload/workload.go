@@ -62,7 +62,7 @@ func Start(t testing.TB, config Config) *Workload {
 	steps := []func(*rand.Rand){w.checkListing, w.registry.pushImage}
 	for _, driver := range []Driver{w.Client, NewHTTPDriver(config.Endpoints...), w.s3} {
 		for range 4 {
-			steps = append(steps, func(random *rand.Rand) { w.Execute(driver, w.chooseOperation(random)) })
+			steps = append(steps, func(random *rand.Rand) { w.ExecuteOperation(driver, w.chooseOperation(random)) })
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
