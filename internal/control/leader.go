@@ -13,9 +13,9 @@ import (
 
 var errNotLeader = fmt.Errorf("%w: the node does not lead the control shard", core.ErrUnavailable)
 
-// lead is the control leader's Task. It copies each applied change to the local mirror, from which
+// runLeader is the control leader's Task. It copies each applied change to the local mirror, from which
 // the heartbeats are answered, and records changes of health.
-func (s *Service) lead(ctx context.Context, leader *shard.Leader) {
+func (s *Service) runLeader(ctx context.Context, leader *shard.Leader) {
 	var detection sync.WaitGroup
 	defer detection.Wait()
 	startDetection := sync.OnceFunc(func() { detection.Go(func() { s.detectFailures(ctx, leader) }) })
@@ -65,7 +65,7 @@ func (s *Service) recordHealth(ctx context.Context, updates []core.Member) error
 			s.config.Logger.Info("liveness changed", "member", update.ID, "host", update.Host, "liveness", update.Liveness)
 		}
 	}
-	return submit(ctx, s, setHealthCommand, &memberList{Members: updates})
+	return submitCommand(ctx, s, setHealthCommand, &memberList{Members: updates})
 }
 
 // serveAsLeader is the leader's part of serveHeartbeat.
@@ -102,5 +102,5 @@ func (s *Service) registerMember(ctx context.Context, member core.Member, usage 
 	}
 	s.config.Logger.Info("registering member", "member", member.ID, "address", member.Address, "host", member.Host)
 	member.CapacityBytes, member.FreeBytes = usage.CapacityBytes, usage.FreeBytes
-	return submit(ctx, s, registerCommand, &member)
+	return submitCommand(ctx, s, registerCommand, &member)
 }

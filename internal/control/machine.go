@@ -28,7 +28,7 @@ var (
 
 // NewMachine returns the control state machine, whose leader receives the heartbeats.
 func (s *Service) NewMachine() *shard.Machine {
-	machine := &shard.Machine{Kind: shard.Control, Tasks: []shard.Task{s.lead}}
+	machine := &shard.Machine{Kind: shard.Control, Tasks: []shard.Task{s.runLeader}}
 	handleCommand(machine, registerCommand, applyRegister)
 	handleCommand(machine, setHealthCommand, applySetHealth)
 	handleCommand(machine, setRoleCommand, applySetRole)

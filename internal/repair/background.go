@@ -35,7 +35,7 @@ func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint,
 		}
 		running.Go(func() {
 			defer r.backgroundSlots.Release(1)
-			_, err := r.repair(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
+			_, err := r.repairContent(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
 			if isDone[position] = err == nil; err == nil {
 				queued.decrementValue()
 			} else if ctx.Err() == nil {

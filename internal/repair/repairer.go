@@ -91,8 +91,8 @@ type goal struct {
 	evacuated core.NodeID
 }
 
-// repair returns the replicas that the entry lists once it meets the goal.
-func (r *Repairer) repair(ctx context.Context, target goal) ([]core.Location, error) {
+// repairContent returns the replicas that the entry lists once it meets the goal.
+func (r *Repairer) repairContent(ctx context.Context, target goal) ([]core.Location, error) {
 	for range maxSteps {
 		entry, err := r.index.Lookup(ctx, target.fingerprint)
 		// An entry without refs is not worth moving. It needs its repair, since it may be linked again.

@@ -57,7 +57,7 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 // runRequest takes over a background slot, and holds none between attempts.
 func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequest) {
 	for {
-		_, err := w.repair(ctx, goal{fingerprint: request.Fingerprint})
+		_, err := w.repairContent(ctx, goal{fingerprint: request.Fingerprint})
 		w.backgroundSlots.Release(1)
 		if ctx.Err() != nil {
 			return

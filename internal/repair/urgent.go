@@ -25,9 +25,9 @@ type job struct {
 	err         error
 }
 
-// Await has the index leader restore two replicas of some content, and returns the listed replicas
+// AwaitReplicas has the index leader restore two replicas of some content, and returns the listed replicas
 // once two hosts have confirmed theirs. It returns core.ErrContentMissing if no source is left.
-func Await(ctx context.Context, router *shard.Router, fingerprint core.Fingerprint) ([]core.Location, error) {
+func AwaitReplicas(ctx context.Context, router *shard.Router, fingerprint core.Fingerprint) ([]core.Location, error) {
 	for {
 		repaired, err := repairQuery.Call(ctx, router, shard.Header{Key: index.EncodeKey(fingerprint)}, &codec.Empty{})
 		if err != nil || len(repaired.Replicas) > 0 {
@@ -72,7 +72,7 @@ func (r *Repairer) runUrgentJobs(ctx context.Context, _ *shard.Leader) {
 			running.Go(func() {
 				defer r.finishJob(started)
 				// A job that loses its task ends without a result, and the next query starts it again.
-				if replicas, err := r.repair(ctx, goal{fingerprint: started.fingerprint, isUrgent: true}); ctx.Err() == nil {
+				if replicas, err := r.repairContent(ctx, goal{fingerprint: started.fingerprint, isUrgent: true}); ctx.Err() == nil {
 					started.replicas, started.err = replicas, err
 				}
 			})

@@ -67,7 +67,7 @@ func (s *save) awaitRepair(ctx context.Context, present []core.Location) (err er
 		return fmt.Errorf("%w of %s", ErrUnconfirmed, s.content.Fingerprint)
 	}
 	probed := s.content.Replicas
-	s.content.Replicas, err = repair.Await(ctx, s.config.Router, s.content.Fingerprint)
+	s.content.Replicas, err = repair.AwaitReplicas(ctx, s.config.Router, s.content.Fingerprint)
 	if !errors.Is(err, core.ErrContentMissing) {
 		return err
 	}
