@@ -93,13 +93,20 @@ func TestOnlyThePausedNodeOfATreeIsSuspected(t *testing.T) {
 	})
 }
 
-func TestChildrenBypassARelayThatCannotReachTheLeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startTree(t, 16)
-		// A voter that is cut off would start an election, and could reach the next leader.
-		for f.isControlReplica(f.followers[0]) {
-			f = startTree(t, 16)
+// startTreeWithNonVotingRelay returns a tree whose first follower has no control replica. A voter
+// that is cut off would start an election, and could reach the next leader.
+func startTreeWithNonVotingRelay(t *testing.T) *treeFixture {
+	for attemptCount := 1; ; attemptCount++ {
+		if f := startTree(t, 16); !f.isControlReplica(f.followers[0]) {
+			return f
 		}
+		require.Less(t, attemptCount, 30, "the first follower always has a control replica")
+	}
+}
+
+func TestOnlyTheRelayThatCannotReachTheLeaderIsSuspected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startTreeWithNonVotingRelay(t)
 		f.Network.SetBlocked(f.Addresses[f.followers[0]], f.Addresses[f.leader], true)
 		require.Equal(t, core.Suspect, f.watchLiveness(f.Nodes[f.followers[0]].ID(), 20*time.Second))
 	})
