@@ -105,4 +105,4 @@ replay:
 	$(SIMULATE) -replay -log-level $(or $(LOG_LEVEL),info) -mutations '$(MUTATION)'
 
 mutations:
-	$(SIMULATE) -seeds $(or $(SEEDS),5000) -mutations '$(or $(MUTATION),.)'
+	$(SIMULATE) -seeds $(or $(SEEDS),30000) -mutations '$(or $(MUTATION),.)'

@@ -65,3 +65,15 @@ the same symptom: while only two hosts counted as alive, the repair request was 
 a host made no new one. Commit 67f490d kept the request queued while a host was dead. That missed a cluster
 that grows from two hosts to three, and extending it would have left such a cluster with failing repairs for good.
 Since ff1a8c3, an index leader scans its most shared entries when it starts and when a third host appears.
+
+### A mutation that 5,000 seeds missed
+
+On 7076b77, all 100,000 seeds passed, but `rule-2-split-drops-floor` survived the 5,000 that
+`make mutations` then tried. It needs a fenced `Link` to be retried after a split and before the next fence.
+
+| Option | Result |
+|---|---|
+| Other seeds, unchanged | Caught twice in 7,982 seeds. So 5,000 miss it about one time in three. |
+| Deliver a killed node's last calls late | Dropped before a measurement: nobody would retry a call that the split has misrouted. |
+| A fault that pauses a node until the next split | Caught 3 times in 8,948 seeds, which is no clear gain. Not kept. |
+| Try up to 30,000 seeds, and test the rule directly | Kept. `TestFencesFollowSplitAndMerge` fails if either a split or a merge drops the floor. |

@@ -56,6 +56,27 @@ func TestRowsAndResultsFollowSplitAndMerge(t *testing.T) {
 	})
 }
 
+func TestFencesFollowSplitAndMerge(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		fenceCommand := func(epoch core.Epoch) Header {
+			delayed := c.newHeader("z")
+			delayed.Epoch = epoch
+			_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "z", Epoch: epoch}, new(core.NewID[core.RefID]()))
+			require.NoError(c, err)
+			return delayed
+		}
+		delayed := fenceCommand(c.newHeader("z").Epoch)
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		c.waitForShardCount(2)
+		c.requireIncrement(delayed, 0, core.ErrFenced)
+
+		delayed = fenceCommand(delayed.Epoch + 1)
+		require.NoError(c, c.findLeader("z").MergeLeft(c.Context()))
+		c.waitForShardCount(1)
+		c.requireIncrement(delayed, 0, core.ErrFenced)
+	})
+}
+
 func TestShardsOnDifferentNodesMerge(t *testing.T) {
 	runCluster(t, 4, 2, func(c *testCluster) {
 		c.incrementCounter("z", 3)
