@@ -26,6 +26,8 @@ type Volume interface {
 	// Concatenate saves the bytes of parts, in order, as one file. If the same part contents were
 	// concatenated before, or are being concatenated, it links the result and reads nothing.
 	Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error)
+	// CheckContent returns nil if a host confirms a replica, and core.ErrContentMissing if all are lost.
+	CheckContent(ctx context.Context, fingerprint core.Fingerprint) error
 	// Stat returns the file at path, or core.ErrNotFound.
 	Stat(ctx context.Context, path core.Path) (core.File, error)
 	// Get opens the bytes of path that selectRange chooses, or all for nil. selectRange runs again

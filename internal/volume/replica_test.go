@@ -98,6 +98,28 @@ func TestUnreachableContentIsMissingOnlyForCallerThatCanUpload(t *testing.T) {
 	})
 }
 
+func TestContentIsLostOnlyOnceItsHostsAreRemoved(t *testing.T) {
+	runClusterWithBlocker(t, func(c testCluster, setBlocked func(...int)) {
+		data := generateData(100)
+		c.putFile(0, "a", data)
+		time.Sleep(2 * time.Minute)
+		holders, others := c.splitByReplica(data)
+		checkContent := func() error { return c.getVolume(others[0]).CheckContent(c.Context(), sha256.Sum256(data)) }
+		setBlocked(holders[0])
+		require.NoError(c, checkContent())
+		setBlocked(holders...)
+		require.ErrorIs(c, checkContent(), core.ErrUnavailable)
+
+		lost := []core.NodeID{c.Nodes[holders[0]].ID(), c.Nodes[holders[1]].ID()}
+		c.StopNode(holders[0])
+		c.StopNode(holders[1])
+		_, err := c.Nodes[others[0]].ForceRecovery(c.Context(), lost)
+		require.NoError(c, err)
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(c, checkContent(), "every replica")
+	})
+}
+
 // visitCopies calls visit with the file and the offset of each intact copy of data below path.
 func visitCopies(t *testing.T, disk vfs.FS, path string, data []byte, visit func(vfs.File, int64)) {
 	info, err := disk.Stat(path)

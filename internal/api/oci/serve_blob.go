@@ -3,6 +3,7 @@ package oci
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/opencontainers/go-digest"
@@ -37,6 +38,8 @@ func (c *call) serveBlobHead(ctx context.Context) error {
 	}
 	link, err := c.findBlob(ctx, blobDigest)
 	switch {
+	case err == nil && c.needsUpload(ctx, link):
+		err = fmt.Errorf("%w: the bytes of %s are lost", errBlobUnknown, blobDigest)
 	case err == nil && c.token.HasGrant(auth.Write):
 		// Pulls send HEAD too, and must succeed while the volume refuses writes.
 		if err := c.renewLease(ctx, blobDigest, link); err != nil {

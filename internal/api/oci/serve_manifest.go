@@ -1,6 +1,7 @@
 package oci
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,13 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 		file, err := c.resolveManifest(ctx)
 		if err != nil {
 			return err
+		}
+		if c.request.Method == http.MethodHead && c.needsUpload(ctx, file) {
+			// The bytes are also missing if the manifest was deleted since it was resolved.
+			if current, err := c.resolveManifest(ctx); err != nil || current.Ref == file.Ref {
+				return cmp.Or(err, fmt.Errorf("%w: the bytes of %s are lost", errManifestUnknown, getDigest(file)))
+			}
+			continue
 		}
 		// If the manifest was deleted since it was resolved, a tag may name another by now.
 		if err := c.serveFile(file, getDigest(file)); !errors.Is(err, core.ErrNotFound) {
@@ -124,7 +132,9 @@ func (c *call) receiveManifest(memory *api.Reservation) (*manifest, error) {
 // ensureManifest returns once m was committed by this request or observed during it.
 func (c *call) ensureManifest(ctx context.Context, m *manifest) error {
 	for attemptCount := 0; attemptCount < maxPushAttempts; {
-		if _, err := c.statManifest(ctx, m.digest); !errors.Is(err, errManifestUnknown) {
+		if file, err := c.statManifest(ctx, m.digest); err == nil {
+			return c.confirmManifest(ctx, m, file)
+		} else if !errors.Is(err, errManifestUnknown) {
 			return err
 		}
 		// Another request's attempt may predate this request's blobs, so only an own result counts.

@@ -1,0 +1,43 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// needsUpload reports whether a HEAD must miss file because its bytes are lost. A client skips
+// whatever a HEAD finds, so no push could otherwise restore them.
+func (c *call) needsUpload(ctx context.Context, file core.File) bool {
+	return c.token.HasGrant(auth.Write) && errors.Is(c.volume.CheckContent(ctx, file.Fingerprint), core.ErrContentMissing)
+}
+
+// confirmManifest completes a repeated push of m, which is committed as file. It restores the bytes
+// of m if they are lost, and fails if those of a blob are.
+func (r repository) confirmManifest(ctx context.Context, m *manifest, file core.File) error {
+	if r.volume.CheckContent(ctx, file.Fingerprint) != nil {
+		// The save of the intent replaces the replicas.
+		g := generation{r, file.Attributes.Metadata[keyGeneration], m}
+		if err := g.runWithIntent(ctx, func(core.File) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return runParallel(m.listBlobs(), func(_ int, descriptor imagespec.Descriptor) error {
+		blob, err := r.findBlob(ctx, descriptor.Digest)
+		if err == nil {
+			err = r.volume.CheckContent(ctx, blob.Fingerprint)
+		}
+		switch {
+		case errors.Is(err, errBlobUnknown): // an omitted foreign layer, or a delete that follows this push
+			return nil
+		case errors.Is(err, core.ErrContentMissing):
+			return fmt.Errorf("%w: %w", errManifestBlobUnknown, err)
+		}
+		return err
+	})
+}

@@ -1,0 +1,46 @@
+package oci
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/blob"
+)
+
+// deleteReplicas removes content from every disk without telling the index.
+func (c testClient) deleteReplicas(content []byte) {
+	for _, node := range c.cluster.Nodes {
+		infos, err := node.Blobs.Scan(blob.Key{}, 100)
+		require.NoError(c.t, err)
+		for _, info := range infos {
+			if info.Key.Fingerprint == sha256.Sum256(content) {
+				require.NoError(c.t, node.Blobs.Delete([]blob.Key{info.Key}))
+			}
+		}
+	}
+}
+
+func TestRepeatedPushRestoresLostLayer(t *testing.T) {
+	image := prepareImage(startCluster(t), "app")
+	require.Equal(t, 201, image.pushManifest())
+	image.deleteReplicas(image.layer)
+	url := formatBlobURL("app", image.layer)
+	image.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", "/v2/app/manifests/latest", image.manifest)
+	image.withToken(auth.Read).requireStatus(200, "HEAD", url, nil)
+	image.requireStatus(404, "HEAD", url, nil)
+	image.pushBlob("app", image.layer)
+	require.Equal(t, 201, image.pushManifest())
+	require.True(t, image.verifyAndDelete())
+}
+
+func TestRepeatedPushRestoresLostManifest(t *testing.T) {
+	image := prepareImage(startCluster(t), "app")
+	require.Equal(t, 201, image.pushManifest())
+	image.deleteReplicas(image.manifest)
+	image.requireStatus(404, "HEAD", "/v2/app/manifests/latest", nil)
+	require.Equal(t, 201, image.pushManifest())
+	require.True(t, image.verifyAndDelete())
+}
