@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -26,7 +27,11 @@ type generation struct {
 }
 
 // loadGeneration returns the generation of a committed manifest or an intent, or core.ErrNotFound.
+// If the manifest's bytes are lost, it has only a digest, and the intent of its delete is empty.
 func (r repository) loadGeneration(ctx context.Context, file core.File) (generation, error) {
+	if file.Size == 0 || r.isLost(ctx, file) {
+		return generation{r, file.Attributes.Metadata[keyGeneration], &manifest{digest: getDigest(file)}}, nil
+	}
 	m, err := r.readManifest(ctx, file)
 	return generation{r, file.Attributes.Metadata[keyGeneration], m}, err
 }
@@ -185,10 +190,7 @@ func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 		return err
 	}
 	if !isLive {
-		err := g.visitOwnedPaths(func(path core.Path, _ []imagespec.Descriptor) error {
-			return g.deleteIfCurrent(ctx, core.File{Path: path})
-		})
-		if err != nil {
+		if err := g.deleteOwnedPaths(ctx); err != nil {
 			return err
 		}
 		if err := g.pruneTags(ctx, g.manifest.digest); err != nil {
@@ -196,6 +198,27 @@ func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 		}
 	}
 	return g.deleteIfCurrent(ctx, intent)
+}
+
+// deleteOwnedPaths searches the whole repository if the manifest that names the paths is lost.
+func (g generation) deleteOwnedPaths(ctx context.Context) error {
+	deletePath := func(path core.Path, _ []imagespec.Descriptor) error {
+		return g.deleteIfCurrent(ctx, core.File{Path: path})
+	}
+	if g.manifest.content != nil {
+		return g.visitOwnedPaths(deletePath)
+	}
+	for directory, suffix := range map[string]string{"blobs": "/pin-" + g.id, "referrers": "/" + g.id} {
+		for file, err := range walkFiles(ctx, g.volume, core.ListRequest{Prefix: g.joinPath(directory, "")}) {
+			if strings.HasSuffix(string(file.Path), suffix) {
+				err = deletePath(file.Path, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // fenceCommit reports whether the generation is live. After false, it never will be: its commit is

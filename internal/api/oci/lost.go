@@ -11,10 +11,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+func (r repository) isLost(ctx context.Context, file core.File) bool {
+	return errors.Is(r.volume.CheckContent(ctx, file.Fingerprint), core.ErrContentMissing)
+}
+
 // needsUpload reports whether a HEAD must miss file because its bytes are lost. A client skips
 // whatever a HEAD finds, so no push could otherwise restore them.
 func (c *call) needsUpload(ctx context.Context, file core.File) bool {
-	return c.token.HasGrant(auth.Write) && errors.Is(c.volume.CheckContent(ctx, file.Fingerprint), core.ErrContentMissing)
+	return c.token.HasGrant(auth.Write) && c.isLost(ctx, file)
 }
 
 // confirmManifest completes a repeated push of m, which is committed as file. It restores the bytes

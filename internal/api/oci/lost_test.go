@@ -2,6 +2,7 @@ package oci
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,20 @@ func TestRepeatedPushRestoresLostManifest(t *testing.T) {
 	image.requireStatus(404, "HEAD", "/v2/app/manifests/latest", nil)
 	require.Equal(t, 201, image.pushManifest())
 	require.True(t, image.verifyAndDelete())
+}
+
+func TestCrashDuringDeleteOfLostManifest(t *testing.T) {
+	runAtEachWrite(t, func(image testImage, writeIndex int) (*interruptedVolume, bool) {
+		require.Equal(t, 201, image.pushManifest())
+		lost := image
+		lost.manifest = append(slices.Clone(image.manifest), ' ')
+		require.Equal(t, 201, lost.pushManifest())
+		lost.deleteReplicas(lost.manifest)
+		crashing, interrupted := lost.withInterruption(writeIndex, crashNode)
+		crashing.deleteManifest()
+		status := lost.deleteManifest()
+		require.Contains(t, []int{202, 404}, status)
+		require.True(t, image.verifyAndDelete(), "the manifest that shares the layers is intact")
+		return interrupted, status == 404
+	})
 }
