@@ -3,7 +3,7 @@
 The code's own tests could share its blind spots. This check was made apart from the implementation:
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
-separate VMs. A [second check](#second-check) covers later commits.
+separate VMs. A [second](#second-check) and a [third check](#third-check) cover later commits.
 
 ## Promises and evidence
 
@@ -64,7 +64,7 @@ presumably the front ends' hidden, expiring records; their expiry was not observ
 `node drain` of three of four hosts was accepted. Each request went to another node, which checked its
 own, possibly stale, copy of the members. `DrainMember` now refreshes that copy first. Of 60 attempts,
 48 were refused before the fix and all 60 after it. Only that loop and the drain and removal tests ran
-on the fixed code. Concurrent drains can still both pass, because the check is not in the log.
+on the fixed code. Concurrent drains could still both pass, until `bc041a7` moved the check into the log.
 
 ## Unchecked
 
@@ -192,3 +192,67 @@ an offset of at least an hour forward or nearly 7 days back.
 A one-off test made 850 multipart uploads during nine jumps. It had 183 refusals, all excused, and none
 at ±10 minutes or −30 hours. `TestExternalCluster` passed on three local nodes, and reported 9 lost
 uploads in 10 s on a build that forgets one in 16.
+
+## Third check
+
+A model that had written none of the code checked `7076b77`, and repeated the main runs on `9f8ff0e`.
+The only product changes between them fix its finding. Nodes were processes on one shared 2-core VM.
+
+It reused the second check's load, checker and 12 kinds of fault, with new seeds. The load now also links,
+copies and completes uploads of content that stays stored, and repeats registry `HEAD`s and manifest
+pushes. A 4xx for those fails the run, except a native link's "no host confirms a replica".
+
+The checks can fail. Each fault run rejected 80 of 80 altered histories, and the removal of one file's
+replicas failed three checks. On the older `00f84b0`, the test with both replica hosts down got 18 wrong
+answers, and growth from two hosts made no third replica.
+
+### Results of the third check
+
+| Run | Commit | Counts | Result |
+|---|---|---|---|
+| Faults, 5 nodes, seed 94405 | `9f8ff0e` | 49 faults, 51,995 operations | Passed. The blob files were empty 3.7 s after the last delete. |
+| Faults, 4 nodes, default intervals, seed 94402 | `9f8ff0e` | 14 faults, 42,206 operations | Passed. They were empty after 125 s. The Go client failed none of its 12,900 operations in these two runs. |
+| Both replica hosts killed, paused, partitioned, dead, restarted or with swapped addresses; one erased and one down | `9f8ff0e` | 7 cases, 12 kinds of request | Passed. Only native links missed, and every retry succeeded afterwards. |
+| Forced recovery from a control voter that lacks records which the mirrors have | `9f8ff0e` | 2 clusters, 28 assertions | Passed, after [two fixes](#lost-images). All nodes dropped the lost tokens and retention rule. |
+| Grants, prefixes, expiry and revocation on three front ends; TLS with a reload during an upload | `9f8ff0e` | 15 assertions | Passed. Of 12 requests by hash, none revealed stored content without `link`, and 9 did with it. |
+| Control leader's disk erased right after a join, a drain, or a new learner or voter | `7076b77` | 20 clusters, 5,997 operations | Passed. Each was healthy within 3.5 s. |
+| Residual compaction under reads, default intervals, interrupted by 5 kills and a SIGTERM | `7076b77` | 36 deleted copies in 1.2 GB | Passed. None was on disk after 228 s. |
+| The same without faults, on two hosts with 49 segments on the first | `7076b77` | 100 deleted copies in 3.4 GB | Passed. None was on disk after 258 s. |
+| Third replicas after growth, a dead host's return or a canceled drain | `7076b77` | 14 assertions | Passed, within 2.6 s |
+| Body budget: declared sizes, buffer boundaries, a token's share, the total timeout | `7076b77` | 8 assertions | Passed |
+| The second check's large transfers, and its run with limits, retention, a rolling restart and drains | `7076b77` | 83 assertions, 5,028 operations | Passed |
+
+Five more fault runs passed on `7076b77` and `50f1b31`, with 235,506 operations. The first two forced
+recoveries failed in the test's own cleanup: it expected manifests whose push had been refused, and left
+multipart uploads open. It now requires only acknowledged manifests, and aborts its uploads.
+
+### Lost images
+
+After two of five disks were lost and declared so, 43 of 180 images in three runs could not be pulled.
+That loss is documented. But **a repeated push was acknowledged and restored none of them**: the layer's
+`HEAD` got 200 from its link alone, and the manifest's `PUT` got 201 because it was committed. A manifest
+whose bytes were lost could not be deleted either, so `status` stayed unhealthy.
+
+`50f1b31` fixes the push, and `9f8ff0e` the delete. On that commit, a push restored 10 of 10 damaged images.
+All 8 other lost manifests were deleted, and the images that shared their layers kept them.
+
+Two behaviors remain:
+
+- A read or copy of a file whose hosts were both declared lost gets 503, although no retry can succeed.
+  `fsck` lists the file, and a save restores it.
+- While one token held its whole share of the body budget, another could send a 4 MB batch and 1 MB of S3
+  XML, but not 3 MB of XML, which counts 16 times.
+
+### Second reading of two test changes
+
+| Change | Verdict |
+|---|---|
+| `9ff294e`: `make mutations` tries 30,000 seeds instead of 5,000 | Acceptable, but a weaker bound on the simulation's sensitivity, for every mutation. No check of the product is relaxed. The new `TestFencesFollowSplitAndMerge` fails (3 of 3 each) if a split or a merge drops the floor. The detection rate was not measured again. |
+| `374b637`: a relay test's name and set-up | As strict. Its assertions are unchanged, and it passed 5 of 5 runs. |
+
+### Not covered by the third check
+
+It made no power cuts, and used no wrong clocks, full disks, clusters above five live nodes or outside
+clients such as crane. P5's bound of 150 deleted copies per host was run only at 50. At 2 s for each further
+segment, 150 would take about 8 minutes. The test of the control leader's disk was not shown to fail
+without `6b0b9e8`, and may miss that short interval. The list under [Unchecked](#unchecked) still applies.
