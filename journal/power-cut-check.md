@@ -29,3 +29,10 @@ could open its metadata store again, so the cuts do discard unsynced writes.
 
 These cuts tear no 4 KiB block, and any fsync on that file system also persists earlier creates and
 renames. A missing directory sync is therefore visible only in the simulation.
+
+## Repeat after direct I/O
+
+The same run was repeated for 330 s on commit 50f1b31, whose load also fails on a lost upload. It
+passed with 19 cuts of one node, 11 of all four, and 135,045 file operations. `fsck --verify` passed
+5.6 s after the load, and the blob files ended at 0 bytes. The Go client gave up on 1 of 50,969
+operations: a read broke, and its path had changed when it resumed.
