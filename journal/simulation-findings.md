@@ -77,3 +77,5 @@ On 7076b77, all 100,000 seeds passed, but `rule-2-split-drops-floor` survived th
 | Deliver a killed node's last calls late | Dropped before a measurement: nobody would retry a call that the split has misrouted. |
 | A fault that pauses a node until the next split | Caught 3 times in 8,948 seeds, which is no clear gain. Not kept. |
 | Try up to 30,000 seeds, and test the rule directly | Kept. `TestFencesFollowSplitAndMerge` fails if either a split or a merge drops the floor. |
+
+On ea043ec, seed 5,765 is the first that catches it.
