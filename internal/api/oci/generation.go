@@ -75,7 +75,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) error {
 	}
 
 	// Every path starts as an expiring placeholder, and all later writes are conditional on it. So
-	// once settle has deleted a path, no delayed write can recreate it without an expiry.
+	// once resolveIntent has deleted a path, no delayed write can recreate it without an expiry.
 	reservation, err := r.reserveManifest(ctx, m.digest)
 	if err != nil || !isPlaceholder(reservation) {
 		return err
@@ -162,7 +162,7 @@ func (r repository) deleteManifest(ctx context.Context, file core.File) error {
 	return err
 }
 
-// runWithIntent records an intent, runs change and settles the intent whatever the result. The
+// runWithIntent records an intent, runs change and resolves the intent whatever the result. The
 // intent holds the manifest's bytes, so a sweep can find the owned paths if this node dies.
 func (g generation) runWithIntent(ctx context.Context, change func(intent core.File) error) error {
 	// A client that disconnects must not leave its pins until the next sweep.

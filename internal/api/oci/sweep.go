@@ -44,7 +44,7 @@ func (h *Handler) sweepUploads(ctx context.Context) error {
 	return nil
 }
 
-// sweepIntents settles the intents that are at least minAge old.
+// sweepIntents resolves the intents that are at least minAge old.
 func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error {
 	var lastErr error
 	for intent, err := range walkFiles(ctx, h.config.Volume, core.ListRequest{Prefix: intentPrefix}) {
