@@ -95,7 +95,7 @@ test-registry-clients: build
 	scripts/test-registry-clients
 
 # See docs/simulation.md.
-SIMULATE := go run ./internal/simulation/simulate -first $(or $(SEED),1)
+SIMULATE := go run ./internal/testsupport/simulation/simulate -first $(or $(SEED),1)
 
 .PHONY: simulate replay mutations
 simulate:

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/wutong-build/dedupvol/internal/cli"
+	"github.com/wutong-build/dedupvol/internal/command/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

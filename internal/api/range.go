@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 )
 
 // ParseRange resolves a Range header against a file of size bytes. As RFC 9110 permits, a header

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 )
 
 // FuzzParseRange checks the bounds of every result, and compares well-formed ranges with net/http.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"io"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
 // Volume is the part of *volume.Volume that front ends use. Every operation on one path is

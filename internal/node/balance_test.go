@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/node/nodetest"
-	"github.com/wutong-build/dedupvol/internal/shard"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 const initialShardCount = 6

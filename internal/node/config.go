@@ -6,15 +6,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wutong-build/dedupvol/internal/balance"
-	"github.com/wutong-build/dedupvol/internal/blob"
-	"github.com/wutong-build/dedupvol/internal/content"
+	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/database"
-	"github.com/wutong-build/dedupvol/internal/maintenance"
-	"github.com/wutong-build/dedupvol/internal/rpc"
-	"github.com/wutong-build/dedupvol/internal/shard"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // DefaultEpochInterval is the default of Config.EpochInterval.

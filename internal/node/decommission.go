@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/index"
-	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // DrainMember makes the cluster move all blobs and shard replicas off member id.

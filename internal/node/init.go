@@ -7,11 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
-	"github.com/wutong-build/dedupvol/internal/balance"
-	"github.com/wutong-build/dedupvol/internal/codec"
+	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/rpc"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 var (

@@ -13,13 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/codec"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/node/nodetest"
-	"github.com/wutong-build/dedupvol/internal/rpc"
-	"github.com/wutong-build/dedupvol/internal/rpc/rpctest"
-	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 func TestDrainAndRemoveMember(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/rpc"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/node/nodetest"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 var (

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // caller sends requests with one token to the root handler of a node, without a socket.

@@ -2,6 +2,6 @@
 
 package server
 
-import "github.com/wutong-build/dedupvol/internal/faultinject"
+import "github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 
 func init() { openNode = faultinject.OpenNode }

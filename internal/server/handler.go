@@ -22,7 +22,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // sweepEpochCount is the number of epochs between two sweeps of the front ends' hidden files.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/node/nodetest"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 func TestAlertRulesUseExportedMetricsAndLabels(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/transport"
+	"github.com/wutong-build/dedupvol/internal/platform/transport"
 )
 
 func TestWrongPortOrSchemeIsNamed(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/transport"
+	"github.com/wutong-build/dedupvol/internal/platform/transport"
 )
 
 const (

@@ -11,5 +11,5 @@ func TestProductionBinaryHasNoFaultInjection(t *testing.T) {
 	packages, err := exec.Command("go", "list", "-deps", "../../cmd/dedupvol").Output()
 	require.NoError(t, err)
 	require.Contains(t, string(packages), "internal/server")
-	require.NotContains(t, string(packages), "internal/faultinject")
+	require.NotContains(t, string(packages), "internal/testsupport/faultinject")
 }

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/faultinject"
-	"github.com/wutong-build/dedupvol/internal/fsck"
-	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 	"github.com/wutong-build/dedupvol/test/workload"
 )

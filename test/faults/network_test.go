@@ -3,7 +3,7 @@ package faults_test
 import (
 	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

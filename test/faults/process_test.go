@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 	"github.com/wutong-build/dedupvol/test/workload"
 )

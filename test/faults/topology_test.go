@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 	"github.com/wutong-build/dedupvol/test/workload"
 )

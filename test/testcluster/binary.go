@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	// This import makes a change of the server invalidate cached test results.
-	_ "github.com/wutong-build/dedupvol/internal/cli"
+	_ "github.com/wutong-build/dedupvol/internal/command/cli"
 )
 
 var (

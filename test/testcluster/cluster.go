@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/faultinject"
-	"github.com/wutong-build/dedupvol/internal/fsck"
+	"github.com/wutong-build/dedupvol/internal/background/fsck"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 )
 
 // shortIntervalFlags make a cluster converge in seconds.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 )
 
 // MeasureBlobBytes returns the size of the files of all blob stores, as `du --apparent-size` does.

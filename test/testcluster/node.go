@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/faultinject"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 )
 
 // Node is one host of a Cluster. Only the methods of Endpoint are safe for concurrent use.

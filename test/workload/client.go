@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
-	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

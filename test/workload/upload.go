@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

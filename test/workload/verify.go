@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/fsck"
-	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/background/fsck"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

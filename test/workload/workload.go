@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/history"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 

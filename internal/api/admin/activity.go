@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/index"
-	"github.com/wutong-build/dedupvol/internal/traffic"
+	"github.com/wutong-build/dedupvol/internal/platform/traffic"
+	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
 func (h *Handler) getTraffic(r *http.Request) (any, error) {

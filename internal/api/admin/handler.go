@@ -13,11 +13,11 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
-	"github.com/wutong-build/dedupvol/internal/control"
+	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/fsck"
-	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const maxBodyBytes = 64 << 10

@@ -15,10 +15,10 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/node/nodetest"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 // fixture sends requests to the first node.

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/control"
+	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/retention"
+	"github.com/wutong-build/dedupvol/internal/service/control"
 )
 
 const maxPreviewExamples = 20

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/control"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/shard"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // electionTimeout is how long a status request lets a shard without a leader elect one.

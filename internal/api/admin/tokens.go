@@ -9,8 +9,8 @@ import (
 	"unicode"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 const maxTokenNameLength = 128

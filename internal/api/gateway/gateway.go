@@ -19,7 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/traffic"
+	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 )
 
 // Config holds the front ends, of which any may be nil, and the node's probes.

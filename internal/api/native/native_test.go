@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
-	"github.com/wutong-build/dedupvol/internal/nativetest"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
 )
 
 type caller struct {

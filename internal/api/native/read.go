@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 type fileBody struct {

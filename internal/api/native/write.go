@@ -6,9 +6,9 @@ import (
 	"io"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // writeRequest is an unvalidated write, decoded from a PUT, a DELETE or one operation of a batch.

@@ -16,9 +16,9 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // An upload names its digest only at the end. So a HEAD that takes a claim leaves a marker, and an

@@ -16,7 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 func TestLayerIsStoredOnceAcrossFrontEnds(t *testing.T) {

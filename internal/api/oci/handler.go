@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 func TestEveryRouteIsAuthorized(t *testing.T) {

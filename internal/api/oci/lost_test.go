@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
-	"github.com/wutong-build/dedupvol/internal/blob"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 // deleteReplicas removes content from every disk without telling the index.

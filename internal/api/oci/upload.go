@@ -14,8 +14,8 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
 const (

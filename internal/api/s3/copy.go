@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 const (

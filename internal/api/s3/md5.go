@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
 // rclone compares files by MD5, and counts a file without one as matching. If an ETag is no MD5, it

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // resourceLevel is the kind of resource that a URL names.

@@ -8,9 +8,9 @@ import (
 	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // minSkippedBodySize is the size from which a duplicate is linked by its declared hash. Skipping a

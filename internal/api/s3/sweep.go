@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
 // interruptedCompletionAge is how long a retry can resume a completion that failed after its commit.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/volume"
 )
 
 // A multipart upload consists of these hidden files, all of which expire:

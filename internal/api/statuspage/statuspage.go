@@ -15,8 +15,8 @@ import (
 	"path"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/auth"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // securityPolicy admits scripts by nonce and not by origin, because the origin also serves stored files.

@@ -1,0 +1,284 @@
+package balance
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// The mean time between two optional moves to one node exceeds the time in which all mirrors learn
+// of a move, which grows with the cluster.
+const (
+	moveSpacing          = 100 * time.Millisecond
+	moveSpacingPerMember = 4 * time.Millisecond
+)
+
+type operation uint8
+
+const (
+	none operation = iota
+	// wait means that the next step depends on a replica catching up.
+	wait
+	addLearner
+	promoteLearner
+	removeReplica
+	transferLeadership
+)
+
+// action is the next step for one shard.
+type action struct {
+	operation operation
+	node      core.NodeID
+	// isOptional marks a step that only improves the balance.
+	isOptional bool
+}
+
+// situation is everything that the choice of an action depends on.
+type situation struct {
+	descriptor shard.Descriptor
+	leader     core.NodeID
+	members    map[core.NodeID]core.Member
+	// isCurrent holds the nodes whose replicas keep up with the log.
+	isCurrent map[core.NodeID]bool
+	// replicaCounts and leaderCounts cover the other shards.
+	replicaCounts map[core.NodeID]int
+	leaderCounts  map[core.NodeID]int
+	// meanCounts holds the mean of replicaCounts in each zone, rounded down. planAction sets it.
+	meanCounts map[string]int
+	// mayRebalance is false while those counts may be out of date.
+	mayRebalance   bool
+	isLearnerStuck bool
+	// avoided is the node of the last stuck learner.
+	avoided           core.NodeID
+	largeClusterHosts int
+}
+
+// planAction returns the next step. A voter is replaced by adding a learner, promoting it and then
+// removing the worst voter, so the plan needs no memory and survives a change of leader.
+func (s *situation) planAction() action {
+	var voters, learners []core.Member
+	for _, replica := range s.descriptor.Replicas {
+		switch member, isKnown := s.members[replica.Node]; {
+		case !isKnown:
+			return action{operation: wait}
+		case replica.IsLearner:
+			learners = append(learners, member)
+		default:
+			voters = append(voters, member)
+		}
+	}
+	if len(learners) > 0 {
+		return s.planLearner(learners[0], voters)
+	}
+	s.meanCounts = s.computeMeanCounts()
+	target := s.computeVoterTarget(len(voters))
+	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
+	candidate, hasCandidate := s.chooseCandidate(kept)
+	switch isShort := countHosts(kept) < target; {
+	case isShort && hasCandidate:
+		return action{operation: addLearner, node: candidate.ID}
+	case isShort:
+		return action{}
+	case len(voters) > target:
+		return s.planRemoval(voters)
+	case !s.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool { return !voter.AcceptsReplicas() }):
+		return action{}
+	case countFunc(voters, s.isAvailable) < len(voters):
+		return action{operation: wait}
+	case hasCandidate && s.isImprovement(voters, candidate):
+		return action{operation: addLearner, node: candidate.ID, isOptional: true}
+	}
+	if successor, ok := s.chooseSuccessor(voters); ok && s.descriptor.Kind != shard.Control && s.leaderCounts[successor] < s.leaderCounts[s.leader] {
+		return action{operation: transferLeadership, node: successor, isOptional: true}
+	}
+	return action{}
+}
+
+func (s *situation) planLearner(learner core.Member, voters []core.Member) action {
+	switch {
+	case s.isCurrent[learner.ID] && learner.Role == core.Active:
+		// A promotion may enlarge the quorum. Beside a voter that never returns, the shard would
+		// then not survive the loss of the new one.
+		if index := slices.IndexFunc(voters, func(voter core.Member) bool { return voter.Role == core.Removed && voter.ID != s.leader }); index >= 0 {
+			return action{operation: removeReplica, node: voters[index].ID}
+		}
+		return action{operation: promoteLearner, node: learner.ID}
+	case s.isLearnerStuck || !learner.AcceptsReplicas():
+		return action{operation: removeReplica, node: learner.ID}
+	}
+	return action{operation: wait}
+}
+
+func (s *situation) planRemoval(voters []core.Member) action {
+	worst := s.chooseWorstVoter(voters)
+	currentCount := countFunc(voters, func(voter core.Member) bool { return voter.ID != worst.ID && s.isCurrent[voter.ID] })
+	if currentCount <= (len(voters)-1)/2 {
+		return action{operation: wait}
+	}
+	if worst.ID != s.leader {
+		return action{operation: removeReplica, node: worst.ID}
+	}
+	if successor, ok := s.chooseSuccessor(voters); ok {
+		return action{operation: transferLeadership, node: successor}
+	}
+	return action{operation: wait}
+}
+
+// computeVoterTarget never returns less than 2, because a shard with one voter takes no writes. A
+// shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
+// Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
+func (s *situation) computeVoterTarget(voterCount int) int {
+	members, target := maps.Values(s.members), SmallClusterVoters
+	hostCount := core.CountHosts(members, max(s.largeClusterHosts, largeClusterVoters), func(member core.Member) bool { return !member.NeedsReplacement() })
+	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool { return member.Role == core.Active })
+	if hostCount >= s.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*s.largeClusterHosts) {
+		target = largeClusterVoters
+	}
+	return max(min(target, hostCount), activeCount, 2)
+}
+
+func (s *situation) computeMeanCounts() map[string]int {
+	means, nodeCounts := map[string]int{}, map[string]int{}
+	for _, member := range s.members {
+		if member.AcceptsReplicas() {
+			means[member.Zone] += s.replicaCounts[member.ID]
+			nodeCounts[member.Zone]++
+		}
+	}
+	for zone, nodeCount := range nodeCounts {
+		means[zone] /= nodeCount
+	}
+	return means
+}
+
+// getLoad ranks all nodes below the mean alike. They then fill in parallel, and not from each other.
+func (s *situation) getLoad(member core.Member) int {
+	return max(s.replicaCounts[member.ID], s.meanCounts[member.Zone]-1)
+}
+
+// chooseCandidate returns the best node for a new replica, on a host that none of voters is on.
+func (s *situation) chooseCandidate(voters []core.Member) (core.Member, bool) {
+	var candidates []core.Member
+	for _, member := range s.members {
+		if member.AcceptsReplicas() && countSameHost(voters, member) == 0 {
+			candidates = append(candidates, member)
+		}
+	}
+	if len(candidates) == 0 {
+		return core.Member{}, false
+	}
+	return slices.MinFunc(candidates, s.compareBy(func(member core.Member) rank {
+		return rank{toInt(member.ID == s.avoided), countSameZone(voters, member), s.getLoad(member)}
+	})), true
+}
+
+func (s *situation) chooseWorstVoter(voters []core.Member) core.Member {
+	return slices.MaxFunc(voters, s.compareBy(func(voter core.Member) rank {
+		_, isReplica := s.descriptor.FindReplica(voter.ID)
+		return rank{
+			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !s.isAvailable(voter)),
+			countSameZone(voters, voter), s.replicaCounts[voter.ID],
+		}
+	}))
+}
+
+// isImprovement reports whether candidate is strictly better than the voter that it would displace.
+// Each such move lowers the zone crowding or the variance of the replica counts, so moves end.
+func (s *situation) isImprovement(voters []core.Member, candidate core.Member) bool {
+	enlarged := append(slices.Clone(voters), candidate)
+	displaced := s.chooseWorstVoter(enlarged)
+	return candidate.ID != s.avoided && cmp.Or(
+		cmp.Compare(countSameZone(enlarged, candidate), countSameZone(enlarged, displaced)),
+		cmp.Compare(s.getLoad(candidate), s.getLoad(displaced))) < 0
+}
+
+// chooseSuccessor returns the other voter that is best suited to lead.
+func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
+	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.ID == s.leader || !s.isAvailable(voter) })
+	if len(eligible) == 0 {
+		return 0, false
+	}
+	return slices.MinFunc(eligible, s.compareBy(func(voter core.Member) rank {
+		return rank{toInt(voter.NeedsReplacement()), s.leaderCounts[voter.ID]}
+	})).ID, true
+}
+
+// computeMoveWindow returns the period over which the shards that plan a move like next spread it,
+// so that they seldom act on the same counts. Only those on the same nodes compete for a leadership.
+// All compete for the nodes with the lowest load, each in proportion to the excess of its own nodes.
+func (s *situation) computeMoveWindow(next action, shardCount int) time.Duration {
+	targetLoad := s.getLoad(s.members[next.node])
+	getExcess := func(member core.Member) int { return max(s.getLoad(member)-targetLoad, 0) }
+	var neighborCount, ownExcess, totalExcess, targetCount int
+	for _, replica := range s.descriptor.Replicas {
+		neighborCount += s.meanCounts[s.members[replica.Node].Zone] + 1
+		ownExcess += getExcess(s.members[replica.Node])
+	}
+	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
+	if next.operation == transferLeadership {
+		return window
+	}
+	for _, member := range s.members {
+		targetCount += toInt(member.AcceptsReplicas() && s.getLoad(member) == targetLoad)
+		totalExcess += s.replicaCounts[member.ID] * getExcess(member)
+	}
+	competitorCount := shardCount // for a move that only improves the zones
+	if ownExcess > 0 {
+		competitorCount = min(totalExcess/ownExcess, shardCount)
+	}
+	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(s.members)))
+	return max(window, targetSpacing*time.Duration(competitorCount)/time.Duration(targetCount))
+}
+
+func (s *situation) isAvailable(member core.Member) bool {
+	return s.isCurrent[member.ID] && member.Liveness == core.Alive
+}
+
+// rank holds sort keys, the most significant first.
+type rank [5]int
+
+// compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
+// and different shards choose differently.
+func (s *situation) compareBy(getRank func(core.Member) rank) func(a, b core.Member) int {
+	hashNode := func(node core.NodeID) uint64 { return (uint64(node) ^ uint64(s.descriptor.ID)) * 0x9e3779b97f4a7c15 }
+	return func(a, b core.Member) int {
+		rankA, rankB := getRank(a), getRank(b)
+		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(hashNode(a.ID), hashNode(b.ID)))
+	}
+}
+
+func countHosts(members []core.Member) int {
+	return core.CountHosts(slices.Values(members), len(members), func(core.Member) bool { return true })
+}
+
+// CountAcceptingHosts returns the number of hosts that have a member that accepts replicas.
+func CountAcceptingHosts(members []core.Member) int {
+	return core.CountHosts(slices.Values(members), len(members), func(member core.Member) bool { return member.AcceptsReplicas() })
+}
+
+func countSameHost(members []core.Member, reference core.Member) int {
+	return countFunc(members, func(member core.Member) bool { return member.Host == reference.Host })
+}
+
+func countSameZone(members []core.Member, reference core.Member) int {
+	return countFunc(members, func(member core.Member) bool { return member.Zone == reference.Zone })
+}
+
+func countFunc[T any](values []T, matches func(T) bool) int {
+	count := 0
+	for _, value := range values {
+		count += toInt(matches(value))
+	}
+	return count
+}
+
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,191 @@
+package balance
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// parseSituation reads the attributes of nodes 1, 2 and so on, separated by commas. Node 1 leads.
+func parseSituation(t *testing.T, text string) *situation {
+	s := newSituation(shard.Descriptor{ID: 1, Kind: shard.Index})
+	for index, attributes := range strings.Split(text, ",") {
+		id := core.NodeID(index + 1)
+		member := core.Member{ID: id, Host: fmt.Sprint(index + 1)}
+		s.isCurrent[id] = true
+		for attribute := range strings.FieldsSeq(attributes) {
+			switch name, value, _ := strings.Cut(attribute, "="); name {
+			case "voter", "learner":
+				s.descriptor.Replicas = append(s.descriptor.Replicas, shard.Replica{Node: id, IsLearner: name == "learner"})
+			case "host":
+				member.Host = value
+			case "zone":
+				member.Zone = value
+			case "suspect":
+				member.Liveness, s.isCurrent[id] = core.Suspect, false
+			case "dead":
+				member.Liveness, s.isCurrent[id] = core.Dead, false
+			case "lagging", "stuck":
+				s.isCurrent[id], s.isLearnerStuck = false, name == "stuck"
+			case "draining":
+				member.Role = core.Draining
+			case "removed":
+				member.Role, s.isCurrent[id] = core.Removed, false
+			case "loaded":
+				s.replicaCounts[id]++
+			case "leading":
+				s.leaderCounts[id]++
+			case "avoided":
+				s.avoided = id
+			case "unpublished":
+				s.mayRebalance = false
+			default:
+				require.Equal(t, "spare", name)
+			}
+		}
+		s.members[id] = member
+	}
+	return s
+}
+
+func newSituation(descriptor shard.Descriptor) *situation {
+	return &situation{
+		descriptor: descriptor, leader: 1, mayRebalance: true, largeClusterHosts: 7,
+		members: map[core.NodeID]core.Member{}, isCurrent: map[core.NodeID]bool{},
+		replicaCounts: map[core.NodeID]int{}, leaderCounts: map[core.NodeID]int{},
+	}
+}
+
+func TestPlanAction(t *testing.T) {
+	for nodes, expected := range map[string]action{
+		"voter":                  {},
+		"voter, spare":           {addLearner, 2, false},
+		"voter, spare host=1":    {},
+		"voter, learner lagging": {operation: wait},
+		"voter, learner":         {promoteLearner, 2, false},
+		"voter, learner stuck":   {removeReplica, 2, false},
+		"voter, learner suspect": {removeReplica, 2, false},
+		"voter, voter, spare avoided, spare loaded": {addLearner, 4, false},
+		"voter, voter, spare, spare loaded zone=b":  {addLearner, 4, false},
+		"voter, voter draining":                     {},
+		"voter, voter, voter, spare":                {},
+		"voter, voter, voter suspect, spare":        {},
+		"voter, voter, voter dead, spare":           {addLearner, 4, false},
+		"voter, voter, voter dead, spare host=3":    {addLearner, 4, false},
+		"voter, voter, voter dead, spare suspect":   {},
+		"voter, voter, voter dead, voter":           {removeReplica, 3, false},
+		"voter, voter, voter dead":                  {},
+		"voter, voter, voter dead draining":         {removeReplica, 3, false},
+		"voter, voter, voter dead, learner":         {promoteLearner, 4, false},
+		"voter, voter, voter removed, learner":      {removeReplica, 3, false},
+		"voter, voter lagging, voter draining":      {operation: wait},
+		"voter, voter, voter host=2, spare":         {addLearner, 4, false},
+		"voter, voter, voter host=2 loaded, voter":  {removeReplica, 3, false},
+		"voter, voter loaded, voter lagging, voter": {removeReplica, 3, false},
+		"voter draining, voter leading, voter":      {transferLeadership, 3, false},
+		"voter, voter loaded, voter, spare":         {addLearner, 4, true},
+		"voter, voter, voter, spare loaded zone=b":  {addLearner, 4, true},
+		"voter, voter, voter loaded zone=b, spare":  {},
+		"voter, voter loaded, voter suspect, spare": {},
+		"voter leading, voter leading, voter":       {transferLeadership, 3, true},
+		"voter leading unpublished, voter, voter":   {},
+		"voter, voter, voter, voter loaded, voter":  {removeReplica, 4, false},
+		"voter, voter, voter, voter, voter, spare":  {},
+		"voter, voter, voter, spare, spare, spare":  {},
+
+		"voter, voter, voter, spare, spare loaded, spare loaded, spare loaded": {addLearner, 4, false},
+	} {
+		require.Equal(t, expected, parseSituation(t, nodes).planAction(), nodes)
+	}
+}
+
+// TestPlansConverge starts with all shards on one node, and lets them act in random order.
+func TestPlansConverge(t *testing.T) {
+	const shardCount = 40
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		zoneCount := 1 + 2*random.IntN(2)
+		nodeCount := 3 * (1 + random.IntN(6))
+		cluster := newSituation(shard.Descriptor{})
+		for id := core.NodeID(1); int(id) <= nodeCount; id++ {
+			cluster.members[id] = core.Member{ID: id, Host: id.String(), Zone: fmt.Sprint(int(id) % zoneCount)}
+			cluster.isCurrent[id], cluster.replicaCounts[id], cluster.leaderCounts[id] = true, 0, 0
+		}
+		var shards []*situation
+		for range shardCount {
+			s := new(*cluster)
+			s.descriptor = shard.Descriptor{ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}}}
+			s.addToCounts(1)
+			shards = append(shards, s)
+		}
+		for round, isMoving := 0, true; isMoving; round++ {
+			require.Less(t, round, 60, "seed %d", seed)
+			isMoving = false
+			for _, index := range random.Perm(shardCount) {
+				isMoving = shards[index].applyNextAction() || isMoving
+			}
+		}
+		for _, counts := range []map[core.NodeID]int{cluster.replicaCounts, cluster.leaderCounts} {
+			sorted := slices.Sorted(maps.Values(counts))
+			require.LessOrEqual(t, sorted[nodeCount-1]-sorted[0], 2, "seed %d: %v", seed, sorted)
+		}
+		for _, s := range shards {
+			zones := map[string]bool{}
+			for _, replica := range s.descriptor.Replicas {
+				zones[cluster.members[replica.Node].Zone] = true
+			}
+			require.Len(t, zones, zoneCount, "seed %d", seed)
+			require.Equal(t, 3+2*toInt(nodeCount >= 7), s.descriptor.CountVoters(), "seed %d", seed)
+		}
+	}
+}
+
+func (s *situation) addToCounts(delta int) {
+	s.leaderCounts[s.leader] += delta
+	for _, replica := range s.descriptor.Replicas {
+		s.replicaCounts[replica.Node] += delta
+	}
+}
+
+func (s *situation) applyNextAction() bool {
+	s.addToCounts(-1)
+	defer s.addToCounts(1)
+	next := s.planAction()
+	others := slices.DeleteFunc(slices.Clone(s.descriptor.Replicas), func(replica shard.Replica) bool { return replica.Node == next.node })
+	switch next.operation {
+	case addLearner, promoteLearner:
+		s.descriptor.Replicas = slices.Concat(others, []shard.Replica{{Node: next.node, IsLearner: next.operation == addLearner}})
+	case removeReplica:
+		s.descriptor.Replicas = others
+	case transferLeadership:
+		s.leader = next.node
+	}
+	return next.operation != none
+}
+
+func TestMoveWindowFollowsTheCompetingShards(t *testing.T) {
+	// Of 1,000 nodes with 30 replicas each, the last emptyCount have none and the leader has leaderCount.
+	computeWindow := func(planned operation, leaderCount, emptyCount int) time.Duration {
+		s := parseSituation(t, "voter, voter, voter"+strings.Repeat(", spare", 997))
+		for id := range core.NodeID(1000 - emptyCount) {
+			s.replicaCounts[id+1] = 30
+		}
+		s.replicaCounts[1] = leaderCount
+		s.meanCounts = s.computeMeanCounts()
+		return s.computeMoveWindow(action{operation: planned, node: 1000}, 10_000)
+	}
+	require.Less(t, computeWindow(transferLeadership, 30, 1), 10*time.Second)
+	usual := computeWindow(addLearner, 30, 1)
+	require.InEpsilon(t, 4*time.Second, usual/10_000, 0.01, "time between two moves to the empty node")
+	require.InEpsilon(t, usual/10, computeWindow(addLearner, 30, 10), 0.02)
+	require.InEpsilon(t, usual*6/26, computeWindow(addLearner, 50, 1), 0.02, "the excess of its voters is 26, not 6")
+}

@@ -1,0 +1,123 @@
+package balance
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	initialIndexShards = 4
+	maxMergeRows       = 1000
+	// quietChecksToMerge is how many consecutive checks must find a shard nearly empty and not busy.
+	quietChecksToMerge = 6
+	// minSplitRateFraction is the lowest fraction of Thresholds.SplitRate at which a shard splits.
+	minSplitRateFraction = 1.0 / 16
+)
+
+// ListInitialSplitKeys returns the shard boundaries of a new cluster. Merges keep them.
+func ListInitialSplitKeys() map[shard.Kind][]shard.Key {
+	var keys []shard.Key
+	for index := 1; index < initialIndexShards; index++ {
+		boundary := core.Fingerprint{byte(index * 256 / initialIndexShards)}
+		keys = append(keys, shard.Key(boundary[:]))
+	}
+	return map[shard.Kind][]shard.Key{shard.Index: keys}
+}
+
+// measurement describes a shard at the end of one check interval.
+type measurement struct {
+	descriptor shard.Descriptor
+	rowCount   int64
+	load       shard.Load
+	elapsed    time.Duration
+	// hasSpareHost means that the cluster has more hosts than busy shards of this kind. Beyond
+	// that, a split only makes the batches of each node smaller.
+	hasSpareHost bool
+	// shardCount covers the shards of this kind.
+	shardCount, hostCount int
+}
+
+// resize is a change of a shard's range. The zero value is none.
+type resize struct {
+	splitsAtMedian bool
+	splitKey       shard.Key
+	mergesLeft     bool
+}
+
+// resizePlanner decides on splits and merges from successive measurements of one shard.
+type resizePlanner struct {
+	Thresholds
+	operationCount  int64
+	isBusy          bool
+	quietCheckCount int
+	// candidate is the median requested key of the last interval, if that was over the split rate.
+	candidate shard.Key
+}
+
+// planResize splits by load only at a key that has divided the requests for two intervals. That
+// excludes one hot key and a purely sequential writer, which no split helps, but not many
+// concurrent builds with increasing numbers, whose range is split again as it advances.
+func (p *resizePlanner) planResize(m measurement) resize {
+	rate := float64(m.load.OperationCount-p.operationCount) / m.elapsed.Seconds()
+	keys, previous, splitRate := m.load.RecentKeys, p.candidate, p.computeSplitRate(m)
+	p.operationCount, p.isBusy, p.candidate = m.load.OperationCount, rate >= splitRate/4, ""
+	if rate >= splitRate && len(keys) > 0 {
+		p.candidate = keys[len(keys)/2]
+	}
+	if p.quietCheckCount++; p.isBusy || m.rowCount > min(maxMergeRows, p.SplitRows/8) {
+		p.quietCheckCount = 0
+	}
+	leftCount, _ := slices.BinarySearch(keys, previous)
+	start := m.descriptor.Start
+	switch {
+	case p.candidate != "" && m.hasSpareHost && isValidBoundary(&m.descriptor, previous) && 4*min(leftCount, len(keys)-leftCount) >= len(keys):
+		p.candidate = ""
+		return resize{splitKey: previous}
+	case m.rowCount > p.SplitRows:
+		return resize{splitsAtMedian: true}
+	case p.quietCheckCount >= quietChecksToMerge && start != "" && !slices.Contains(ListInitialSplitKeys()[m.descriptor.Kind], start):
+		return resize{mergesLeft: true}
+	}
+	return resize{}
+}
+
+// correctRowCount lowers estimate, the shard's inexact row counter, if a short scan by hasMoreRows
+// refutes it. A counter that is too high would keep an emptied shard from merging, or split a shard
+// into parts that merge again, without end.
+func (p *resizePlanner) correctRowCount(estimate int64, hasMoreRows func(limit int64) bool) int64 {
+	limit := estimate
+	switch {
+	case estimate > p.SplitRows:
+		limit = min(p.SplitRows/2, 4*maxMergeRows)
+	case estimate <= p.SplitRows/8:
+		limit = maxMergeRows
+	}
+	if limit < estimate && !hasMoreRows(limit) {
+		return limit
+	}
+	return estimate
+}
+
+// computeSplitRate lowers the rate while a large cluster has fewer shards than hosts. A slow host
+// saturates below SplitRate, and would otherwise limit a cluster in which most hosts lead nothing.
+func (p *resizePlanner) computeSplitRate(m measurement) float64 {
+	if m.hostCount < p.LargeClusterHosts || m.hostCount <= m.shardCount {
+		return p.SplitRate
+	}
+	return p.SplitRate * max(float64(m.shardCount)/float64(m.hostCount), minSplitRateFraction)
+}
+
+// isValidBoundary rejects the routing keys of scans, which need not be keys of rows.
+func isValidBoundary(descriptor *shard.Descriptor, key shard.Key) bool {
+	if key == descriptor.Start || !descriptor.Contains(key) {
+		return false
+	}
+	if descriptor.Kind == shard.Index {
+		return len(key) == len(core.Fingerprint{})
+	}
+	return len(key) <= core.MaxHiddenPathLength && !strings.Contains(string(key), "\x00")
+}

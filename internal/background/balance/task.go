@@ -1,0 +1,221 @@
+package balance
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	minPollDelay  = 5 * time.Millisecond
+	actionTimeout = 10 * time.Second
+	// transferTimeout is how long a handover gets before the leader plans again.
+	transferTimeout = 2 * time.Second
+)
+
+// task balances one shard for one leadership term.
+type task struct {
+	Thresholds
+	mirror   *control.Mirror
+	leader   *shard.Leader
+	censuses *censusCache
+	// unpublished holds the newest entry that the directory lacks.
+	unpublished chan control.DirectoryEntry
+
+	resizer             resizePlanner
+	measuredAt, checkAt time.Time
+	// settledInputs are those of the last plan that had nothing to do.
+	settledInputs planInputs
+	// pendingMove is an optional action that is due at moveAt, and never before backoffEnd.
+	pendingMove        action
+	moveAt, backoffEnd time.Time
+	backoff            time.Duration
+	// generation is that of the descriptor, and changedAt the time at which it was first seen.
+	generation uint64
+	changedAt  time.Time
+	// avoided is the node of the last stuck learner, until avoidedUntil.
+	avoided      core.NodeID
+	avoidedUntil time.Time
+}
+
+// planInputs identifies everything whose change can give a balanced shard something to do.
+type planInputs struct {
+	mirrorChanged <-chan struct{}
+	generation    uint64
+	isBusy        bool
+}
+
+// startMeasurement schedules the next check on a tick, at least half an interval from now.
+func (t *task) startMeasurement() {
+	delay := core.ComputeTickDelay(t.CheckInterval)
+	if delay < t.CheckInterval/2 {
+		delay += t.CheckInterval
+	}
+	t.measuredAt, t.checkAt, t.pendingMove = time.Now(), time.Now().Add(delay), action{}
+}
+
+func (t *task) runSteps(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, membersChanged := t.mirror.ListMembers()
+		select {
+		case <-time.After(t.runStep(ctx)):
+		case <-membersChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runStep performs at most one action, and returns the delay until the next step.
+func (t *task) runStep(ctx context.Context) time.Duration {
+	if !time.Now().Before(t.checkAt) {
+		t.leader.LogFailure(ctx, "split or merge", t.resizeShard(ctx))
+	}
+	counted, untilCheck := t.censuses.getCensus(t.mirror), time.Until(t.checkAt)
+	inputs := planInputs{counted.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy}
+	if inputs == t.settledInputs {
+		return untilCheck
+	}
+	current, err := t.observeSituation(ctx, counted)
+	pollDelay := min(max(time.Since(t.changedAt)/4, minPollDelay), time.Second)
+	if err != nil {
+		return pollDelay
+	}
+	next := current.planAction()
+	moveDelay := t.computeMoveDelay(current, next, len(counted.entries))
+	switch {
+	case next.operation == wait, next.operation == none && !current.mayRebalance:
+		return pollDelay
+	case next.operation == none:
+		if current.avoided == 0 {
+			t.settledInputs = inputs
+		}
+		return untilCheck
+	case moveDelay > 0:
+		return min(moveDelay, untilCheck)
+	}
+	t.pendingMove = action{}
+	if err := t.executeAction(ctx, &current.descriptor, next); err != nil {
+		t.leader.LogFailure(ctx, "change replicas", err)
+		return pollDelay
+	}
+	if next.operation == removeReplica && current.isLearnerStuck {
+		t.LearnerTimeout *= 2
+		t.avoided, t.avoidedUntil = next.node, time.Now().Add(t.LearnerTimeout)
+	}
+	return 0
+}
+
+// computeMoveDelay returns the time until next is due. Each new target and each check draws a new
+// delay. Moves that were planned for many targets would otherwise all go to the last that remains.
+func (t *task) computeMoveDelay(current *situation, next action, shardCount int) time.Duration {
+	isNew := next != t.pendingMove
+	if t.pendingMove = next; !next.isOptional {
+		return 0
+	}
+	if isNew {
+		t.moveAt = time.Now().Add(rand.N(current.computeMoveWindow(next, shardCount)))
+	}
+	return max(time.Until(t.moveAt), time.Until(t.backoffEnd))
+}
+
+// observeSituation also queues the shard's entry for publication if the directory lacks it.
+func (t *task) observeSituation(ctx context.Context, counted *census) (*situation, error) {
+	status := t.leader.GetStatus()
+	if !status.IsLeader {
+		return nil, context.Canceled
+	}
+	descriptor := status.Descriptor
+	if descriptor.Generation != t.generation {
+		t.generation, t.changedAt = descriptor.Generation, time.Now()
+	}
+	isPublished := t.publishEntry(control.DirectoryEntry{Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy})
+	observed := &situation{
+		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
+		members: counted.members, isCurrent: map[core.NodeID]bool{},
+		mayRebalance:   isPublished && !status.IsFrozen,
+		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) && time.Since(t.changedAt) > t.LearnerTimeout,
+	}
+	if time.Now().Before(t.avoidedUntil) {
+		observed.avoided = t.avoided
+	}
+	observed.replicaCounts, observed.leaderCounts = counted.countOtherShards(descriptor.ID)
+	currentReplicas, err := t.leader.ListCurrentReplicas(ctx)
+	for _, replica := range currentReplicas {
+		observed.isCurrent[replica.Node] = true
+	}
+	return observed, err
+}
+
+// publishEntry reports whether the directory already has entry, and queues it otherwise.
+func (t *task) publishEntry(entry control.DirectoryEntry) bool {
+	known := t.mirror.GetDirectoryEntry(entry.Descriptor.Kind, entry.Descriptor.Start)
+	if isSameEntry(&known, &entry) {
+		return true
+	}
+	select {
+	case <-t.unpublished:
+	default:
+	}
+	t.unpublished <- entry
+	return false
+}
+
+func isSameEntry(a, b *control.DirectoryEntry) bool {
+	return a.Descriptor.Generation == b.Descriptor.Generation && a.Leader == b.Leader && a.IsBusy == b.IsBusy
+}
+
+func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, next action) error {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	replica, _ := descriptor.FindReplica(next.node)
+	switch next.operation {
+	case addLearner:
+		return t.leader.AddLearner(ctx, descriptor.Generation, next.node)
+	case promoteLearner:
+		return t.leader.PromoteLearner(ctx, descriptor.Generation, replica)
+	case removeReplica:
+		return t.leader.RemoveReplica(ctx, descriptor.Generation, replica)
+	default:
+		t.leader.TransferLeadership(next.node)
+		// A successful handover ends ctx. A failed one stalls writes, so the retries slow down.
+		core.Sleep(ctx, transferTimeout)
+		t.backoff = min(max(2*t.backoff, transferTimeout), t.LearnerTimeout)
+		t.backoffEnd = time.Now().Add(t.backoff)
+		return nil
+	}
+}
+
+func (t *task) resizeShard(ctx context.Context) error {
+	status, elapsed := t.leader.GetStatus(), time.Since(t.measuredAt)
+	t.startMeasurement()
+	kind := status.Descriptor.Kind
+	if kind == shard.Control || status.IsFrozen {
+		return nil
+	}
+	counted := t.censuses.getCensus(t.mirror)
+	rowCount := t.resizer.correctRowCount(status.Counters.Rows, t.leader.HasMoreRows)
+	planned := t.resizer.planResize(measurement{
+		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed,
+		hasSpareHost: counted.busyCounts[kind] < counted.hostCount, shardCount: counted.shardCounts[kind], hostCount: counted.hostCount,
+	})
+	var err error
+	if planned.splitsAtMedian {
+		planned.splitKey, err = t.leader.FindMedianKey()
+	}
+	switch {
+	case err != nil:
+	case planned.splitKey != "":
+		err = t.leader.Split(ctx, planned.splitKey)
+	case planned.mergesLeft:
+		err = t.leader.MergeLeft(ctx)
+	}
+	if errors.Is(err, core.ErrPrecondition) {
+		return nil // the shard changed after it was measured, or still holds recorded results
+	}
+	return err
+}

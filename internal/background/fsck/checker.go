@@ -1,0 +1,138 @@
+// Package fsck audits a running cluster. It follows every pointer of the protocol in both
+// directions (link and ref, ref and entry, entry and blob), page by page, so its memory does not
+// grow with the data.
+//
+// Its only write is the one that a failed read also makes: it marks a damaged blob as corrupt, which
+// causes its repair.
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// Config holds the dependencies of a Checker.
+type Config struct {
+	Router  *shard.Router
+	Blobs   *blob.Store
+	Members core.Membership
+}
+
+// Checker runs audits, and answers those that other nodes run.
+type Checker struct {
+	config    Config
+	namespace namespace.Client
+	index     *index.Client
+	group     *core.Group
+}
+
+var errShardUnavailable = fmt.Errorf("%w: a shard did not answer", core.ErrUnavailable)
+
+// New returns a Checker and registers its handlers.
+func New(config Config) *Checker {
+	c := &Checker{config: config, namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router), group: core.NewGroup()}
+	auditMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveAudit))
+	presenceMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.servePresence))
+	return c
+}
+
+// Close ends the audits of this node's disk. When it returns, the Checker no longer uses Config.Blobs.
+func (c *Checker) Close() { c.group.Close() }
+
+// Run audits the cluster. With verifyBytes, every node also rereads and hashes all its blobs. It
+// fails if a shard is unavailable.
+func (c *Checker) Run(ctx context.Context, verifyBytes bool) (*Report, error) {
+	a := &audit{Checker: c, report: &Report{Problems: map[string]Finding{}}, verifyBytes: verifyBytes}
+	for _, check := range []func(context.Context) error{a.checkNodes, a.checkLinks, a.checkEntries, a.checkBacklog} {
+		if err := check(ctx); err != nil {
+			return nil, fmt.Errorf("fsck: %w", err)
+		}
+	}
+	a.report.Converged = len(a.report.Problems) == 0
+	return a.report, nil
+}
+
+// audit is one run.
+type audit struct {
+	*Checker
+	report      *Report
+	verifyBytes bool
+	// isReachable has the nodes that answered in checkNodes.
+	isReachable map[core.NodeID]bool
+}
+
+func (a *audit) checkLinks(ctx context.Context) error {
+	for records, err := range a.namespace.ScanLinks(ctx) {
+		if err != nil {
+			return err
+		}
+		var refs []index.Ref
+		for _, record := range records {
+			a.report.LinkCount++
+			if file := &record.Value; file.Size > 0 {
+				a.report.LogicalBytes += file.Size
+				refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(record.Key)})
+			}
+		}
+		missing, err := a.index.FindMissingRefs(ctx, refs)
+		if err != nil {
+			return err
+		}
+		// A link that was deleted since the scan is not dangling.
+		dangling, err := a.selectRefs(ctx, missing, fence.Present)
+		if err != nil {
+			return err
+		}
+		for _, ref := range dangling {
+			a.report.recordProblem(DanglingLinks, 1, "path %q, SHA-256 %s", ref.Path, ref.Fingerprint)
+		}
+	}
+	return nil
+}
+
+// selectRefs returns the refs that are, or are not, named by their links.
+func (a *audit) selectRefs(ctx context.Context, refs []index.Ref, selected fence.Outcome) ([]index.Ref, error) {
+	return selectByOutcome(refs, namespace.RefResolver.Inspect(ctx, a.config.Router, index.ListRefItems(refs)), selected)
+}
+
+func selectByOutcome[Value any](values []Value, outcomes []fence.Outcome, selected fence.Outcome) ([]Value, error) {
+	if slices.Contains(outcomes, fence.Unknown) {
+		return nil, errShardUnavailable
+	}
+	return fence.Select(values, outcomes, selected), nil
+}
+
+func (a *audit) checkBacklog(ctx context.Context) error {
+	for refs, err := range a.index.ScanRefs(ctx, true) {
+		if err != nil {
+			return err
+		}
+		a.report.recordProblem(PendingRefs, int64(len(refs)), "path %q", refs[0].Path)
+	}
+	for releases, err := range shard.ScanOutbox[core.Fingerprint](ctx, a.config.Router, shard.Namespace) {
+		if err != nil {
+			return err
+		}
+		a.report.recordProblem(OutboxRows, int64(len(releases)), "release for path %q", releases[0].Key)
+	}
+	for deletions, err := range shard.ScanOutbox[core.NodeID](ctx, a.config.Router, shard.Index) {
+		if err != nil {
+			return err
+		}
+		for _, deletion := range deletions {
+			// A dead node is outside the cluster until it returns, and then gets its deletions.
+			if member, _ := a.config.Members.GetMember(deletion.Value); member.Liveness != core.Dead {
+				a.report.recordProblem(OutboxRows, 1, "deletion of blob %x on node %s", deletion.ID, deletion.Value)
+			}
+		}
+	}
+	return nil
+}

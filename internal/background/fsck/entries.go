@@ -1,0 +1,113 @@
+package fsck
+
+import (
+	"context"
+	"iter"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// checkEntries joins the entries with the refs, which are in the same order, and with the disks.
+func (a *audit) checkEntries(ctx context.Context) error {
+	nextPage, stop := iter.Pull2(a.index.ScanRefs(ctx, false))
+	defer stop()
+	refs := &refCursor{audit: a, nextPage: nextPage}
+	for entries, err := range a.index.ScanEntries(ctx) {
+		if err != nil {
+			return err
+		}
+		keysByNode := map[core.NodeID][]blob.Key{}
+		for _, entry := range entries {
+			for _, location := range entry.Value.Replicas {
+				keysByNode[location.Node] = append(keysByNode[location.Node], blob.Key{Fingerprint: index.DecodeKey(entry.Key), ID: location.Blob})
+			}
+		}
+		isIntact, err := a.findIntactBlobs(ctx, keysByNode)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			refCount, path, err := refs.countRefs(ctx, entry.Key)
+			if err != nil {
+				return err
+			}
+			a.checkEntry(index.DecodeKey(entry.Key), &entry.Value, refCount, path, isIntact)
+		}
+	}
+	_, _, err := refs.countRefs(ctx, "")
+	return err
+}
+
+func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool) {
+	report, members := a.report, a.config.Members
+	report.EntryCount++
+	report.DistinctBytes += entry.Size
+	if refCount != entry.RefCount {
+		report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs", fingerprint, entry.RefCount, refCount)
+	}
+	if entry.RefCount == 0 {
+		report.recordProblem(AwaitingReclaims, 1, "SHA-256 %s", fingerprint)
+		return
+	}
+	var intact []core.Location
+	for _, location := range entry.Replicas {
+		if isIntact[location.Blob] {
+			intact = append(intact, location)
+		} else if a.isReachable[location.Node] {
+			report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s", location.Blob, fingerprint, location.Node)
+		}
+	}
+	hostCount, requiredCount := len(repair.SelectDistinctHosts(members, intact)), entry.CountRequiredReplicas(repair.CountUsableHosts(members))
+	switch {
+	case hostCount == 0:
+		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
+	case hostCount < requiredCount:
+		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is on %d of %d hosts", fingerprint, hostCount, requiredCount)
+	case len(entry.Replicas) > requiredCount:
+		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d replicas, not %d", fingerprint, len(entry.Replicas), requiredCount)
+	}
+}
+
+// refCursor consumes the refs in fingerprint order, and checks each page against the namespace.
+type refCursor struct {
+	*audit
+	nextPage func() ([]index.Ref, error, bool)
+	page     []index.Ref
+}
+
+// countRefs returns the number of refs of the entry at key, and the path of one. The refs before it,
+// or all remaining ones for the empty key, have no entry.
+func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, path core.Path, _ error) {
+	for ; ; c.page = c.page[1:] {
+		if len(c.page) == 0 {
+			if err := c.loadPage(ctx); err != nil || len(c.page) == 0 {
+				return count, path, err
+			}
+		}
+		switch refKey := index.EncodeKey(c.page[0].Fingerprint); {
+		case refKey == key:
+			count, path = count+1, c.page[0].Path
+		case refKey < key || key == "":
+			c.report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", c.page[0].Fingerprint)
+		default:
+			return count, path, nil
+		}
+	}
+}
+
+func (c *refCursor) loadPage(ctx context.Context) (err error) {
+	if c.page, err, _ = c.nextPage(); err != nil {
+		return err
+	}
+	c.report.RefCount += int64(len(c.page))
+	orphaned, err := c.selectRefs(ctx, c.page, fence.Absent)
+	for _, ref := range orphaned {
+		c.report.recordProblem(OrphanedRefs, 1, "ref %s for path %q", ref.ID, ref.Path)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+const retryInterval = 2 * time.Second
+
+var (
+	errUnresolved = fmt.Errorf("%w: the index did not answer for some blobs", core.ErrUnavailable)
+	errSuspended  = fmt.Errorf("%w: reclamation is suspended", core.ErrUnavailable)
+)
+
+// VisitBlobs passes the blobs that list returns to visit, in batches, until visit fails.
+func VisitBlobs(list func(after blob.Key, limit int) ([]blob.Info, error), visit func([]blob.Info) error) error {
+	for after := (blob.Key{}); ; {
+		infos, err := list(after, batchSize)
+		if err != nil || len(infos) == 0 {
+			return err
+		}
+		after = infos[len(infos)-1].Key
+		if err := visit(infos); err != nil {
+			return err
+		}
+	}
+}
+
+// ListBlobItems returns infos as items for index.BlobResolver.
+func ListBlobItems(infos []blob.Info) []fence.Item {
+	items := make([]fence.Item, len(infos))
+	for position, info := range infos {
+		items[position] = fence.Item{Key: index.EncodeKey(info.Key.Fingerprint), ID: info.Key.ID, Epoch: info.Epoch}
+	}
+	return items
+}
+
+// resolveBlobs confirms the blobs that an entry lists, and removes those that none can come to list.
+func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
+	var confirmed, removed []blob.Key
+	var err error
+	for position, outcome := range index.BlobResolver.Resolve(ctx, s.config.Router, ListBlobItems(infos)) {
+		switch info := &infos[position]; {
+		case outcome == fence.Unknown:
+			err = errUnresolved
+		case outcome == fence.Absent:
+			removed = append(removed, info.Key)
+		case info.Pending:
+			confirmed = append(confirmed, info.Key)
+		}
+	}
+	// This check follows the call, because a forced recovery may have begun during it.
+	if len(removed) > 0 && s.config.IsReclaimSuspended() {
+		removed, err = nil, errSuspended
+	}
+	return errors.Join(err, s.config.Blobs.Confirm(confirmed), s.config.Blobs.Delete(removed))
+}
+
+// watchBlobs resolves the pending blobs and reports the corrupt ones, once in each epoch.
+func (s *Service) watchBlobs(ctx context.Context) {
+	var resolvedEpoch core.Epoch
+	var reportedCount int64
+	for core.Sleep(ctx, core.ComputeTickDelay(min(s.epochs.Interval(), time.Second))) {
+		usage, dueEpoch := s.config.Blobs.GetUsage(), s.getResolveEpoch()
+		isNewEpoch := dueEpoch != resolvedEpoch
+		if usage.CorruptCount > 0 && (isNewEpoch || usage.CorruptCount > reportedCount) {
+			s.logFailure(ctx, "report corrupt blobs", VisitBlobs(s.config.Blobs.ListCorrupt, func(infos []blob.Info) error {
+				return s.index.RequestRepairs(ctx, listFingerprints(infos))
+			}))
+		}
+		if usage.PendingCount > 0 && isNewEpoch {
+			s.logFailure(ctx, "resolve pending blobs", s.resolvePendingBlobs(ctx, dueEpoch))
+		}
+		resolvedEpoch, reportedCount = dueEpoch, usage.CorruptCount
+	}
+}
+
+// resolvePendingBlobs continues past an unavailable shard, so that it does not hold up the others.
+func (s *Service) resolvePendingBlobs(ctx context.Context, dueEpoch core.Epoch) error {
+	var lastErr error
+	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
+		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Epoch >= dueEpoch })); err != nil {
+			lastErr = err
+		}
+		return ctx.Err()
+	})
+	return errors.Join(listErr, lastErr)
+}
+
+func listFingerprints(infos []blob.Info) []core.Fingerprint {
+	fingerprints := make([]core.Fingerprint, len(infos))
+	for position, info := range infos {
+		fingerprints[position] = info.Key.Fingerprint
+	}
+	return fingerprints
+}

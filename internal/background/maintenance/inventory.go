@@ -1,0 +1,70 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// fenceDelayEpochs lets the cluster pass the epochs of the blobs that this node sealed before its
+// start, even if its clock was ahead then. See journal/late-commits.md.
+const fenceDelayEpochs = 18
+
+// auditInventory compares the local blobs with the index's list for this node, in both directions,
+// after every start and then at intervals. An old disk differs in both.
+func (s *Service) auditInventory(ctx context.Context) {
+	for isDue := true; isDue; isDue = s.waitForAudit(ctx) {
+		s.retryAuditStep(ctx, s.reportMissingBlobs)
+		s.retryAuditStep(ctx, s.removeUnlistedBlobs)
+	}
+}
+
+// auditLateCommits finds the blobs that an old disk lacks although they were sealed before this
+// start, and that a delayed command listed only after the first audit. It fences such commands
+// first, so each has either applied before this audit or never applies.
+func (s *Service) auditLateCommits(ctx context.Context) {
+	if core.Sleep(ctx, fenceDelayEpochs*s.epochs.Interval()) {
+		s.retryAuditStep(ctx, func(ctx context.Context) error {
+			return s.index.FenceShards(ctx, s.getEpochBefore(pendingEpochCount+1))
+		})
+		s.retryAuditStep(ctx, s.reportMissingBlobs)
+	}
+}
+
+func (s *Service) retryAuditStep(ctx context.Context, step func(context.Context) error) {
+	for err := step(ctx); err != nil && core.Sleep(ctx, retryInterval); err = step(ctx) {
+		s.config.Logger.Debug("inventory audit failed", "error", err)
+	}
+}
+
+func (s *Service) reportMissingBlobs(ctx context.Context) error {
+	for records, err := range s.index.ListNodeBlobs(ctx, s.self) {
+		if err != nil {
+			return err
+		}
+		var missing []core.Fingerprint
+		for _, record := range records {
+			if key := (blob.Key{Fingerprint: index.DecodeKey(record.Key), ID: record.ID}); s.config.Blobs.CheckPresence(key) != nil {
+				missing = append(missing, key.Fingerprint)
+			}
+		}
+		if len(missing) > 0 {
+			s.config.Logger.Warn("listed blobs are missing from the disk", "blob_count", len(missing))
+		}
+		if err := s.index.RequestRepairs(ctx, missing); err != nil {
+			return err
+		}
+		core.Sleep(ctx, auditPause)
+	}
+	return nil
+}
+
+func (s *Service) removeUnlistedBlobs(ctx context.Context) error {
+	return VisitBlobs(s.config.Blobs.Scan, func(infos []blob.Info) error {
+		core.Sleep(ctx, auditPause)
+		return s.resolveBlobs(ctx, slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Pending }))
+	})
+}

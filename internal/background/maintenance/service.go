@@ -1,0 +1,139 @@
+// Package maintenance runs the background half of the protocol: it resolves pending refs and blobs,
+// delivers the outboxes, reclaims unreferenced content, reconciles a node's disk with the index and
+// evens out disk usage.
+//
+// Removal goes top-down (link, ref, entry, blob), and each step follows a committed log entry of
+// the shard above. A shard that is missing, slow or failing therefore never causes a removal.
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	// pendingEpochCount is the number of whole epochs that a save has before it is fenced.
+	pendingEpochCount = 1
+	batchSize         = 256
+	// auditPause separates the batches of an audit.
+	auditPause = 20 * time.Millisecond
+)
+
+// Config configures a Service.
+type Config struct {
+	Router  *shard.Router
+	Blobs   *blob.Store
+	Content *content.Service
+	Members core.Membership
+	Logger  *slog.Logger
+	// ReclaimDelay is how long content without refs stays linkable, rounded up to whole epochs.
+	ReclaimDelay time.Duration
+	// AuditInterval is the mean time between audits of the confirmed refs and blobs (24 hours).
+	AuditInterval time.Duration
+	// IsReclaimSuspended stops the removal of refs, entries and blobs while it returns true.
+	IsReclaimSuspended func() bool
+}
+
+// Service is the background work of one node.
+type Service struct {
+	config   Config
+	self     core.NodeID
+	epochs   *core.EpochClock
+	index    *index.Client
+	repairer *repair.Repairer
+	// failureCount counts the failed attempts to resolve, audit or move blobs.
+	failureCount atomic.Int64
+	// failingNodes has the core.NodeID of each node whose last deletion failed.
+	failingNodes sync.Map
+}
+
+// New returns a Service. Pass NewMachines to the shard store, then call Run.
+func New(config Config) *Service {
+	config.AuditInterval = cmp.Or(config.AuditInterval, 24*time.Hour)
+	endpoint := config.Router.Endpoint()
+	return &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
+}
+
+// NewMachines returns the namespace and index machines with the tasks of their leaders.
+func (s *Service) NewMachines() []*shard.Machine {
+	namespaceMachine, indexMachine := namespace.NewMachine(), index.NewMachine()
+	namespaceMachine.Deliver, indexMachine.Deliver = s.deliverReleases, s.deliverDeletions
+	indexMachine.Tasks = append(indexMachine.Tasks,
+		index.NewPendingRefTask(s.getResolveEpoch, s.resolvePendingRefs), index.NewReclaimTask(s.getReclaimEpoch), s.auditRefs)
+	s.repairer = repair.New(repair.Config{
+		Router: s.config.Router, Content: s.config.Content, Members: s.config.Members, Logger: s.config.Logger,
+	}, indexMachine)
+	return []*shard.Machine{namespaceMachine, indexMachine}
+}
+
+// Run maintains the local blob store until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { s.watchBlobs(ctx) })
+	loops.Go(func() { s.auditInventory(ctx) })
+	loops.Go(func() { s.auditLateCommits(ctx) })
+	loops.Go(func() { s.rebalanceBlobs(ctx) })
+	loops.Wait()
+}
+
+// RepairProgress returns the counters of the repairs that this node directs.
+func (s *Service) RepairProgress() *repair.Progress { return &s.repairer.Progress }
+
+// CountFailures returns the number of background actions that have failed since the node started.
+func (s *Service) CountFailures() int64 { return s.failureCount.Load() }
+
+// getResolveEpoch returns the epoch below which pending items are resolved.
+func (s *Service) getResolveEpoch() core.Epoch { return s.getEpochBefore(pendingEpochCount) }
+
+// getReclaimEpoch returns the epoch below which released entries are reclaimed.
+func (s *Service) getReclaimEpoch() core.Epoch {
+	switch interval := s.epochs.Interval(); {
+	case s.config.IsReclaimSuspended():
+		return 0
+	case s.config.ReclaimDelay <= 0:
+		return math.MaxUint64
+	default:
+		return s.getEpochBefore(core.Epoch((s.config.ReclaimDelay + interval - 1) / interval))
+	}
+}
+
+func (s *Service) getEpochBefore(count core.Epoch) core.Epoch {
+	return max(s.epochs.Now(), count) - count
+}
+
+// waitForAudit returns true after a random interval, which spreads a cluster's audits over time,
+// or when reclamation resumes after a forced recovery. It returns false if ctx ends.
+func (s *Service) waitForAudit(ctx context.Context) bool {
+	deadline := time.Now().Add(s.config.AuditInterval/2 + rand.N(s.config.AuditInterval))
+	for {
+		if s.config.IsReclaimSuspended() {
+			deadline = time.Now()
+		} else if !time.Now().Before(deadline) {
+			return true
+		}
+		if !core.Sleep(ctx, core.ComputeTickDelay(min(s.config.AuditInterval, time.Second))) {
+			return false
+		}
+	}
+}
+
+func (s *Service) logFailure(ctx context.Context, action string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.failureCount.Add(1)
+		s.config.Logger.Warn("background action failed", "action", action, "error", err)
+	}
+}

@@ -1,0 +1,122 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	checkInterval = 5 * time.Second
+	// A rule is scanned at most scansPerMaxAge times within its MaxAge, or once per maxScanSpacing.
+	scansPerMaxAge = 100
+	maxScanSpacing = time.Hour
+	// These pace one shard.
+	pageDelay          = 50 * time.Millisecond
+	deletesPerSecond   = 1000
+	maxParallelDeletes = 64
+)
+
+var errRulesChanged = errors.New("the retention rules changed during a scan")
+
+// NewTask returns the Task that applies the rules in mirror to the namespace shard that it leads.
+func NewTask(mirror *control.Mirror, files Volume) shard.Task {
+	return func(ctx context.Context, leader *shard.Leader) {
+		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
+			return
+		}
+		t := &task{mirror: mirror, files: files, leader: leader, limiter: rate.NewLimiter(deletesPerSecond, maxParallelDeletes)}
+		for core.Sleep(ctx, core.ComputeTickDelay(checkInterval)) {
+			if err := t.applyDueRules(ctx); !errors.Is(err, errRulesChanged) {
+				leader.LogFailure(ctx, "apply retention rules", err)
+			}
+		}
+	}
+}
+
+type task struct {
+	mirror  *control.Mirror
+	files   Volume
+	leader  *shard.Leader
+	limiter *rate.Limiter
+
+	// dueTimes holds the time of the next scan for each of rules, while the shard ends at end.
+	dueTimes []core.Timestamp
+	rules    Rules
+	end      shard.Key
+}
+
+func (t *task) applyDueRules(ctx context.Context) error {
+	descriptor := t.leader.GetStatus().Descriptor
+	if rules := t.mirror.ListRules(); !slices.Equal(rules, t.rules) || descriptor.End != t.end {
+		t.rules, t.end, t.dueTimes = rules, descriptor.End, make([]core.Timestamp, len(rules))
+	}
+	for index, rule := range t.rules {
+		now, err := t.leader.ReadQuorumTime(ctx)
+		if err == nil && now >= t.dueTimes[index] {
+			t.dueTimes[index], err = t.applyRule(ctx, &descriptor, rule, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyRule deletes the files that have expired by now, and returns when the next scan is due. A
+// listing excludes its starting point, so the path at a shard boundary belongs to the left shard.
+func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule control.RetentionRule, now core.Timestamp) (core.Timestamp, error) {
+	due := ComputeExpiry(rule, &core.File{Modified: now})
+	for files, err := range t.rules.ScanFiles(ctx, t.files, rule, core.Path(descriptor.Start), core.Path(descriptor.End)) {
+		var expired []core.File
+		for _, file := range files {
+			if expiry := ComputeExpiry(rule, &file); expiry <= now {
+				expired = append(expired, file)
+			} else {
+				due = min(due, expiry)
+			}
+		}
+		if len(expired) > 0 {
+			err = t.deleteFiles(ctx, expired)
+		}
+		if err != nil || !core.Sleep(ctx, pageDelay) {
+			return 0, err
+		}
+	}
+	return max(due, core.NewTimestamp(now.Time().Add(min(rule.MaxAge/scansPerMaxAge, maxScanSpacing)))), nil
+}
+
+// deleteFiles first confirms the rules with the control shard, so that a node with a stale mirror
+// cannot apply a rule that was removed.
+func (t *task) deleteFiles(ctx context.Context, files []core.File) error {
+	if err := t.mirror.Refresh(ctx); err != nil {
+		return err
+	}
+	if !slices.Equal(t.mirror.ListRules(), t.rules) {
+		return errRulesChanged
+	}
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(maxParallelDeletes)
+	for _, file := range files {
+		deletes.Go(func() error {
+			err := t.limiter.Wait(ctx)
+			if err == nil {
+				err = t.files.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
+			}
+			if errors.Is(err, core.ErrPrecondition) {
+				return nil // the path was overwritten or deleted
+			}
+			return err
+		})
+	}
+	return deletes.Wait()
+}

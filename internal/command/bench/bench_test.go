@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
+)
+
+// faultyStore replaces the body of each save with the result of alter. It drops a nil body.
+type faultyStore struct {
+	Store
+	alter func(*io.SectionReader) *io.SectionReader
+}
+
+func (s faultyStore) putFile(ctx context.Context, path string, body *io.SectionReader) error {
+	if body = s.alter(body); body == nil {
+		return nil
+	}
+	return s.Store.putFile(ctx, path, body)
+}
+
+func TestWorkloads(t *testing.T) {
+	cluster, urls := nativetest.Start(t)
+	remote, err := client.New(client.Config{Endpoints: urls, Token: cluster.RootToken.FormatBearer()})
+	require.NoError(t, err)
+	defer remote.Close()
+	store := NewNativeStore(remote, "bench")
+	for _, workload := range Workloads {
+		parameters := Parameters{Clients: 4, Count: 20, Size: 1000, Rate: 20, Duration: 200 * time.Millisecond}
+		if workload.Name == "storm" {
+			parameters.Size = 2 << 20
+		}
+		report, err := Run(t.Context(), store, workload.Name, parameters)
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Rows)
+		require.Equal(t, workload.Name == "storm", report.UploadCount > 0)
+		for _, row := range report.Rows {
+			require.Zero(t, row.FailureCount, row.FirstFailure)
+		}
+	}
+	remaining, err := store.listPage(t.Context(), "", "")
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+
+	for fault, alter := range map[string]func(*io.SectionReader) *io.SectionReader{
+		"small-new: lost":      func(*io.SectionReader) *io.SectionReader { return nil },
+		"list: lost":           func(*io.SectionReader) *io.SectionReader { return nil },
+		"small-new: truncated": func(body *io.SectionReader) *io.SectionReader { return io.NewSectionReader(body, 0, 99) },
+		"read: other bytes":    func(*io.SectionReader) *io.SectionReader { return newGenerator().openContent(file{size: 100}) },
+	} {
+		workload, _, _ := strings.Cut(fault, ":")
+		_, err := Run(t.Context(), faultyStore{store, alter}, workload, Parameters{Count: 2, Size: 100})
+		require.ErrorIs(t, err, ErrWrongAnswer, fault)
+	}
+}
+
+func TestContentIsIndependentOfReadSize(t *testing.T) {
+	g, f := newGenerator(), file{contentID: 1, size: 100}
+	require.NoError(t, g.verifyContent(f, iotest.OneByteReader(g.openContent(f))))
+}
+
+func TestOpenLoopCountsQueueingAndFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r run
+		operations := generateOperations(10, func(index int) operation {
+			return operation{offset: time.Duration(index) * time.Second, action: func(context.Context, *run, file) error {
+				if time.Sleep(2 * time.Second); index == 9 {
+					return errors.New("refused")
+				}
+				return nil
+			}}
+		})
+		require.NoError(t, r.runPhase(t.Context(), 1, operations, true))
+		require.Equal(t, Latency(6*time.Second), r.report.Rows[0].P50, "the fifth request is scheduled at 4 s and ends at 10 s")
+		require.Equal(t, infiniteLatency, r.report.Rows[0].P99)
+	})
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+)
+
+func newTokenCommand() *cli.Command {
+	return &cli.Command{Name: "token", Usage: "create, list and revoke tokens", Commands: append([]*cli.Command{
+		{
+			Name: "create", Usage: "create a token and print it as ID.SECRET, which is also its S3 key pair", ArgsUsage: "NAME",
+			Before: requireArguments, Action: createToken,
+			DisableSliceFlagSeparator: true, // a prefix may contain a comma
+			Flags: []cli.Flag{
+				&cli.StringFlag{Name: "grants", Value: "read,write", Usage: "comma-separated `GRANTS` from " + auth.AllGrants.String()},
+				&cli.StringSliceFlag{Name: "prefix", Usage: "limit the token to the paths that start with a `PREFIX`"},
+				&cli.StringFlag{Name: "expires-in", DefaultText: "never", Usage: "lifetime as a `DURATION` such as 12h or 90d"},
+				newJSONFlag(),
+			},
+		},
+		newListingCommand("list the tokens", "/v1/tokens", printTokens),
+		{
+			Name: "revoke", Usage: "revoke a token", ArgsUsage: "ID", Before: requireArguments,
+			Action: func(ctx context.Context, command *cli.Command) error {
+				id, _ := auth.SplitBearer(command.Args().First()) // keeps a pasted secret out of the URL
+				return callAPI(ctx, command, http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, nil)
+			},
+		},
+	}, newPeerTokenCommands()...)}
+}
+
+func createToken(ctx context.Context, command *cli.Command) error {
+	if command.IsSet("expires-in") && command.String("expires-in") == "" { // An unset shell variable must not remove the expiry.
+		return errors.New("--expires-in is empty; omit it for a token that never expires")
+	}
+	request := schema.TokenRequest{
+		Name: command.Args().First(), Grants: strings.Split(command.String("grants"), ","),
+		Prefixes: command.StringSlice("prefix"), ExpiresIn: command.String("expires-in"),
+	}
+	return printResponse(ctx, command, http.MethodPost, "/v1/tokens", request, new(schema.Token), func(w io.Writer, token *schema.Token) {
+		fmt.Fprintln(w, token.Bearer)
+	})
+}
+
+func printTokens(w io.Writer, list *schema.TokenList) {
+	fmt.Fprintln(w, "ID\tNAME\tGRANTS\tEXPIRES\tPREFIXES")
+	for _, token := range list.Tokens {
+		expires, prefixes := "never", "all paths"
+		if !token.Expires.IsZero() {
+			expires = token.Expires.Format(time.RFC3339)
+		}
+		if len(token.Prefixes) > 0 {
+			prefixes = strings.Trim(fmt.Sprintf("%q", token.Prefixes), "[]")
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, strings.Join(token.Grants, ","), expires, prefixes)
+	}
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/internal/command/bench"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func newBenchCommand() *cli.Command {
+	lines := []string{"Workloads, whose defaults the options override:"}
+	for _, workload := range bench.Workloads {
+		lines = append(lines, fmt.Sprintf("  %-16s %s", workload.Name, workload.Description))
+	}
+	return &cli.Command{
+		Name: "bench", Usage: "measure a cluster or any S3 store, checking every answer", ArgsUsage: "WORKLOAD...",
+		Description: strings.Join(lines, "\n"),
+		Flags: []cli.Flag{
+			&cli.BoolFlag{Name: "s3", Usage: "use S3, with $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION"},
+			&cli.StringFlag{Name: "bucket", Value: "bench", Usage: "save under the bucket or directory `NAME`"},
+			&cli.IntFlag{Name: "clients", Usage: "concurrent clients of a closed loop, or agents of a storm", HideDefault: true, Validator: requirePositive[int]},
+			&cli.IntFlag{Name: "count", Usage: "requests of a closed loop, or paths to list", HideDefault: true, Validator: requirePositive[int]},
+			&cli.StringFlag{Name: "size", Value: "0", Usage: "file `SIZE`, such as 16KiB; the largest size of mixed", HideDefault: true},
+			&cli.DurationFlag{Name: "duration", Usage: "length of an open loop", HideDefault: true, Validator: requirePositive[time.Duration]},
+			&cli.FloatFlag{Name: "rate", Usage: "mean saves per second of an open loop", HideDefault: true, Validator: requirePositive[float64]},
+			&cli.StringFlag{Name: "bulk-rate", Value: "0", Usage: "add `SIZE` per second of new 32 MiB files to mixed or peak", HideDefault: true},
+			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "seed of the operations, sizes and schedule"},
+			&cli.BoolFlag{Name: "keep", Usage: "do not delete the saved files"},
+			newJSONFlag(),
+		},
+		Before: requireArguments, Action: runBench,
+	}
+}
+
+func requirePositive[Number int | float64 | time.Duration](value Number) error {
+	if value > 0 {
+		return nil
+	}
+	return fmt.Errorf("%v is not positive", value)
+}
+
+func parseSizeFlag(command *cli.Command, name string) (int64, error) {
+	size, err := humanize.ParseBytes(command.String(name))
+	if err != nil || size > uint64(core.MaxFileSize) {
+		return 0, fmt.Errorf("--%s %q is not a size of at most %s", name, command.String(name), formatSize(core.MaxFileSize))
+	}
+	return int64(size), nil
+}
+
+func runBench(ctx context.Context, command *cli.Command) error {
+	size, sizeErr := parseSizeFlag(command, "size")
+	bulkRate, rateErr := parseSizeFlag(command, "bulk-rate")
+	if err := errors.Join(sizeErr, rateErr); err != nil {
+		return err
+	}
+	parameters := bench.Parameters{
+		Clients: command.Int("clients"), Count: command.Int("count"), Size: size, Duration: command.Duration("duration"),
+		Rate: command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"), KeepsFiles: command.Bool("keep"),
+	}
+	growDescriptorTable()
+	store, err := openBenchStore(ctx, command)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, name := range command.Args().Slice() {
+		report, err := bench.Run(ctx, store, name, parameters)
+		if err == nil && command.Bool("json") {
+			err = json.NewEncoder(command.Root().Writer).Encode(report)
+		} else if err == nil {
+			err = report.WriteText(command.Root().Writer)
+		}
+		if err != nil {
+			return err
+		}
+		for _, row := range report.Rows {
+			if row.FailureCount > 0 {
+				failures = append(failures, fmt.Errorf("%s: %d %s requests failed, the first with: %s", name, row.FailureCount, row.Class, row.FirstFailure))
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func openBenchStore(ctx context.Context, command *cli.Command) (bench.Store, error) {
+	if !command.Bool("s3") {
+		remote, err := connectClient(ctx, command)
+		return bench.NewNativeStore(remote, command.String("bucket")), err
+	}
+	connection, err := readEndpointConfig(command)
+	if err != nil {
+		return nil, err
+	}
+	config := bench.S3Config{
+		Endpoints: connection.Endpoints, TLS: connection.TLS, Bucket: command.String("bucket"), Region: cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"),
+		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+	}
+	if config.AccessKey == "" || config.SecretKey == "" {
+		return nil, errors.New("--s3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return bench.NewS3Store(ctx, config)
+}

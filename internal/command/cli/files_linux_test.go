@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
+)
+
+// runLine runs a command line with "input" as standard input, and returns standard output.
+func runLine(t *testing.T, line string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.Reader, root.Writer, root.ErrWriter = strings.NewReader("input"), &output, t.Output()
+	err := root.Run(t.Context(), strings.Split("dedupvol "+line, " "))
+	return output.String(), err
+}
+
+func requireSuccess(t *testing.T, line string) string {
+	t.Helper()
+	output, err := runLine(t, line)
+	require.NoError(t, err, line)
+	return output
+}
+
+func requireFailure(t *testing.T, line, message string) {
+	t.Helper()
+	_, err := runLine(t, line)
+	require.ErrorContains(t, err, message, line)
+}
+
+func requireEntryCount(t *testing.T, directory string, expected int) {
+	t.Helper()
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, expected)
+}
+
+func TestFileCommands(t *testing.T) {
+	cluster, urls := nativetest.Start(t)
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("token", []byte(cluster.RootToken.FormatBearer()+"\r\n"), 0o600))
+	t.Setenv("DEDUPVOL_TOKEN_FILE", "token")
+	t.Setenv("DEDUPVOL_ENDPOINTS", strings.Join(urls, ", "))
+
+	t.Run("tree", func(t *testing.T) {
+		tree := fstest.MapFS{
+			"empty": {}, "bin/tool": {Data: []byte("#!"), Mode: 0o755}, "large": {Data: make([]byte, 2<<20)},
+			"link": {Data: []byte("bin/tool"), Mode: os.ModeSymlink},
+		}
+		require.NoError(t, os.CopyFS("source", tree))
+		for _, line := range []string{"put -r source a", "put - ab", "put - a", "cp -r a b", "rm -r a", "get -r b target"} {
+			requireSuccess(t, line)
+		}
+		describeFile := func(name string) string {
+			info, err := os.Lstat(name)
+			require.NoError(t, err)
+			data, err := os.ReadFile(name)
+			require.NoError(t, err)
+			return info.Mode().String() + string(data)
+		}
+		for name := range tree {
+			require.Equal(t, describeFile("source/"+name), describeFile("target/"+name))
+		}
+		require.Regexp(t, `^\S+ +5  ab\n$`, requireSuccess(t, "ls -r a"))
+		require.Equal(t, "input", requireSuccess(t, "get ab -"))
+		requireFailure(t, "put --if-absent - ab", "precondition")
+		requireFailure(t, "cp -r b b/c", "inside the source")
+		requireFailure(t, "rm b", "use -r")
+		requireFailure(t, "rm -r a", "not found")
+		requireFailure(t, "rm -r ", "PATH")
+	})
+
+	t.Run("control characters", func(t *testing.T) {
+		requireSuccess(t, "put - c\x1b[2J")
+		require.Contains(t, requireSuccess(t, "ls c"), `"c\x1b[2J"`)
+		require.NotContains(t, requireSuccess(t, "stat c\x1b[2J"), "\x1b")
+	})
+
+	t.Run("confinement", func(t *testing.T) {
+		require.NoError(t, os.CopyFS(".", fstest.MapFS{"outside": {Mode: os.ModeDir}, "inside/link": {Data: []byte("../outside"), Mode: os.ModeSymlink}}))
+		requireSuccess(t, "put - dots/../outside/file")
+		requireSuccess(t, "put - linked/link/file")
+		requireFailure(t, "get -r dots inside", "not a valid name")
+		requireFailure(t, "get -r linked inside", "link")
+		requireEntryCount(t, "outside", 0)
+	})
+}
+
+func TestGetReadsMoreSmallFilesAtOnceThanLargeOnes(t *testing.T) {
+	t.Setenv(tokenVariable, "test")
+	for size, expected := range map[int]int{1 << 20: 64, 1<<20 + 1: 16} {
+		var files []string
+		for index := range 100 {
+			files = append(files, fmt.Sprintf(`{"path": "tree/%03d", "size": %d}`, index, size))
+		}
+		var requestedPaths sync.Map
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.URL.Path, "/tree/") {
+				requestedPaths.Store(r.URL.Path, nil)
+				<-r.Context().Done()
+			}
+			fmt.Fprintf(w, `{"files": [%s]}`, strings.Join(files, ","))
+		}))
+		t.Cleanup(server.Close)
+		countPaths := func() (count int) {
+			for range requestedPaths.Range {
+				count++
+			}
+			return count
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		arguments, result := []string{"dedupvol", "--endpoints", server.URL, "get", "-r", "tree", t.TempDir()}, make(chan error, 1)
+		go func() { result <- newRootCommand().Run(ctx, arguments) }()
+		require.Eventually(t, func() bool { return countPaths() >= expected }, time.Minute, 50*time.Millisecond)
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		require.Equal(t, expected, countPaths())
+	}
+}
+
+func TestFailedGetKeepsExistingFile(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Checksum-Sha256", strings.Repeat("1", 64))
+		_, _ = w.Write([]byte("corrupt"))
+	}))
+	defer server.Close()
+	t.Chdir(t.TempDir())
+	t.Setenv(tokenVariable, "test")
+	require.NoError(t, os.WriteFile("file", []byte("old"), 0o600))
+	requireFailure(t, "--endpoints "+server.URL+" get file .", "hash mismatch")
+	data, err := os.ReadFile("file")
+	require.NoError(t, err)
+	require.Equal(t, "old", string(data))
+	requireEntryCount(t, ".", 1)
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/server"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+)
+
+const (
+	secretVariable     = "DEDUPVOL_SECRET"
+	defaultPeerAddress = "127.0.0.1:7401"
+)
+
+func newServerCommands() []*cli.Command {
+	return []*cli.Command{newServeCommand(server.Run), newInitCommand(), newClusterCommand()}
+}
+
+func newServeCommand(run func(context.Context, server.Config) error) *cli.Command {
+	var config server.Config
+	n := &config.Node
+	hostname, _ := os.Hostname() // an empty --host is refused below
+	return &cli.Command{
+		Name: "serve", Usage: "run one node",
+		Description: "A flag overrides its environment variable, which overrides the key of the same name in --config.",
+		Flags: []cli.Flag{
+			newStringSetting("config", "", nil, "YAML `FILE` with flag names as keys"),
+			newStringSetting("data", "", &n.Directory, "data `DIR`, created if missing (required)"),
+			newSecretFileFlag(),
+			newStringSetting("listen", "127.0.0.1:7400", &config.ListenAddress, "`HOST:PORT` for clients"),
+			newStringSetting("peer-listen", defaultPeerAddress, &config.PeerAddress, "`HOST:PORT` for other nodes"),
+			newStringSetting("advertise", "", &n.Address, "`HOST:PORT` at which other nodes reach --peer-listen"),
+			newStringSetting("advertise-url", "", &n.Endpoint, "`URL` at which clients reach --listen"),
+			&cli.StringSliceFlag{Name: "join", Sources: newVariableSource("join"), Usage: "peer `ADDRESSES` of some members, separated by commas"},
+			newStringSetting("host", hostname, &n.Host, "failure domain `NAME`; two replicas never share one"),
+			newStringSetting("zone", "", &n.Zone, "zone `NAME`; replicas span zones"),
+			newStringSetting("tls-cert", "", &config.CertificateFile, "PEM certificate chain `FILE` for clients, reloaded when it changes"),
+			newStringSetting("tls-key", "", &config.KeyFile, "PEM private key `FILE`"),
+			&cli.BoolFlag{Name: "allow-plain-http", Sources: newVariableSource("allow-plain-http"), Destination: &config.AllowsPlainHTTP, Usage: "serve clients without TLS on an address other than loopback"},
+			newDurationSetting("reclaim-delay", 2*time.Minute, 0, &n.Maintenance.ReclaimDelay, "how long content without paths stays linkable"),
+			newDurationSetting("epoch-interval", node.DefaultEpochInterval, time.Millisecond, &n.EpochInterval, "period of the logical clock that paces clean-up"),
+			newDurationSetting("dead-timeout", control.DefaultDeadTimeout, time.Second, &n.DeadTimeout, "silence after which a node's replicas are replaced"),
+			newDurationSetting("audit-interval", 24*time.Hour, time.Second, &n.Maintenance.AuditInterval, "mean time between audits of confirmed refs and blobs"),
+			newDurationSetting("shutdown-delay", 0, 0, &config.ShutdownDelay, "how long a stopping node takes requests after it fails readiness"),
+			newDurationSetting("shutdown-timeout", 30*time.Second, 0, &config.ShutdownTimeout, "how long a stopping node waits for requests in progress"),
+			newStringSetting("metadata-cache", "256MiB", nil, "`SIZE` of the metadata cache"),
+			newStringSetting("content-cache", "256MiB", nil, "`SIZE` of the cache of verified content"),
+			newStringSetting("reserve", "0", nil, "`SIZE` of the disk space that blobs leave free; 0 selects an eighth of the disk, up to 2GiB"),
+			newStringSetting("scrub-rate", "8MB", nil, "`SIZE` that the scrubber verifies per second"),
+			newCountSetting("max-connections", 16384, 1, &config.MaxConnections, "client connections; further ones wait"),
+			newCountSetting("max-requests", 2048, 1, &n.Volume.MaxRequests, "transfers in progress; further ones get 429"),
+			newCountSetting("split-rows", balance.DefaultSplitRows, 2, nil, "rows above which a shard splits"),
+			newCountSetting("split-rate", balance.DefaultSplitRate, 1, nil, "operations per second above which a shard splits"),
+			newCountSetting("large-cluster-hosts", balance.DefaultLargeClusterHosts, 5, &n.Balance.LargeClusterHosts, "hosts from which shards have 5 voters"),
+			newStringSetting("log-level", "info", nil, "`LEVEL`: debug, info, warn or error"),
+			newStringSetting("log-format", "text", nil, "`FORMAT`: text or json"),
+		},
+		Action: func(ctx context.Context, command *cli.Command) error {
+			if err := completeServerConfig(command, &config); err != nil {
+				return err
+			}
+			reduceTimerSlack()
+			growDescriptorTable()
+			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
+			return run(ctx, config)
+		},
+	}
+}
+
+// completeServerConfig reads the configuration file, and converts the flags that have no destination.
+func completeServerConfig(command *cli.Command, config *server.Config) (err error) {
+	if command.Args().Present() {
+		return fmt.Errorf("unexpected argument %q", command.Args().First())
+	}
+	if path := command.String("config"); path != "" {
+		if err := applyConfigFile(command, path); err != nil {
+			return fmt.Errorf("--config %s: %w", path, err)
+		}
+	}
+	n := &config.Node
+	if n.Directory == "" || n.Host == "" {
+		return errors.New("--data is required, and --host must not be empty")
+	}
+	n.JoinAddresses = strings.Fields(strings.Join(command.StringSlice("join"), " "))
+	n.Balance.SplitRows, n.Balance.SplitRate = int64(command.Int("split-rows")), float64(command.Int("split-rate"))
+	for name, destination := range map[string]*int64{
+		"metadata-cache": &n.Database.CacheBytes, "content-cache": &n.Content.CacheBytes,
+		"reserve": &n.Blob.ReserveBytes, "scrub-rate": &n.Blob.ScrubBytesPerSecond,
+	} {
+		size, err := humanize.ParseBytes(command.String(name))
+		// The parser drops commas, so it would read a decimal comma as a factor of ten.
+		if err != nil || size > math.MaxInt64 || strings.Contains(command.String(name), ",") {
+			return fmt.Errorf("--%s %q is not a size such as 512MiB or 1.5GB", name, command.String(name))
+		}
+		*destination = int64(size)
+	}
+	if n.Logger, err = newServerLogger(command); err != nil {
+		return err
+	}
+	config.Secret, err = readSecret(command)
+	return err
+}
+
+func newServerLogger(command *cli.Command) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(command.String("log-level"))); err != nil {
+		return nil, fmt.Errorf("--log-level %q is not debug, info, warn or error", command.String("log-level"))
+	}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: formatStringer}
+	switch strings.ToLower(command.String("log-format")) {
+	case "text":
+		return slog.New(slog.NewTextHandler(command.Root().ErrWriter, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(command.Root().ErrWriter, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %q is neither text nor json", command.String("log-format"))
+}
+
+// formatStringer keeps IDs and enumerations as text, which the JSON handler would log as numbers.
+func formatStringer(_ []string, attribute slog.Attr) slog.Attr {
+	if value, ok := attribute.Value.Any().(fmt.Stringer); ok && attribute.Value.Kind() == slog.KindAny {
+		return slog.String(attribute.Key, value.String())
+	}
+	return attribute
+}
+
+func newSecretFileFlag() cli.Flag {
+	return newStringSetting("secret-file", "", nil, "`FILE` with the cluster secret; without it, $"+secretVariable+" holds the secret")
+}
+
+// readSecret has no flag for the secret itself, because other users can read a process's arguments.
+func readSecret(command *cli.Command) (string, error) {
+	secret := os.Getenv(secretVariable)
+	if path := command.String("secret-file"); path != "" {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return "", fmt.Errorf("--secret-file: %w", err)
+		}
+		secret = string(data)
+	} else if secret == "" {
+		return "", fmt.Errorf("set --secret-file or %s to the cluster secret; `openssl rand -hex 32` creates one", secretVariable)
+	}
+	return strings.TrimSpace(strings.TrimPrefix(secret, "\ufeff")), nil
+}

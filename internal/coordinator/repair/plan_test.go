@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+)
+
+// memberList has the member with ID n at index n-1.
+type memberList []core.Member
+
+func (m memberList) GetMember(id core.NodeID) (core.Member, bool)  { return m[id-1], true }
+func (m memberList) ListMembers() ([]core.Member, <-chan struct{}) { return m, nil }
+
+func listLocations(nodes ...core.NodeID) (locations []core.Location) {
+	for _, node := range nodes {
+		locations = append(locations, core.Location{Node: node})
+	}
+	return locations
+}
+
+func TestComputePlan(t *testing.T) {
+	members := memberList{
+		{ID: 1, Host: "1", Zone: "east"},
+		{ID: 2, Host: "2", Zone: "east"},
+		{ID: 3, Host: "3", Zone: "west"},
+		{ID: 4, Host: "4", Role: core.Draining},
+		{ID: 5, Host: "1", Zone: "east"},
+	}
+	for name, test := range map[string]struct {
+		members   memberList
+		refCount  int64
+		present   []core.Location
+		evacuated core.NodeID
+		expected  plan
+	}{
+		"complete":              {members, 99, listLocations(1, 2), 0, plan{listLocations(1, 2), 0}},
+		"widely shared":         {members, 100, listLocations(1, 2), 0, plan{listLocations(1, 2), 1}},
+		"no third host":         {members[:2], 100, listLocations(1, 2), 0, plan{listLocations(1, 2), 0}},
+		"surplus in one zone":   {members, 1, listLocations(1, 2, 3), 0, plan{listLocations(1, 3), 0}},
+		"draining node":         {members, 1, listLocations(4, 2), 0, plan{listLocations(2), 1}},
+		"evacuated node":        {members, 1, listLocations(1, 2), 1, plan{listLocations(2), 1}},
+		"no node to move to":    {members[:2], 1, listLocations(1, 2), 1, plan{listLocations(1, 2), 0}},
+		"two nodes on one host": {members, 1, listLocations(1, 5), 0, plan{listLocations(1), 1}},
+	} {
+		present := SelectDistinctHosts(test.members, test.present)
+		require.Equal(t, test.expected, computePlan(test.members, &index.Entry{RefCount: test.refCount}, present, test.evacuated), name)
+	}
+}

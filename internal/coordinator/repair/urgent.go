@@ -1,0 +1,90 @@
+package repair
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// pollTimeout bounds one query for a running repair. The caller asks again.
+const pollTimeout = time.Second
+
+// repairQuery returns the repaired content, or one without replicas while the repair runs.
+var repairQuery = shard.NewQuery[codec.Empty, core.Content](shard.Index, index.RepairQueryCode).AllowStale()
+
+// job is an on-demand repair, shared by all the saves that wait for its content.
+type job struct {
+	fingerprint core.Fingerprint
+	done        chan struct{}
+	replicas    []core.Location
+	err         error
+}
+
+// AwaitReplicas has the index leader restore two replicas of some content, and returns the listed replicas
+// once two hosts have confirmed theirs. It returns core.ErrContentMissing if no source is left.
+func AwaitReplicas(ctx context.Context, router *shard.Router, fingerprint core.Fingerprint) ([]core.Location, error) {
+	for {
+		repaired, err := repairQuery.Call(ctx, router, shard.Header{Key: index.EncodeKey(fingerprint)}, &codec.Empty{})
+		if err != nil || len(repaired.Replicas) > 0 {
+			return repaired.Replicas, err
+		}
+	}
+}
+
+func (r *Repairer) serveRepair(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	fingerprint := index.DecodeKey(key)
+	r.mu.Lock()
+	shared, isRunning := r.jobs[fingerprint]
+	if !isRunning {
+		shared = &job{fingerprint: fingerprint, done: make(chan struct{})}
+		r.jobs[fingerprint] = shared
+	}
+	r.mu.Unlock()
+	if !isRunning {
+		select {
+		case r.urgentJobs <- shared:
+		case <-ctx.Done():
+			r.finishJob(shared)
+		}
+	}
+	select {
+	case <-shared.done:
+		return core.Content{Replicas: shared.replicas}, shared.err
+	case <-ctx.Done():
+		return core.Content{}, nil
+	}
+}
+
+// runUrgentJobs is the task that runs the jobs of serveRepair.
+func (r *Repairer) runUrgentJobs(ctx context.Context, _ *shard.Leader) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for {
+		select {
+		case started := <-r.urgentJobs:
+			running.Go(func() {
+				defer r.finishJob(started)
+				// A job that loses its task ends without a result, and the next query starts it again.
+				if replicas, err := r.repairContent(ctx, goal{fingerprint: started.fingerprint, isUrgent: true}); ctx.Err() == nil {
+					started.replicas, started.err = replicas, err
+				}
+			})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Repairer) finishJob(finished *job) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.jobs, finished.fingerprint)
+	close(finished.done)
+}

@@ -1,0 +1,117 @@
+package volume
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+)
+
+// An alias records that a list of part fingerprints concatenates to some fingerprint. It is an
+// empty, expiring file, written only after the concatenation was hashed. It keeps no content stored.
+const (
+	aliasPrefix      = core.HiddenPrefix + "alias/"
+	aliasMetadataKey = "sha256"
+	aliasLifetime    = 7 * 24 * time.Hour
+)
+
+// Concatenate saves the bytes of parts as one file.
+func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.File) (SaveResult, error) {
+	if len(parts) == 1 {
+		return v.Link(ctx, LinkRequest{Target: target, Fingerprint: parts[0].Fingerprint, Size: parts[0].Size})
+	}
+	if err := v.validateTarget(&target); err != nil {
+		return SaveResult{}, err
+	}
+	listHash, size := sha256.New(), int64(0)
+	listHash.Write([]byte(aliasPrefix))
+	for _, part := range parts {
+		listHash.Write(part.Fingerprint[:])
+		size += part.Size
+	}
+	claim := index.Claim{Fingerprint: core.Fingerprint(listHash.Sum(nil)), Claimant: string(target.Path), HasBody: true}
+	aliasPath := aliasPrefix + core.Path(claim.Fingerprint.String())
+	if result, err := v.linkAlias(ctx, target, aliasPath, size); !errors.Is(err, core.ErrContentMissing) {
+		return result, err
+	}
+
+	if _, err := v.index.FindOrClaim(ctx, claim); err != nil {
+		return SaveResult{}, err
+	}
+	// No entry ever ends this claim. The waiters that it passes to find the alias.
+	defer v.index.AbandonClaim(ctx, claim.Fingerprint, claim.Claimant, size)
+	if result, err := v.linkAlias(ctx, target, aliasPath, size); !errors.Is(err, core.ErrContentMissing) {
+		return result, err
+	}
+	body := &partsReader{parts: parts, open: func(part core.File) (io.ReadCloser, error) {
+		return v.openContent(ctx, part.Fingerprint, Range{Length: part.Size})
+	}}
+	defer body.closePart()
+	result, err := v.uploadClaimed(ctx, &PutRequest{Target: target, Body: body, Size: size}, claim)
+	if err == nil {
+		v.recordAlias(ctx, aliasPath, result.File.Fingerprint)
+	}
+	return result, err
+}
+
+// linkAlias returns core.ErrContentMissing if the alias or its content does not exist.
+func (v *Volume) linkAlias(ctx context.Context, target Target, aliasPath core.Path, size int64) (SaveResult, error) {
+	alias, err := v.namespace.Stat(ctx, aliasPath)
+	if errors.Is(err, core.ErrNotFound) {
+		err = core.ErrContentMissing
+	}
+	if err != nil {
+		return SaveResult{}, err
+	}
+	fingerprint, err := core.ParseFingerprint(alias.Attributes.Metadata[aliasMetadataKey])
+	if err != nil {
+		return SaveResult{}, err
+	}
+	return v.Link(ctx, LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, CanUpload: true})
+}
+
+// recordAlias may fail, which costs the next identical concatenation a read of its parts.
+func (v *Volume) recordAlias(ctx context.Context, aliasPath core.Path, fingerprint core.Fingerprint) {
+	attributes := core.Attributes{
+		Metadata: map[string]string{aliasMetadataKey: fingerprint.String()},
+		Expires:  core.NewTimestamp(v.config.Clock().Add(aliasLifetime)),
+	}
+	_, _ = v.Link(ctx, LinkRequest{Target: Target{Path: aliasPath, Attributes: attributes}, Fingerprint: core.EmptyFingerprint})
+}
+
+// partsReader reads parts in order, with one open at a time.
+type partsReader struct {
+	parts   []core.File
+	open    func(core.File) (io.ReadCloser, error)
+	current io.ReadCloser
+}
+
+func (p *partsReader) Read(buffer []byte) (count int, err error) {
+	for count == 0 && err == nil && len(buffer) > 0 {
+		if p.current == nil {
+			if len(p.parts) == 0 {
+				return 0, io.EOF
+			}
+			if p.current, err = p.open(p.parts[0]); err != nil {
+				return 0, err
+			}
+			p.parts = p.parts[1:]
+		}
+		if count, err = p.current.Read(buffer); errors.Is(err, io.EOF) {
+			p.closePart()
+			err = nil
+		}
+	}
+	return count, err
+}
+
+func (p *partsReader) closePart() {
+	if p.current != nil {
+		_ = p.current.Close() // every byte read was verified
+		p.current = nil
+	}
+}

@@ -1,0 +1,155 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// Endpoint is one node's attachment to its peers. It implements Handler.
+type Endpoint struct {
+	self      core.NodeID
+	cluster   atomic.Uint64
+	transport Transport
+	members   core.Membership
+	epochs    *core.EpochClock
+	// handlers maps a method name to its callHandler, messageHandler or streamHandler, and a
+	// Method to its typed handler, for local calls.
+	handlers sync.Map
+}
+
+type (
+	callHandler    func(ctx context.Context, body []byte) (codec.Message, error)
+	messageHandler func(from core.NodeID, body []byte)
+	streamHandler  func(ctx context.Context, body []byte, stream *Stream) error
+)
+
+// NewEndpoint returns the endpoint of node self. It resolves node IDs to addresses in members.
+func NewEndpoint(self core.NodeID, transport Transport, members core.Membership, epochs *core.EpochClock) *Endpoint {
+	return &Endpoint{self: self, transport: transport, members: members, epochs: epochs}
+}
+
+// Self returns the ID of the local node.
+func (e *Endpoint) Self() core.NodeID { return e.self }
+
+// Epochs returns the local node's epoch clock.
+func (e *Endpoint) Epochs() *core.EpochClock { return e.epochs }
+
+// SetCluster records the cluster that the node belongs to. Until then the endpoint serves only
+// calls by address.
+func (e *Endpoint) SetCluster(id core.ClusterID) { e.cluster.Store(uint64(id)) }
+
+// Cluster returns the value given to SetCluster, or zero.
+func (e *Endpoint) Cluster() core.ClusterID { return core.ClusterID(e.cluster.Load()) }
+
+// ServeCall implements Handler.
+func (e *Endpoint) ServeCall(ctx context.Context, request []byte) []byte {
+	handler, _, body, err := acceptRequest[callHandler](e, request)
+	if err != nil {
+		return e.encodeResponse(nil, err)
+	}
+	return e.encodeResponse(handler(ctx, body))
+}
+
+// ServeMessage implements Handler.
+func (e *Endpoint) ServeMessage(message []byte) {
+	if handler, from, body, err := acceptRequest[messageHandler](e, message); err == nil {
+		handler(from, body)
+	}
+}
+
+// ServeStream implements Handler.
+func (e *Endpoint) ServeStream(ctx context.Context, frames FrameStream) {
+	_, request, err := frames.ReceiveFrame(nil)
+	if err != nil {
+		return
+	}
+	handler, _, body, err := acceptRequest[streamHandler](e, request)
+	if err == nil {
+		err = handler(ctx, body, &Stream{endpoint: e, frames: frames})
+	}
+	// If this frame is lost, the peer sees a broken stream, which is also an error.
+	_ = frames.SendFrame(frameEnd, e.encodeResponse(&codec.Empty{}, err))
+}
+
+func (e *Endpoint) registerHandler(method string, handler any) {
+	if _, exists := e.handlers.LoadOrStore(method, handler); exists {
+		panic(fmt.Sprintf("rpc: method %q is registered twice", method))
+	}
+}
+
+func (e *Endpoint) resolveAddress(node core.NodeID) (string, error) {
+	member, ok := e.members.GetMember(node)
+	if !ok {
+		return "", fmt.Errorf("%w: node %s has no known address", ErrNotSent, node)
+	}
+	return member.Address, nil
+}
+
+// acceptRequest checks the header of request and returns its handler, sender and body.
+func acceptRequest[H any](e *Endpoint, request []byte) (handler H, from core.NodeID, body []byte, err error) {
+	var header requestHeader
+	if body, err = header.UnmarshalMsg(request); err != nil {
+		return handler, 0, nil, fmt.Errorf("%w: request header: %w", core.ErrInvalid, err)
+	}
+	if err := e.checkHeader(&header); err != nil {
+		return handler, 0, nil, err
+	}
+	e.epochs.Observe(header.Epoch)
+	registered, _ := e.handlers.Load(header.Method)
+	handler, ok := registered.(H)
+	if !ok {
+		return handler, 0, nil, fmt.Errorf("%w: node %s does not serve method %q", core.ErrUnavailable, e.self, header.Method)
+	}
+	return handler, header.From, body, nil
+}
+
+func (e *Endpoint) checkHeader(header *requestHeader) error {
+	cluster := e.Cluster()
+	isJoining := header.To == 0 && (header.Cluster == 0 || cluster == 0)
+	switch {
+	case header.Version != ProtocolVersion:
+		return fmt.Errorf("%w: peer protocol version %d is not the supported version %d", core.ErrUnavailable, header.Version, ProtocolVersion)
+	case header.Cluster != cluster && !isJoining:
+		return fmt.Errorf("%w: request is for cluster %s, but node %s is in cluster %s", core.ErrUnavailable, header.Cluster, e.self, cluster)
+	case header.To != 0 && header.To != e.self:
+		return fmt.Errorf("%w: expected node %s, reached node %s", core.ErrWrongNode, header.To, e.self)
+	}
+	return nil
+}
+
+func (e *Endpoint) encodeRequest(to core.NodeID, method string, body codec.Message) []byte {
+	header := requestHeader{
+		Version: ProtocolVersion, Cluster: e.Cluster(), From: e.self, To: to, Epoch: e.epochs.Now(), Method: method,
+	}
+	return encodeFrame(&header, body)
+}
+
+func (e *Endpoint) encodeResponse(body codec.Message, err error) []byte {
+	if err != nil {
+		body = &codec.Empty{}
+	}
+	return encodeFrame(&responseHeader{Epoch: e.epochs.Now(), Failure: core.NewFailure(err)}, body)
+}
+
+func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
+	var header responseHeader
+	body, err := header.UnmarshalMsg(frame)
+	if err != nil {
+		return fmt.Errorf("decode response header: %w", err)
+	}
+	e.epochs.Observe(header.Epoch)
+	if err := header.Failure.Err(); err != nil {
+		return err
+	}
+	return codec.Decode(body, response)
+}
+
+func encodeFrame(header, body codec.Message) []byte {
+	buffer := make([]byte, 0, header.Msgsize()+body.Msgsize())
+	return codec.Append(codec.Append(buffer, header), body)
+}

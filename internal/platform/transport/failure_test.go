@@ -1,0 +1,186 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+// pipeNetwork connects a client to a server in memory, so that timeouts take only simulated time.
+type pipeNetwork struct {
+	listener             *pipeListener
+	dialCount, openCount atomic.Int64
+	// silentBelow makes the connections with a lower dial index discard what is written to them.
+	silentBelow atomic.Int64
+}
+
+type pipeListener struct {
+	connections chan net.Conn
+	ctx         context.Context
+	cancel      context.CancelFunc
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.connections:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error   { l.cancel(); return nil }
+func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{Name: "server"} }
+
+type pipeConn struct {
+	net.Conn
+	network   *pipeNetwork
+	dialIndex int64
+	closeOnce sync.Once
+}
+
+func (c *pipeConn) Write(data []byte) (int, error) {
+	if c.dialIndex < c.network.silentBelow.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *pipeConn) Close() error {
+	c.closeOnce.Do(func() { c.network.openCount.Add(-1) })
+	return c.Conn.Close()
+}
+
+func (n *pipeNetwork) dialServer(context.Context, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	index := n.dialCount.Add(1) - 1
+	n.openCount.Add(2)
+	n.listener.connections <- &pipeConn{Conn: server, network: n, dialIndex: index}
+	return &pipeConn{Conn: client, network: n, dialIndex: index}, nil
+}
+
+func (n *pipeNetwork) startServer(t *testing.T) *testServer {
+	t.Helper()
+	ctx, cancel := context.WithCancel(context.Background())
+	n.listener = &pipeListener{make(chan net.Conn), ctx, cancel}
+	return serveListener(t, n.listener)
+}
+
+func runOnPipes(t *testing.T, test func(t *testing.T, network *pipeNetwork, client *Transport, server *testServer)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		network := &pipeNetwork{}
+		test(t, network, newTransport(t, Config{Secret: testSecret, Dial: network.dialServer}), network.startServer(t))
+	})
+}
+
+func requireCallAndStream(t *testing.T, client *Transport) {
+	t.Helper()
+	_, err := client.Call(t.Context(), "server", nil)
+	require.NoError(t, err)
+	stream, err := client.OpenStream(t.Context(), "server")
+	require.NoError(t, err)
+	requireEcho(t, stream, testEchoAndReturn, []byte("data"))
+	_, _, err = stream.ReceiveFrame(nil)
+	require.ErrorIs(t, err, io.EOF)
+	require.NoError(t, stream.Close())
+	synctest.Wait()
+}
+
+func TestConnectionsAreReusedUntilIdle(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, _ *testServer) {
+		for range 10 {
+			requireCallAndStream(t, client)
+			client.Send("server", nil)
+			time.Sleep(idleTimeout / 2)
+		}
+		require.EqualValues(t, 2, network.dialCount.Load())
+		time.Sleep(idleTimeout)
+		require.Zero(t, network.openCount.Load())
+	})
+}
+
+func TestCallFailsOnlyWhenPeerIsSilent(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, _ *testServer) {
+		requireCallAndStream(t, client)
+		partitionTime := time.Now().Add(10 * idleTimeout)
+		time.AfterFunc(time.Until(partitionTime), func() { network.silentBelow.Store(network.dialCount.Load()) })
+		_, err := client.Call(t.Context(), "server", []byte("block"))
+		require.ErrorContains(t, err, errPeerSilent.Error())
+		require.NotErrorIs(t, err, rpc.ErrNotSent)
+		require.WithinRange(t, time.Now(), partitionTime, partitionTime.Add(6*time.Second))
+		requireCallAndStream(t, client)
+	})
+}
+
+func TestFirstUseAfterPeerRestartSucceeds(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, server *testServer) {
+		requireCallAndStream(t, client)
+		require.NoError(t, server.Close())
+		network.startServer(t)
+		synctest.Wait()
+		requireCallAndStream(t, client)
+	})
+}
+
+func TestAbandonedStreamLeaksNoFrameIntoTheNext(t *testing.T) {
+	client, server := startPair(t)
+	for index := range byte(200) {
+		stream, err := client.OpenStream(t.Context(), server.address)
+		require.NoError(t, err)
+		requireEcho(t, stream, testEcho, []byte{index})
+		require.NoError(t, stream.SendFrame(index%3, []byte("unread")))
+		var receiver sync.WaitGroup
+		if index%4 == 0 {
+			receiver.Go(func() { _, _, _ = stream.ReceiveFrame(nil) })
+		}
+		require.NoError(t, stream.Close())
+		receiver.Wait()
+		require.Error(t, stream.SendFrame(testEcho, nil))
+	}
+}
+
+func TestSenderFailsAndReadsReplyAfterHandlerReturns(t *testing.T) {
+	client, server := startPair(t)
+	stream, err := client.OpenStream(t.Context(), server.address)
+	require.NoError(t, err)
+	require.NoError(t, stream.SendFrame(testEchoAndReturn, []byte("reply")))
+	for sentCount := 0; stream.SendFrame(testDiscard, make([]byte, 1<<20)) == nil; sentCount++ {
+		require.Less(t, sentCount, 100)
+	}
+	_, reply, err := stream.ReceiveFrame(nil)
+	require.NoError(t, err)
+	require.Equal(t, "reply", string(reply))
+}
+
+func TestServerRefusesClientWithAnotherSecret(t *testing.T) {
+	_, server := startPair(t)
+	client := newTransport(t, Config{Secret: strings.ToUpper(testSecret)})
+	client.tlsConfig.VerifyConnection = nil
+	_, err := client.Call(t.Context(), server.address, nil)
+	require.Error(t, err)
+
+	// The certificate is public: it must be useless without the private key.
+	client.tlsConfig.Certificates[0].Certificate = server.tlsConfig.Certificates[0].Certificate
+	_, err = client.Call(t.Context(), server.address, nil)
+	require.Error(t, err)
+}
+
+func TestRefusedRequestIsNotSent(t *testing.T) {
+	client, server := startPair(t)
+	_, err := client.Call(t.Context(), server.address, make([]byte, rpc.MaxFrameSize+1))
+	require.ErrorIs(t, err, rpc.ErrNotSent)
+	require.NoError(t, client.Close())
+	_, err = client.Call(t.Context(), server.address, nil)
+	require.ErrorIs(t, err, rpc.ErrNotSent)
+}

@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+const (
+	// acceptRetryDelay follows a failed accept, which usually means too many open files.
+	acceptRetryDelay = 500 * time.Millisecond
+	maxIdleWorkers   = 128
+	// plainTextResponse answers a connection without TLS, which is usually an HTTP client's.
+	plainTextResponse = "HTTP/1.0 400 This is a peer port; use the node's --listen port\r\nContent-Length: 0\r\n\r\n"
+)
+
+type server struct {
+	*Transport
+	handler rpc.Handler
+	// tasks reaches the idle workers, whose stacks have already grown to what a handler needs.
+	tasks       chan func()
+	idleWorkers atomic.Int64
+}
+
+// Serve passes the traffic of listener to handler, and closes listener. It returns nil after Close.
+func (t *Transport) Serve(listener net.Listener, handler rpc.Handler) error {
+	defer func() { _ = listener.Close() }()
+	t.mu.Lock()
+	if t.ctx.Err() == nil {
+		t.goroutines.Add(1)
+		defer t.goroutines.Done()
+	}
+	t.mu.Unlock()
+	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
+
+	s := &server{Transport: t, handler: handler, tasks: make(chan func())}
+	for t.ctx.Err() == nil {
+		switch raw, err := listener.Accept(); {
+		case err == nil:
+			t.goroutines.Go(func() {
+				t.config.Logger.Debug("peer connection ended", "remote", raw.RemoteAddr(), "cause", s.serveConnection(raw))
+			})
+		case t.ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			t.config.Logger.Warn("cannot accept a peer connection", "error", err)
+			core.Sleep(t.ctx, acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *server) serveConnection(raw net.Conn) error {
+	conn := newConnection(s.ctx, raw, tls.Server, s.tlsConfig)
+	defer conn.close()
+	timeout := time.AfterFunc(connectTimeout, conn.close)
+	err := conn.tls.Handshake()
+	if failure, ok := errors.AsType[tls.RecordHeaderError](err); ok && failure.Conn != nil {
+		_, _ = io.WriteString(raw, plainTextResponse)
+	}
+	timeout.Stop()
+	switch protocol := conn.tls.ConnectionState().NegotiatedProtocol; {
+	case err != nil:
+		return err
+	case protocol == linkProtocol:
+		return s.serveLink(conn)
+	case protocol == streamProtocol:
+		return s.serveStreams(conn)
+	}
+	return errors.New("peer named no protocol version")
+}
+
+func (s *server) serveLink(conn *connection) error {
+	queue := newSendQueue()
+	var activeCalls atomic.Int64
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.Go(func() error { return queue.writeBatches(ctx, conn) })
+	group.Go(func() error {
+		for {
+			f, err := conn.readFrame(nil)
+			switch {
+			case err != nil:
+				return err
+			case f.frameType == frameMessage:
+				s.handler.ServeMessage(f.payload)
+				continue
+			case f.frameType != frameRequest:
+				return newFrameTypeError(f)
+			}
+			activeCalls.Add(1)
+			s.submitTask(func() {
+				queue.enqueueFrame(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)}, math.MaxInt)
+				activeCalls.Add(-1)
+			})
+		}
+	})
+	for core.Sleep(ctx, core.ComputeTickDelay(keepaliveInterval)) {
+		if activeCalls.Load() > 0 || !conn.socket.wroteLast.Load() {
+			queue.enqueueFrame(frame{frameType: frameKeepalive}, 0)
+		}
+	}
+	conn.close()
+	return group.Wait()
+}
+
+// submitTask runs task on an idle worker, or on a new one. It never blocks.
+func (s *server) submitTask(task func()) {
+	select {
+	case s.tasks <- task:
+	default:
+		s.goroutines.Go(func() { s.runWorker(task) })
+	}
+}
+
+func (s *server) runWorker(task func()) {
+	for task != nil {
+		task()
+		task = nil
+		if s.idleWorkers.Add(1) <= maxIdleWorkers {
+			select {
+			case task = <-s.tasks:
+			case <-s.ctx.Done():
+			}
+		}
+		s.idleWorkers.Add(-1)
+	}
+}
+
+// serveStreams serves the successive streams of one connection.
+func (s *server) serveStreams(conn *connection) error {
+	for {
+		// The client closes an idle connection first, unless it is unreachable.
+		timeout := time.AfterFunc(2*idleTimeout, conn.close)
+		err := readOpenFrame(conn)
+		timeout.Stop()
+		if err != nil {
+			return err
+		}
+		if err := conn.writeFrames(frame{frameType: frameOpen}); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		frames := &stream{ctx: ctx, conn: conn, onClose: cancel}
+		s.handler.ServeStream(ctx, frames)
+		_ = frames.Close()
+		if err := frames.exchangeCloseFrames(); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package content
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/transport"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// startDiskCluster returns three nodes on the real disk and on loopback TLS. The first two hold the
+// replicas of whatever the first one saves.
+func startDiskCluster(b *testing.B) (services []*Service) {
+	c := &testCluster{members: generateMembers(3), changed: make(chan struct{})}
+	c.preferSecondNode()
+	for index := range c.members {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(b, err)
+		c.members[index].Address = listener.Addr().String()
+		peers, err := transport.New(transport.Config{Secret: strings.Repeat("x", transport.MinSecretLength), Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, peers.Close()) })
+		service := startService(b, c, c.members[index].ID, peers, vfs.Default, blob.Config{FS: vfs.Default, Directory: b.TempDir()})
+		go func() { _ = peers.Serve(listener, service.endpoint) }()
+		services = append(services, service)
+	}
+	return services
+}
+
+// BenchmarkSaveAndRead saves a file, and reads it through a replica host and through another host.
+func BenchmarkSaveAndRead(b *testing.B) {
+	for _, size := range []int64{16 << 10, 32 << 20, 1 << 30} {
+		b.Run(fmt.Sprint("size=", size), func(b *testing.B) {
+			services, random := startDiskCluster(b), rand.NewChaCha8([32]byte{})
+			chunk := make([]byte, min(size, 1<<20))
+			durations := map[string]time.Duration{}
+			for b.Loop() {
+				_, _ = random.Read(chunk)
+				var chunks []io.Reader
+				for range size / int64(len(chunk)) {
+					chunks = append(chunks, bytes.NewReader(chunk))
+				}
+				start := time.Now()
+				upload, err := services[0].Stage(b.Context(), io.MultiReader(chunks...), size)
+				require.NoError(b, err)
+				content := core.Content{Fingerprint: upload.Fingerprint(), Size: size}
+				content.Replicas, _, err = upload.Seal(b.Context())
+				require.NoError(b, err)
+				upload.Close()
+				durations["save"] += time.Since(start)
+				for index, name := range []string{"local-read", "remote-read"} {
+					start = time.Now()
+					reader, err := services[2*index].Open(b.Context(), content, 0, size, nil)
+					require.NoError(b, err)
+					_, err = io.Copy(io.Discard, reader)
+					require.NoError(b, err)
+					require.NoError(b, reader.Close())
+					durations[name] += time.Since(start)
+				}
+			}
+			for name, duration := range durations {
+				b.ReportMetric(duration.Seconds()*1e3/float64(b.N), name+"-ms")
+			}
+		})
+	}
+}

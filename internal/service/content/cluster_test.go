@@ -1,0 +1,288 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
+)
+
+const (
+	testBlockSize  = 4096
+	smallSize      = 200
+	largeSize      = 40*testBlockSize + 100
+	testCacheBytes = 64 * testBlockSize
+)
+
+type testNode struct {
+	*Service
+	address   string
+	memory    *vfs.MemFS
+	readCount atomic.Int64
+	sentBytes atomic.Int64 // on the streams that it serves
+}
+
+// testCluster implements core.Membership. The node at index i has the ID i+1.
+type testCluster struct {
+	t       *testing.T
+	network *rpctest.Network
+	nodes   []*testNode
+	random  *rand.ChaCha8
+
+	mu      sync.Mutex
+	members []core.Member
+	changed chan struct{}
+}
+
+func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{t: t, network: rpctest.NewNetwork(1), random: rand.NewChaCha8([32]byte{}), changed: make(chan struct{})}
+		c.members = generateMembers(nodeCount)
+		for _, member := range c.members {
+			c.startNode(member)
+		}
+		test(t, c)
+	})
+}
+
+func runWithEachSize(t *testing.T, nodeCount int, test func(t *testing.T, c *testCluster, data []byte)) {
+	for _, size := range []int{smallSize, largeSize} {
+		t.Run(fmt.Sprintf("size=%d", size), func(t *testing.T) {
+			runWithCluster(t, nodeCount, func(t *testing.T, c *testCluster) { test(t, c, c.generateData(size)) })
+		})
+	}
+}
+
+func generateMembers(count int) (members []core.Member) {
+	for index := range count {
+		name := fmt.Sprint("host-", index)
+		members = append(members, core.Member{ID: core.NodeID(index + 1), Address: name, Host: name})
+	}
+	return members
+}
+
+func (c *testCluster) startNode(member core.Member) {
+	node := &testNode{address: member.Address, memory: vfs.NewMem()}
+	c.t.Cleanup(func() { c.network.Detach(member.Address) })
+	node.Service = startService(c.t, c, member.ID, c.network.NewTransport(member.Address), vfs.NewMem(), blob.Config{
+		FS: errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				node.readCount.Add(1)
+				time.Sleep(time.Microsecond)
+			}
+			return nil
+		})),
+		Directory: "/blobs", BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
+	})
+	c.network.Attach(member.Address, countingHandler{node.endpoint, &node.sentBytes})
+	c.nodes = append(c.nodes, node)
+}
+
+func startService(t testing.TB, members core.Membership, id core.NodeID, peers rpc.Transport, databaseFS vfs.FS, config blob.Config) *Service {
+	config.Epochs, config.Logger = core.NewEpochClock(time.Second), slog.New(slog.DiscardHandler)
+	config.OnFatal = func(err error) { t.Error(err) }
+	var err error
+	config.DB, err = database.Open(database.Config{
+		FS: databaseFS, Directory: config.Directory + "-db", Logger: config.Logger, OnFatal: config.OnFatal,
+	})
+	require.NoError(t, err)
+	store, err := blob.Open(config)
+	require.NoError(t, err)
+	service := New(Config{
+		Store: store, Endpoint: rpc.NewEndpoint(id, peers, members, config.Epochs),
+		Members: members, Logger: config.Logger, CacheBytes: testCacheBytes,
+	})
+	t.Cleanup(func() {
+		service.Close()
+		require.NoError(t, store.Close())
+		require.NoError(t, config.DB.Close())
+	})
+	return service
+}
+
+type countingHandler struct {
+	rpc.Handler
+	sentBytes *atomic.Int64
+}
+
+func (h countingHandler) ServeStream(ctx context.Context, stream rpc.FrameStream) {
+	h.Handler.ServeStream(ctx, countingStream{stream, h.sentBytes})
+}
+
+type countingStream struct {
+	rpc.FrameStream
+	sentBytes *atomic.Int64
+}
+
+func (s countingStream) SendFrame(kind byte, payload []byte) error {
+	s.sentBytes.Add(int64(len(payload)))
+	return s.FrameStream.SendFrame(kind, payload)
+}
+
+func (c *testCluster) ListMembers() ([]core.Member, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.members, c.changed
+}
+
+func (c *testCluster) GetMember(id core.NodeID) (core.Member, bool) {
+	if members, _ := c.ListMembers(); int(id) <= len(members) {
+		return members[id-1], true
+	}
+	return core.Member{}, false
+}
+
+func (c *testCluster) updateMembers(update func(index int, member *core.Member)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.changed)
+	c.members, c.changed = slices.Clone(c.members), make(chan struct{})
+	for index := range c.members {
+		update(index, &c.members[index])
+	}
+}
+
+// preferSecondNode makes nodes[1] the second host of every upload through nodes[0].
+func (c *testCluster) preferSecondNode() {
+	c.updateMembers(func(index int, member *core.Member) { member.Zone = fmt.Sprint(index == 1) })
+}
+
+func (c *testCluster) generateData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = c.random.Read(data)
+	return data
+}
+
+// stageBody stages on nodes[0].
+func (c *testCluster) stageBody(body io.Reader, size int64) *Upload {
+	c.t.Helper()
+	upload, err := c.nodes[0].Stage(c.t.Context(), body, size)
+	require.NoError(c.t, err)
+	return upload
+}
+
+// sealUpload requires two intact copies of data on distinct hosts.
+func (c *testCluster) sealUpload(upload *Upload, data []byte) core.Content {
+	c.t.Helper()
+	locations, _, err := upload.Seal(c.t.Context())
+	require.NoError(c.t, err)
+	require.Len(c.t, locations, 2)
+	require.NotEqual(c.t, c.members[locations[0].Node-1].Host, c.members[locations[1].Node-1].Host)
+	require.EqualValues(c.t, sha256.Sum256(data), upload.Fingerprint())
+	for _, location := range locations {
+		c.requireReplica(location, data)
+	}
+	return core.Content{Fingerprint: upload.Fingerprint(), Size: upload.Size(), Replicas: locations}
+}
+
+func (c *testCluster) requireReplica(location core.Location, expected []byte) {
+	c.t.Helper()
+	reader, err := c.nodes[location.Node-1].store.OpenReader(blob.Key{Fingerprint: sha256.Sum256(expected), ID: location.Blob})
+	require.NoError(c.t, err)
+	defer reader.Close()
+	var actual []byte
+	for index := range reader.Layout().CountBlocks() {
+		encoded, err := reader.ReadBlock(index, newBuffer(testBlockSize).data)
+		require.NoError(c.t, err)
+		actual = append(actual, encoded[:reader.Layout().GetDataSize(index)]...)
+	}
+	require.True(c.t, bytes.Equal(expected, actual))
+}
+
+func (c *testCluster) saveData(data []byte) core.Content {
+	c.t.Helper()
+	upload := c.stageBody(bytes.NewReader(data), int64(len(data)))
+	defer upload.Close()
+	return c.sealUpload(upload, data)
+}
+
+func (c *testCluster) deleteContent(content core.Content) {
+	for _, replica := range content.Replicas {
+		require.NoError(c.t, c.nodes[0].Delete(c.t.Context(), replica.Node, []blob.Key{{Fingerprint: content.Fingerprint, ID: replica.Blob}}))
+	}
+}
+
+// verifyRead reads all of content and compares its hash.
+func (n *testNode) verifyRead(content core.Content) error {
+	reader, err := n.Open(n.group.Context(), content, 0, content.Size, nil)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, reader); err != nil {
+		return err
+	}
+	if actual := core.Fingerprint(digest.Sum(nil)); actual != content.Fingerprint {
+		return fmt.Errorf("read content %s, expected %s", actual, content.Fingerprint)
+	}
+	return nil
+}
+
+func (c *testCluster) sumUsage() (total blob.Usage) {
+	synctest.Wait()
+	for _, node := range c.nodes {
+		usage := node.store.GetUsage()
+		total.ContentBytes += usage.ContentBytes
+		total.UploadCount += usage.UploadCount
+		total.CorruptCount += usage.CorruptCount
+	}
+	return total
+}
+
+func (n *testNode) fillDisk() { n.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30}) }
+
+// corruptFiles overwrites eight bytes at offset in every file of the node.
+func (n *testNode) corruptFiles(t *testing.T, offset int64) {
+	synctest.Wait()
+	directories, err := n.memory.List("/blobs")
+	require.NoError(t, err)
+	for _, directory := range directories {
+		names, err := n.memory.List("/blobs/" + directory)
+		require.NoError(t, err)
+		for _, name := range names {
+			file, err := n.memory.OpenReadWrite("/blobs/"+directory+"/"+name, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt(make([]byte, 8), offset)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		}
+	}
+}
+
+// callbackReader is an empty reader that runs a function when it is read.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func newInterruptedBody(data []byte, offset int, interrupt func()) io.Reader {
+	return io.MultiReader(bytes.NewReader(data[:offset]), callbackReader(interrupt), bytes.NewReader(data[offset:]))
+}
+
+var hostFaults = map[string]func(*testCluster, *testNode){
+	"kill":  func(c *testCluster, node *testNode) { c.network.Detach(node.address) },
+	"pause": func(c *testCluster, node *testNode) { c.network.Pause(node.address) },
+	"full":  func(_ *testCluster, node *testNode) { node.fillDisk() },
+}

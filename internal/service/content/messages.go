@@ -1,0 +1,100 @@
+package content
+
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+
+//msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockRoute blockResponse
+
+// Presence is a host's answer to whether it holds a replica.
+type Presence uint8
+
+// The values of Presence.
+const (
+	Unknown Presence = iota // no answer
+	Present
+	Missing // absent or corrupt, or the node's address now belongs to another node
+)
+
+type keysRequest struct{ Keys []blob.Key }
+
+type probeResponse struct{ Presence []Presence }
+
+// pullSource names the replicas from which a host copies content.
+type pullSource struct {
+	Content core.Content
+	// IsPaced makes the copy yield to client traffic.
+	IsPaced bool
+}
+
+// putRequest creates a small blob from Data or, if that is empty, from Source. The host chooses the
+// blob ID, so a duplicated request cannot bring back the ID of a deleted blob.
+type putRequest struct {
+	Fingerprint core.Fingerprint
+	Data        []byte
+	Source      pullSource
+}
+
+type putResponse struct {
+	ID    core.BlobID
+	Epoch core.Epoch
+}
+
+type uploadResponse struct {
+	Epoch core.Epoch
+	// IsPartial marks a progress report, which another response follows.
+	IsPartial bool
+}
+
+// uploadRequest opens a stream of uploadCommands for one unsealed large blob.
+type uploadRequest struct {
+	ExpectedSize int64
+	BlockSize    int
+}
+
+type commandKind uint8
+
+const (
+	commandPing   commandKind = iota
+	commandAppend             // has Checkpoint and IsNew; a data frame follows; there is no response
+	commandPull               // has Source
+	commandSeal               // has Key and Size
+)
+
+type uploadCommand struct {
+	Kind       commandKind
+	Checkpoint [32]byte
+	Source     pullSource
+	Key        blob.Key
+	Size       int64
+	// IsNew means that the upload is expected to be sealed.
+	IsNew bool
+}
+
+type blockRequest struct {
+	Key blob.Key
+	// Size is that of the whole content.
+	Size  int64
+	Index int64
+	// Verify makes the host verify the block too, and so learn that its blob is corrupt.
+	Verify bool
+	// Cacher, if nonzero, is the requester, which accepts a redirect and caches hot blocks.
+	Cacher core.NodeID
+	// IsCacheOnly marks a redirected request, which the host serves from its cache.
+	IsCacheOnly bool
+}
+
+type blockRoute struct {
+	// IsHot asks the requester to cache the block, because others will be redirected to it.
+	IsHot bool
+	// Cachers, if not empty, are the peers to ask instead.
+	Cachers []core.NodeID
+}
+
+// blockResponse holds an encoded block.
+type blockResponse struct {
+	Data []byte
+}

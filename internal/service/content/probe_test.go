@@ -1,0 +1,52 @@
+package content
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
+)
+
+func TestProbeWaits(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.preferSecondNode()
+		content := c.saveData(c.generateData(smallSize))
+		requireProbe := func(enough int, duration time.Duration, expected ...Presence) {
+			t.Helper()
+			start := time.Now()
+			require.Equal(t, expected, c.nodes[2].Probe(t.Context(), content, enough))
+			require.Equal(t, duration, time.Since(start))
+		}
+		requireProbe(2, 0, Present, Present)
+		c.network.SetBlocked(c.nodes[2].address, c.nodes[1].address, true)
+		requireProbe(2, probeTimeout, Present, Unknown)
+		requireProbe(2, shortProbeTimeout, Present, Unknown)
+		requireProbe(1, 0, Present, Unknown)
+
+		c.deleteContent(core.Content{Fingerprint: content.Fingerprint, Replicas: content.Replicas[:1]})
+		time.AfterFunc(time.Minute-time.Millisecond, c.network.Heal)
+		requireProbe(2, time.Minute, Missing, Present)
+
+		c.network.Detach(c.nodes[1].address)
+		requireProbe(2, 0, Missing, Unknown)
+		c.updateMembers(func(_ int, member *core.Member) { member.Address = c.nodes[0].address })
+		requireProbe(2, 0, Missing, Missing)
+	})
+}
+
+func TestProbeDoesNotShareEarlierAnswer(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		content := c.saveData(c.generateData(smallSize))
+		c.network.SetFaults(rpctest.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
+		earlier := make(chan []Presence, 1)
+		go func() { earlier <- c.nodes[0].Probe(t.Context(), content, 2) }()
+		time.Sleep(15 * time.Millisecond) // the answer is in flight
+		require.NoError(t, c.nodes[1].store.Delete([]blob.Key{{Fingerprint: content.Fingerprint, ID: content.Replicas[1].Blob}}))
+		require.Equal(t, []Presence{Present, Missing}, c.nodes[0].Probe(t.Context(), content, 2))
+		require.Equal(t, []Presence{Present, Present}, <-earlier)
+	})
+}

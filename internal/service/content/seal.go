@@ -1,0 +1,147 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// errNoSource is the failure of a replacement host that had nothing to copy.
+var errNoSource = errors.New("no host holds the upload")
+
+type sealedBlob struct {
+	location core.Location
+	epoch    core.Epoch
+	session  *session // nil for a small blob
+}
+
+// Seal makes the body durable as pending blobs on two distinct hosts, and returns their locations
+// and their lowest epoch. Each call creates blobs with new IDs, even if earlier ones were deleted.
+// An empty body has no blobs.
+func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) {
+	if u.size == 0 {
+		return nil, u.service.endpoint.Epochs().Now(), nil
+	}
+	sealBlobs := u.sealSessions
+	if u.memory != nil {
+		sealBlobs = u.sealMemory
+	}
+	sealed, err := sealBlobs(ctx)
+	if isMissing(err) { // the blob that a replacement host was to pull is gone
+		err = newUnavailableError(err)
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
+	}
+	if sealed[1].location.Node == u.service.self {
+		slices.Reverse(sealed)
+	}
+	return []core.Location{sealed[0].location, sealed[1].location}, min(sealed[0].epoch, sealed[1].epoch), nil
+}
+
+func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
+	s, memory := u.service, u.memory
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	defer s.sealLatency.recordSince(time.Now())
+	selectNode := s.placement.newUploadSelector(u.size)
+	return hedge[sealedBlob]{
+		requiredCount: sealCount,
+		delay:         s.sealLatency.getHedgeDelay(),
+		selectNode: func(active []core.NodeID) (core.NodeID, bool) {
+			node, ok := selectNode(active)
+			if ok {
+				memory.retain() // here, because the attempt may start after Close
+			}
+			return node, ok
+		},
+		attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
+			defer memory.release()
+			return s.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.data})
+		},
+	}.runAttempts(ctx, s.peers)
+}
+
+// putBlob creates a small blob on node.
+func (s *Service) putBlob(ctx context.Context, node core.NodeID, fingerprint core.Fingerprint, request putRequest) (sealedBlob, error) {
+	request.Fingerprint = fingerprint
+	response, err := putMethod.Call(ctx, s.endpoint, node, &request)
+	if err != nil {
+		return sealedBlob{}, classifyWriteError(err)
+	}
+	return sealedBlob{location: core.Location{Node: node, Blob: response.ID}, epoch: response.Epoch}, nil
+}
+
+// classifyWriteError turns the failures of a target host into core.ErrUnavailable. In particular
+// core.ErrWrongNode from a target, unlike from a replica, says nothing about the content.
+func classifyWriteError(err error) error {
+	if isNoSpace(err) || blob.IsLost(err) || errors.Is(err, core.ErrUnavailable) {
+		return err
+	}
+	return newUnavailableError(err)
+}
+
+// newUnavailableError keeps the text of err and drops its class.
+func newUnavailableError(err error) error {
+	return fmt.Errorf("%w: %s", core.ErrUnavailable, err.Error())
+}
+
+// sealSessions seals the sessions. In place of a failed or slow one, another host pulls the first
+// blob that is sealed. It does so into a session, so that sealing again copies nothing.
+func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
+	s, sessions := u.service, u.sessions
+	var nodes []core.NodeID
+	for _, session := range sessions {
+		nodes = append(nodes, session.node)
+	}
+	originals := make(chan outcome[sealedBlob], len(sessions))
+	sourceCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source, sourceErr, sourceReady := core.Content{Fingerprint: u.fingerprint, Size: u.size}, errSessionClosed, make(chan struct{})
+	go func() {
+		defer close(sourceReady)
+		for count := 0; count < len(sessions) && sourceErr != nil; count++ {
+			select {
+			case original := <-originals:
+				source.Replicas, sourceErr = []core.Location{original.result.location}, original.err
+			case <-sourceCtx.Done():
+			}
+		}
+	}()
+	sealed, err := hedge[sealedBlob]{
+		requiredCount: sealCount,
+		delay:         stallDelay,
+		selectNode:    s.placement.newWriteSelector(u.size, nodes, nil),
+		attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
+			if index := slices.Index(nodes, node); index >= 0 {
+				result, err := sessions[index].sealBlob(ctx, u.fingerprint, u.size)
+				originals <- outcome[sealedBlob]{result: result, err: err}
+				return result, err
+			}
+			if <-sourceReady; sourceErr != nil {
+				return sealedBlob{}, fmt.Errorf("%w: %w", errNoSource, sourceErr)
+			}
+			replacement, err := s.openSession(ctx, node, u.size)
+			if err != nil {
+				return sealedBlob{}, err
+			}
+			return replacement.copyBlob(ctx, pullSource{Content: source})
+		},
+		discard: func(late sealedBlob) { late.session.close() },
+	}.runAttempts(ctx, s.peers)
+	u.sessions = nil
+	for _, result := range sealed {
+		u.sessions = append(u.sessions, result.session)
+	}
+	for _, session := range sessions {
+		if !slices.Contains(u.sessions, session) {
+			session.close()
+		}
+	}
+	return sealed, err
+}

@@ -1,0 +1,188 @@
+package content
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// sessionQueueLength is the number of blocks by which a host may lag behind the hash.
+const sessionQueueLength = 4
+
+var (
+	errSessionClosed  = fmt.Errorf("%w: upload session was closed", core.ErrUnavailable)
+	errSessionStalled = fmt.Errorf("%w: upload session made no progress", core.ErrUnavailable)
+)
+
+// session holds one unsealed large blob on a node, and executes commands on it in order. The first
+// error ends the session, which removes the unsealed bytes.
+type session struct {
+	node   core.NodeID
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	queue  chan operation
+}
+
+type operation struct {
+	command uploadCommand
+	block   *buffer         // for commandAppend
+	result  chan core.Epoch // nil, or has room for one
+}
+
+// executor runs an operation on a local or remote blob.Writer.
+type executor func(op *operation, reportProgress func() error) (core.Epoch, error)
+
+// openSessions returns sessions on count nodes.
+func (s *Service) openSessions(ctx context.Context, count int, expectedSize int64, selectNode nodeSelector) ([]*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	sessions, err := hedge[*session]{
+		requiredCount: count,
+		delay:         maxHedgeDelay,
+		selectNode:    selectNode,
+		attempt: func(ctx context.Context, node core.NodeID) (*session, error) {
+			return s.openSession(ctx, node, expectedSize)
+		},
+		discard: (*session).close,
+	}.runAttempts(ctx, s.peers)
+	if err != nil {
+		closeSessions(sessions)
+		return nil, err
+	}
+	return sessions, nil
+}
+
+// openSession returns once node has accepted the upload. The session outlives ctx.
+func (s *Service) openSession(ctx context.Context, node core.NodeID, expectedSize int64) (*session, error) {
+	if !s.group.Enter() {
+		return nil, core.ErrStopped
+	}
+	opened := &session{node: node, queue: make(chan operation, sessionQueueLength)}
+	opened.ctx, opened.cancel = context.WithCancelCause(s.group.Context())
+	run := s.runRemoteSession
+	if node == s.self {
+		run = s.runLocalSession
+	}
+	s.peers.addLoad(node, 1)
+	go func() {
+		defer s.group.Leave()
+		defer s.peers.addLoad(node, -1)
+		opened.cancel(run(opened, expectedSize))
+	}()
+	_, err := opened.callCommand(ctx, uploadCommand{Kind: commandPing})
+	return opened, err
+}
+
+func (s *session) close() { s.cancel(errSessionClosed) }
+
+func closeSessions(sessions []*session) {
+	for _, session := range sessions {
+		session.close()
+	}
+}
+
+// getError returns the classified reason for which the session has ended.
+func (s *session) getError() error { return classifyWriteError(context.Cause(s.ctx)) }
+
+// callCommand waits for the result of command. If ctx ends first, it closes the session.
+func (s *session) callCommand(ctx context.Context, command uploadCommand) (core.Epoch, error) {
+	defer context.AfterFunc(ctx, s.close)()
+	result := make(chan core.Epoch, 1)
+	for queue := s.queue; ; queue = nil {
+		select {
+		case queue <- operation{command: command, result: result}:
+		case epoch := <-result:
+			return epoch, nil
+		case <-s.ctx.Done():
+			return 0, s.getError()
+		}
+	}
+}
+
+// sealBlob seals the session's bytes under a new blob ID.
+func (s *session) sealBlob(ctx context.Context, fingerprint core.Fingerprint, size int64) (sealedBlob, error) {
+	key := blob.Key{Fingerprint: fingerprint, ID: core.NewID[core.BlobID]()}
+	epoch, err := s.callCommand(ctx, uploadCommand{Kind: commandSeal, Key: key, Size: size})
+	return sealedBlob{location: core.Location{Node: s.node, Blob: key.ID}, epoch: epoch, session: s}, err
+}
+
+// runOperations executes the queue, and pings the host so that it keeps a slow upload. It ends the
+// session when an operation makes no progress for progressTimeout.
+func (s *session) runOperations(execute executor) error {
+	keepalive := time.NewTicker(keepaliveInterval)
+	defer keepalive.Stop()
+	watchdog := time.AfterFunc(progressTimeout, func() { s.cancel(errSessionStalled) })
+	defer watchdog.Stop()
+	reportProgress := func() error {
+		watchdog.Reset(progressTimeout)
+		return nil
+	}
+	for {
+		var op operation
+		select {
+		case <-s.ctx.Done():
+			return nil
+		case <-keepalive.C:
+			op.command.Kind = commandPing
+		case op = <-s.queue:
+		}
+		watchdog.Reset(progressTimeout)
+		epoch, err := execute(&op, reportProgress)
+		op.block.release()
+		if err != nil {
+			return err
+		}
+		watchdog.Stop()
+		if op.result != nil {
+			op.result <- epoch
+		}
+	}
+}
+
+func (s *Service) runLocalSession(local *session, expectedSize int64) error {
+	writer, err := s.store.CreateWriter(expectedSize)
+	if err != nil {
+		return err
+	}
+	defer s.closeWriter(writer)
+	return local.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
+		return s.executeOperation(local.ctx, writer, op, reportProgress)
+	})
+}
+
+func (s *Service) runRemoteSession(remote *session, expectedSize int64) error {
+	request := &uploadRequest{ExpectedSize: expectedSize, BlockSize: s.store.BlockSize()}
+	stream, err := openStream(remote.ctx, s, uploadMethod, remote.node, request)
+	if err != nil {
+		return err
+	}
+	return remote.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
+		return forwardOperation(stream, op, reportProgress)
+	})
+}
+
+func forwardOperation(stream *rpc.Stream, op *operation, reportProgress func() error) (core.Epoch, error) {
+	var response uploadResponse
+	err := stream.SendMessage(&op.command)
+	if err == nil && op.command.Kind == commandAppend {
+		if err = stream.SendData(op.block.data); err == nil {
+			return 0, nil
+		}
+	}
+	if err != nil {
+		// A host that refuses an upload sends its reason before it closes the stream.
+		return 0, cmp.Or(stream.ReceiveMessage(&response), err)
+	}
+	for err == nil {
+		if err = stream.ReceiveMessage(&response); err != nil || !response.IsPartial {
+			break
+		}
+		err = reportProgress()
+	}
+	return response.Epoch, err
+}

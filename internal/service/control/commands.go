@@ -1,0 +1,68 @@
+package control
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// submitCommand applies a command exactly once, and then updates the local mirror.
+func submitCommand[Request any](ctx context.Context, s *Service, command shard.Command[Request, codec.Empty], request *Request) error {
+	header := shard.Header{ID: core.NewID[core.CommandID](), Epoch: s.endpoint.Epochs().Now()}
+	_, err := command.Call(ctx, s.config.Router, header, request)
+	if err == nil {
+		// The command has applied whether or not this succeeds, and the next heartbeat brings it.
+		_ = s.mirror.Refresh(ctx)
+	}
+	return err
+}
+
+// Publish records entry in the directory, unless that has a newer one.
+func (s *Service) Publish(ctx context.Context, entry DirectoryEntry) error {
+	_, err := publishCommand.Call(ctx, s.config.Router, shard.Header{}, &entry)
+	return err
+}
+
+// Initialize stores the first token. It fails with core.ErrPrecondition if another was the first.
+func (s *Service) Initialize(ctx context.Context, token auth.Token) error {
+	return submitCommand(ctx, s, initializeCommand, &token)
+}
+
+// CreateToken stores token, which every node in contact with the control shard then accepts.
+func (s *Service) CreateToken(ctx context.Context, token auth.Token) error {
+	return submitCommand(ctx, s, putCommand, &record{Name: tokenPrefix + token.ID, Token: &token})
+}
+
+// RevokeToken deletes a token, unless it is the last one with the admin grant and no expiry.
+func (s *Service) RevokeToken(ctx context.Context, id string) error {
+	return submitCommand(ctx, s, deleteCommand, &record{Name: tokenPrefix + id})
+}
+
+// SetRule creates or replaces the retention rule for rule.Prefix.
+func (s *Service) SetRule(ctx context.Context, rule RetentionRule) error {
+	return submitCommand(ctx, s, putCommand, &record{Name: rulePrefix + string(rule.Prefix), Rule: &rule})
+}
+
+// DeleteRule deletes the retention rule for prefix, or returns core.ErrNotFound.
+func (s *Service) DeleteRule(ctx context.Context, prefix core.Path) error {
+	return submitCommand(ctx, s, deleteCommand, &record{Name: rulePrefix + string(prefix)})
+}
+
+// SetRole changes the role of a member. The role core.Removed is final, and core.Draining fails with
+// core.ErrPrecondition if fewer than two usable hosts would remain.
+func (s *Service) SetRole(ctx context.Context, node core.NodeID, role core.Role) error {
+	return submitCommand(ctx, s, setRoleCommand, &roleChange{Node: node, Role: role})
+}
+
+// RecordLoss removes nodes for good and suspends reclamation on all others.
+func (s *Service) RecordLoss(ctx context.Context, nodes []core.NodeID) error {
+	return submitCommand(ctx, s, declareLostCommand, &nodeList{Nodes: nodes})
+}
+
+// ResumeReclamation ends the suspension that RecordLoss began.
+func (s *Service) ResumeReclamation(ctx context.Context) error {
+	return submitCommand(ctx, s, putCommand, &record{Name: reclaimSuspendedName})
+}

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/traffic"
+)
+
+const (
+	// When more than massFailureHosts hosts and more than a quarter of all hosts are silent, the
+	// cause is more likely the network or the power than the disks, and copying their data would
+	// overload the rest. The dead timeout is then massFailureFactor times as long.
+	massFailureHosts  = 2
+	massFailureFactor = 10
+	// freeSpaceSteps makes a change of free space worth recording once it exceeds that fraction.
+	freeSpaceSteps = 16
+)
+
+// detector derives the members' health from the heartbeats of one leadership term.
+type detector struct {
+	suspectTimeout time.Duration
+	deadTimeout    time.Duration
+	deposed        <-chan struct{}
+	// livenessChanged signals a heartbeat that contradicts the recorded liveness.
+	livenessChanged chan struct{}
+	traffic         *traffic.History
+
+	mu         sync.Mutex
+	heartbeats map[core.NodeID]heartbeat
+	checkedAt  time.Time
+	// observingSince is the start of the period in which this node has run without a pause.
+	observingSince time.Time
+}
+
+type heartbeat struct {
+	report     *Report
+	receivedAt time.Time
+	// isRelayed means that a relay still receives the heartbeats, and passes on only their changes.
+	isRelayed bool
+}
+
+func (h heartbeat) getAge(now time.Time) time.Duration {
+	if h.isRelayed {
+		return 0
+	}
+	return now.Sub(h.receivedAt)
+}
+
+func (r *Report) getLiveness() core.Liveness {
+	if r.IsStopping {
+		return core.Suspect
+	}
+	return core.Alive
+}
+
+func newDetector(suspectTimeout, deadTimeout time.Duration, deposed <-chan struct{}) *detector {
+	return &detector{
+		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed, traffic: traffic.NewHistory(time.Now()),
+		livenessChanged: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{},
+	}
+}
+
+func (d *detector) recordHeartbeat(report *Report, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.storeHeartbeat(heartbeat{report: report, receivedAt: now})
+}
+
+// recordSubtree records the relayed reports. The silence of a node starts when it leaves the subtree,
+// which gives the descendants of a failed relay the whole suspect timeout to bypass it.
+func (d *detector) recordSubtree(heard *subtree, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for node, last := range d.heartbeats {
+		if last.isRelayed {
+			d.heartbeats[node] = heartbeat{report: last.report, receivedAt: now}
+		}
+	}
+	for node, report := range heard.reports {
+		if _, isChild := heard.descendantCounts[node]; isChild {
+			continue
+		}
+		if last := d.heartbeats[node].report; report.isOlderThan(last) {
+			report = last
+		}
+		d.storeHeartbeat(heartbeat{report: report, receivedAt: now, isRelayed: true})
+	}
+}
+
+func (d *detector) storeHeartbeat(next heartbeat) {
+	if previous := d.heartbeats[next.report.Node].report; previous != nil && previous != next.report {
+		d.traffic.AddIncrease(next.receivedAt, &previous.Traffic, &next.report.Traffic)
+	}
+	d.heartbeats[next.report.Node] = next
+}
+
+// recordObservation notes that this node is running. A gap between two calls restarts all timeouts.
+func (d *detector) recordObservation(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now.Sub(d.checkedAt) > d.suspectTimeout*3/5 {
+		d.observingSince = now
+	}
+	d.checkedAt = now
+}
+
+// getLastReport returns nil if node has sent no heartbeat in this term.
+func (d *detector) getLastReport(node core.NodeID) *Report {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.heartbeats[node].report
+}
+
+// listUpdates returns the members whose records need to change, with their new values. Only a
+// heartbeat improves a member's liveness, and only silence that this node observed worsens it.
+func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Member {
+	d.recordObservation(now)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	measureSilence := func(member core.Member) time.Duration {
+		return min(d.heartbeats[member.ID].getAge(now), now.Sub(d.observingSince))
+	}
+	hosts, silentHosts := map[string]bool{}, map[string]bool{}
+	for _, member := range members {
+		hosts[member.Host] = true
+		if member.Liveness != core.Dead && measureSilence(member) >= d.suspectTimeout {
+			silentHosts[member.Host] = true
+		}
+	}
+	deadTimeout := d.deadTimeout
+	if len(silentHosts) > max(massFailureHosts, len(hosts)/4) {
+		deadTimeout *= massFailureFactor
+	}
+
+	var updates []core.Member
+	for _, member := range members {
+		updated := member
+		switch last, silence := d.heartbeats[member.ID], measureSilence(member); {
+		case silence >= deadTimeout:
+			updated.Liveness = core.Dead
+		case silence >= d.suspectTimeout:
+			updated.Liveness = max(member.Liveness, core.Suspect)
+		case last.getAge(now) < d.suspectTimeout:
+			updated.Liveness = last.report.getLiveness()
+			if usage := &last.report.Usage; differsByStep(usage.FreeBytes, member.FreeBytes, freeSpaceSteps) {
+				updated.CapacityBytes, updated.FreeBytes = usage.CapacityBytes, usage.FreeBytes
+			}
+		}
+		if updated != member {
+			updates = append(updates, updated)
+		}
+	}
+	return updates
+}
+
+// differsByStep reports whether a and b differ by more than the larger one divided by stepCount.
+func differsByStep(a, b, stepCount int64) bool { return max(a, b)-min(a, b) > max(a, b)/stepCount }

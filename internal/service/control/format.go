@@ -1,0 +1,177 @@
+package control
+
+import (
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/traffic"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// This file declares everything that the package stores or sends.
+
+//msgp:vartuple record DirectoryEntry RetentionRule cursor changes memberList nodeList roleChange
+//msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
+//msgp:vartuple subtreeUpdate subtreeRequest
+
+// departure is the reason why a member has the role core.Removed.
+type departure uint8
+
+const (
+	// succeeded means that another data directory took the member's address. It may return.
+	succeeded departure = iota + 1
+	removedByOperator
+	declaredLost
+)
+
+// record is one item of the control state. At most one pointer is set; a tombstone has none.
+type record struct {
+	Name    string
+	Version uint64
+
+	Member    *core.Member
+	Departure departure
+	Shard     *DirectoryEntry
+	Token     *auth.Token
+	Rule      *RetentionRule
+	// IsSet is the value of a boolean setting.
+	IsSet bool
+}
+
+// DirectoryEntry is what the leader of a shard has published about it.
+type DirectoryEntry struct {
+	Descriptor shard.Descriptor
+	Term       uint64
+	Leader     core.NodeID
+	// IsBusy means that the shard serves a significant request rate.
+	IsBusy bool
+}
+
+// RetentionRule expires the files under Prefix that were written more than MaxAge ago.
+type RetentionRule struct {
+	Prefix core.Path
+	MaxAge time.Duration
+}
+
+// cursor is a position in the history of the control state.
+type cursor struct {
+	// Lineage grows with each forced recovery of the control shard, which may reuse versions.
+	Lineage uint64
+	Version uint64
+}
+
+// changes lists the records after some cursor in version order, or all records if that cursor has
+// an older lineage.
+type changes struct {
+	Lineage uint64
+	Records []record
+	HasMore bool
+}
+
+type memberList struct {
+	Members []core.Member
+}
+
+type nodeList struct {
+	Nodes []core.NodeID
+}
+
+type roleChange struct {
+	Node core.NodeID
+	Role core.Role
+}
+
+// Identity names the node that listens at an address.
+type Identity struct {
+	Node core.NodeID
+	// Cluster is zero until the node has joined.
+	Cluster core.ClusterID
+	Address string
+}
+
+type syncRequest struct {
+	Sender core.Member
+	Cursor cursor
+	// Report is set in a heartbeat.
+	Report *Report
+	// MaxWait is how long the receiver may wait for a change before it responds.
+	MaxWait time.Duration
+	Subtree subtreeUpdate
+	// Leader is the control leader that the sender knows, or zero.
+	Leader core.NodeID
+	// IsForRelay means that the receiver need not lead the control shard.
+	IsForRelay bool
+}
+
+// subtreeUpdate holds the changes among the sender's descendants since its previous heartbeat.
+type subtreeUpdate struct {
+	Changed []*Report
+	Removed []core.NodeID
+	// IsComplete means that Changed covers all descendants.
+	IsComplete bool
+	// Checksum is the sum of the versions of all descendants' reports.
+	Checksum uint64
+}
+
+// subtreeRequest asks for new reports of a node and of the descendants that answer within Timeout.
+type subtreeRequest struct {
+	Timeout time.Duration
+}
+
+type syncResponse struct {
+	Responder Identity
+	Changes   changes
+	// HasUnrecordedLoss means that the responder, or its parent, is part of an unfinished forced recovery.
+	HasUnrecordedLoss bool
+	// Leader is the control leader that a heartbeat reaches through the responder, or zero.
+	Leader core.NodeID
+	// NeedsSubtree asks for a complete subtreeUpdate.
+	NeedsSubtree bool
+}
+
+// Report is a node's description of itself.
+type Report struct {
+	Node  core.NodeID
+	Usage Usage
+	// Traffic counts the client requests since the node started.
+	Traffic            traffic.Counters
+	Replicas           []ReplicaReport
+	IsReclaimSuspended bool
+	IsStopping         bool
+	// Version is set in heartbeats. It is random when a process starts, and grows with each change.
+	Version uint64
+}
+
+// Usage holds the totals of a node's blob store, and of the repairs that the node directs.
+type Usage struct {
+	ContentBytes  int64
+	BlobCount     int64
+	PendingCount  int64
+	CorruptCount  int64
+	CapacityBytes int64
+	FreeBytes     int64
+
+	RepairQueuedCount  int64
+	RepairCopiedBytes  int64
+	HasDegradedContent bool
+}
+
+// ReplicaReport describes one shard replica.
+type ReplicaReport struct {
+	Shard        shard.ID
+	AppliedIndex uint64
+	Counters     shard.Counters
+	IsLeader     bool
+	IsRecovering bool
+	AwaitedNodes []core.NodeID
+	// Descriptor is set if it is newer than the one in the directory.
+	Descriptor *shard.Descriptor
+}
+
+// Survey holds a report of every member for which one is known.
+type Survey struct {
+	Reports []Report
+	// Silent lists the members that did not answer. Their reports, if any, are old.
+	Silent []core.NodeID
+}

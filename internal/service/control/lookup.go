@@ -1,0 +1,134 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// addressHint is an address that a member gave for itself and that its record lacks. It lets the
+// control shard regain the quorum that it needs to record the new address.
+type addressHint struct {
+	address    string
+	receivedAt time.Time
+}
+
+func compareMemberID(member core.Member, id core.NodeID) int { return cmp.Compare(member.ID, id) }
+
+func (v *view) findMember(id core.NodeID) (core.Member, bool) {
+	index, ok := slices.BinarySearchFunc(v.members, id, compareMemberID)
+	if !ok {
+		return core.Member{}, false
+	}
+	return v.members[index], true
+}
+
+// GetMember implements core.Membership. An unknown id starts a refresh.
+func (m *Mirror) GetMember(id core.NodeID) (core.Member, bool) {
+	member, ok := m.view.Load().findMember(id)
+	if !ok {
+		core.Notify(m.refreshRequested)
+	} else if hint, hasHint := m.addressHints.Load(id); hasHint {
+		member.Address = hint.(addressHint).address
+	}
+	return member, ok
+}
+
+// ListMembers implements core.Membership.
+func (m *Mirror) ListMembers() ([]core.Member, <-chan struct{}) {
+	current := m.view.Load()
+	return current.members, current.membersChanged
+}
+
+func (m *Mirror) recordAddress(id core.NodeID, address string) {
+	if member, ok := m.view.Load().findMember(id); ok && member.Address != address {
+		m.addressHints.Store(id, addressHint{address: address, receivedAt: time.Now()})
+	} else {
+		m.addressHints.Delete(id)
+	}
+}
+
+func (m *Mirror) expireAddressHints(maxAge time.Duration) {
+	for id, hint := range m.addressHints.Range {
+		if time.Since(hint.(addressHint).receivedAt) > maxAge {
+			m.addressHints.Delete(id)
+		}
+	}
+}
+
+// CheckAdmission returns an error if the operator has removed node or declared it lost.
+func (m *Mirror) CheckAdmission(node core.NodeID) error {
+	stored := m.getRecord(formatMemberName(node))
+	if !stored.isExpelled() {
+		return nil
+	}
+	reason := map[departure]string{removedByOperator: "removed from the cluster", declaredLost: "declared lost"}[stored.Departure]
+	return fmt.Errorf("%w: node %s was %s and must not run with this data directory; start it with an empty one to add the host again",
+		core.ErrPrecondition, node, reason)
+}
+
+// LookupToken implements auth.TokenSource. For an id that it has never seen it refreshes the mirror
+// first, and returns core.ErrUnavailable if the control shard does not answer.
+func (m *Mirror) LookupToken(ctx context.Context, id string) (*auth.Token, error) {
+	stored := m.getRecord(tokenPrefix + id)
+	if stored.Version == 0 {
+		if err := m.Refresh(ctx); err != nil {
+			return nil, fmt.Errorf("verify unknown token %s: %w", auth.RedactID(id), err)
+		}
+		stored = m.getRecord(tokenPrefix + id)
+	}
+	switch token := stored.Token; {
+	case token == nil:
+		return nil, fmt.Errorf("%w: token %s is unknown or revoked", core.ErrUnauthenticated, auth.RedactID(id))
+	case token.Expires != 0 && token.Expires <= core.NewTimestamp(m.clock()):
+		return nil, fmt.Errorf("%w: token %s expired at %s", core.ErrUnauthenticated, id, token.Expires.Time().Format(time.RFC3339))
+	}
+	return stored.Token, nil
+}
+
+// ListTokens returns the tokens that are not revoked, oldest first.
+func (m *Mirror) ListTokens() []auth.Token {
+	return collectValues(m.view.Load(), func(r *record) *auth.Token { return r.Token })
+}
+
+// ListRules returns the retention rules in prefix order.
+func (m *Mirror) ListRules() []RetentionRule { return slices.Clone(m.view.Load().rules) }
+
+// Changed returns a channel that is closed when any record next changes.
+func (m *Mirror) Changed() <-chan struct{} { return m.view.Load().replaced }
+
+// ListDirectory returns the published entries of all shards.
+func (m *Mirror) ListDirectory() []DirectoryEntry {
+	return collectValues(m.view.Load(), func(r *record) *DirectoryEntry { return r.Shard })
+}
+
+// GetDirectoryEntry returns the published entry of the shard that begins at start, or a zero one.
+func (m *Mirror) GetDirectoryEntry(kind shard.Kind, start shard.Key) DirectoryEntry {
+	return *cmp.Or(m.getRecord(formatShardName(kind, start)).Shard, &DirectoryEntry{})
+}
+
+// DeclareLost durably suspends reclamation on this node until the control shard has recorded the
+// loss of nodes, and with it the suspension for the whole cluster. It replaces the previous list.
+func (m *Mirror) DeclareLost(nodes []core.NodeID) error {
+	lost := &nodeList{Nodes: nodes}
+	m.lostNodes.Store(lost)
+	return m.db.Set([]byte(lostNodesKey), codec.Encode(lost), pebble.Sync)
+}
+
+func (m *Mirror) hasUnrecordedLoss() bool {
+	isUnrecorded := func(node core.NodeID) bool { return m.getRecord(formatMemberName(node)).Departure != declaredLost }
+	return slices.ContainsFunc(m.lostNodes.Load().Nodes, isUnrecorded)
+}
+
+func (m *Mirror) isReclaimSuspended() bool {
+	return m.hasUnrecordedLoss() || m.getRecord(reclaimSuspendedName).IsSet
+}

@@ -1,0 +1,207 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+var (
+	registerCommand    = shard.NewCommand[core.Member, codec.Empty](shard.Control, 1)
+	setHealthCommand   = shard.NewCommand[memberList, codec.Empty](shard.Control, 2)
+	setRoleCommand     = shard.NewCommand[roleChange, codec.Empty](shard.Control, 3)
+	declareLostCommand = shard.NewCommand[nodeList, codec.Empty](shard.Control, 4)
+	publishCommand     = shard.NewCommand[DirectoryEntry, codec.Empty](shard.Control, 5)
+	initializeCommand  = shard.NewCommand[auth.Token, codec.Empty](shard.Control, 6)
+	putCommand         = shard.NewCommand[record, codec.Empty](shard.Control, 7)
+	deleteCommand      = shard.NewCommand[record, codec.Empty](shard.Control, 8)
+
+	changesQuery = shard.NewQuery[cursor, changes](shard.Control, 20)
+	leaderQuery  = shard.NewQuery[codec.Empty, Identity](shard.Control, 21)
+)
+
+// NewMachine returns the control state machine, whose leader receives the heartbeats.
+func (s *Service) NewMachine() *shard.Machine {
+	machine := &shard.Machine{Kind: shard.Control, Tasks: []shard.Task{s.runLeader}}
+	handleCommand(machine, registerCommand, applyRegister)
+	handleCommand(machine, setHealthCommand, applySetHealth)
+	handleCommand(machine, setRoleCommand, applySetRole)
+	handleCommand(machine, declareLostCommand, applyDeclareLost)
+	handleCommand(machine, publishCommand, applyPublish)
+	handleCommand(machine, initializeCommand, applyInitialize)
+	handleCommand(machine, putCommand, applyPut)
+	handleCommand(machine, deleteCommand, applyDelete)
+	changesQuery.Handle(machine, func(_ context.Context, reader *shard.Reader, _ shard.Key, since *cursor) (changes, error) {
+		return readChanges(reader, *since), nil
+	})
+	leaderQuery.Handle(machine, func(context.Context, *shard.Reader, shard.Key, *codec.Empty) (Identity, error) {
+		return s.getIdentity(), nil
+	})
+	return machine
+}
+
+func handleCommand[Request any](machine *shard.Machine, command shard.Command[Request, codec.Empty], apply func(*shard.Transaction, *Request) error) {
+	command.Handle(machine, func(tx *shard.Transaction, _ shard.Key, request *Request) (codec.Empty, error) {
+		return codec.Empty{}, apply(tx, request)
+	})
+}
+
+// applyRegister adds or updates a member. One that is new, or that returns after it was succeeded,
+// succeeds the members that have its address.
+func applyRegister(tx *shard.Transaction, member *core.Member) error {
+	existing := getRecord(tx, formatMemberName(member.ID))
+	if existing.isExpelled() {
+		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, member.ID)
+	}
+	var predecessors []*record
+	if existing.Member != nil && existing.Member.Role != core.Removed {
+		member.Role = existing.Member.Role
+	} else {
+		for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
+			if other.Member == nil {
+				break
+			}
+			if other.Member.Address == member.Address && other.Member.Role != core.Removed {
+				predecessors = append(predecessors, other)
+			}
+		}
+	}
+	for _, predecessor := range predecessors {
+		removeMember(tx, *predecessor, succeeded)
+	}
+	putRecord(tx, record{Name: existing.Name, Member: member})
+	return nil
+}
+
+func removeMember(tx *shard.Transaction, removed record, reason departure) {
+	removed.Member.Role, removed.Member.Liveness = core.Removed, core.Dead
+	removed.Departure = max(removed.Departure, reason)
+	putRecord(tx, removed)
+}
+
+func applySetHealth(tx *shard.Transaction, updates *memberList) error {
+	for _, update := range updates.Members {
+		stored := getRecord(tx, formatMemberName(update.ID))
+		if member := stored.Member; member != nil && member.Role != core.Removed {
+			member.Liveness, member.CapacityBytes, member.FreeBytes = update.Liveness, update.CapacityBytes, update.FreeBytes
+			putRecord(tx, stored)
+		}
+	}
+	return nil
+}
+
+func applySetRole(tx *shard.Transaction, change *roleChange) error {
+	switch stored := getRecord(tx, formatMemberName(change.Node)); {
+	case stored.Member == nil:
+		return fmt.Errorf("%w: node %s is not a member", core.ErrNotFound, change.Node)
+	case change.Role == core.Removed:
+		removeMember(tx, stored, removedByOperator)
+	case stored.Member.Role == core.Removed:
+		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, change.Node)
+	case change.Role == core.Draining && !hasTwoOtherHosts(tx, change.Node):
+		return fmt.Errorf("%w: draining node %s would leave fewer than the 2 hosts that a file needs; add a host first", core.ErrPrecondition, change.Node)
+	default:
+		stored.Member.Role = change.Role
+		putRecord(tx, stored)
+	}
+	return nil
+}
+
+// hasTwoOtherHosts reports whether two hosts have an active member, other than excluded, that is not dead.
+func hasTwoOtherHosts(tx *shard.Transaction, excluded core.NodeID) bool {
+	hosts := map[string]bool{}
+	for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
+		if other.Member == nil || len(hosts) == 2 {
+			break
+		}
+		if other.Member.ID != excluded && !other.Member.NeedsReplacement() {
+			hosts[other.Member.Host] = true
+		}
+	}
+	return len(hosts) == 2
+}
+
+// applyDeclareLost expels nodes and suspends reclamation in one entry, on which Mirror.DeclareLost
+// depends. A forced recovery of this shard may have dropped a node's record.
+func applyDeclareLost(tx *shard.Transaction, lost *nodeList) error {
+	putRecord(tx, record{Name: reclaimSuspendedName, IsSet: true})
+	for _, node := range lost.Nodes {
+		stored := getRecord(tx, formatMemberName(node))
+		stored.Member = cmp.Or(stored.Member, &core.Member{ID: node})
+		removeMember(tx, stored, declaredLost)
+	}
+	return nil
+}
+
+// applyPublish stores entry unless a newer one exists, and deletes the shards that it has absorbed.
+func applyPublish(tx *shard.Transaction, entry *DirectoryEntry) error {
+	descriptor := &entry.Descriptor
+	name, kindPrefix := formatShardName(descriptor.Kind, descriptor.Start), formatShardName(descriptor.Kind, "")
+	if known := getRecord(tx, name).Shard; known != nil &&
+		cmp.Or(cmp.Compare(known.Descriptor.Generation, descriptor.Generation), cmp.Compare(known.Term, entry.Term)) > 0 {
+		return nil
+	}
+	var absorbed []string
+	for other := range scanRecords(&tx.Reader, makeNameRow(name+"\x00")) {
+		if start, isSameKind := strings.CutPrefix(other.Name, kindPrefix); !isSameKind || !descriptor.Contains(shard.Key(start)) {
+			break
+		}
+		if other.Shard != nil && other.Shard.Descriptor.Generation < descriptor.Generation {
+			absorbed = append(absorbed, other.Name)
+		}
+	}
+	for _, absorbedName := range absorbed {
+		putRecord(tx, record{Name: absorbedName})
+	}
+	putRecord(tx, record{Name: name, Shard: entry})
+	return nil
+}
+
+// applyInitialize stores the cluster's first token. A repeat with the same token succeeds.
+func applyInitialize(tx *shard.Transaction, token *auth.Token) error {
+	if getRecord(tx, tokenPrefix+token.ID).Token != nil {
+		return nil
+	}
+	if getRecord(tx, initializedName).IsSet {
+		return fmt.Errorf("%w: the cluster is already initialized", core.ErrPrecondition)
+	}
+	putRecord(tx, record{Name: initializedName, IsSet: true})
+	putRecord(tx, record{Name: tokenPrefix + token.ID, Token: token})
+	return nil
+}
+
+func applyPut(tx *shard.Transaction, updated *record) error {
+	putRecord(tx, *updated)
+	return nil
+}
+
+func applyDelete(tx *shard.Transaction, tombstone *record) error {
+	stored := getRecord(tx, tombstone.Name)
+	if stored.isTombstone() {
+		kind, key, _ := strings.Cut(tombstone.Name, "/")
+		return fmt.Errorf("%w: %s %q does not exist", core.ErrNotFound, kind, key)
+	}
+	if isRootToken(stored.Token) && !hasOtherRootToken(tx, stored.Token.ID) {
+		return fmt.Errorf("%w: token %s is the last admin token without an expiry; create another one first", core.ErrPrecondition, stored.Token.ID)
+	}
+	return applyPut(tx, tombstone)
+}
+
+func isRootToken(token *auth.Token) bool {
+	return token != nil && token.HasGrant(auth.Admin) && token.Expires == 0
+}
+
+func hasOtherRootToken(tx *shard.Transaction, id string) bool {
+	for other := range scanRecords(&tx.Reader, makeNameRow(tokenPrefix)) {
+		if isRootToken(other.Token) && other.Token.ID != id {
+			return true
+		}
+	}
+	return false
+}

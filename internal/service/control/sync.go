@@ -1,0 +1,130 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// peerSampleSize is how many join addresses, and how many members, one round of peer syncs calls.
+	peerSampleSize  = 3
+	warningInterval = 30 * time.Second
+)
+
+var syncMethod = rpc.NewMethod[syncRequest, syncResponse]("control.sync")
+
+// runPeerSyncs exchanges records with a few other nodes while no control leader answers. This is
+// how an empty node finds its cluster, and an old disk the current control replicas.
+func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
+	readReplica := func(visit func(*shard.Reader)) error { return replicas.ReadLocal(shard.Control, visit) }
+	warning := rate.Sometimes{Interval: warningInterval}
+	for delay := time.Duration(0); core.Sleep(ctx, delay); {
+		var err error
+		if known := s.leader.Load(); known.node == 0 {
+			err = errors.Join(s.syncFromReplica(ctx, readReplica), s.syncFromPeers(ctx))
+		} else {
+			select {
+			case <-known.replaced:
+			case <-ctx.Done():
+			}
+		}
+		// The first node of a new cluster may answer before it has published the control shard.
+		if _, isKnown := s.mirror.shards.Lookup(shard.Control, ""); isKnown && s.syncedAt.Load() != nil {
+			delay = s.heartbeatInterval
+		} else if delay = min(2*delay+minRetryDelay, maxRetryDelay); delay == maxRetryDelay {
+			warning.Do(func() { s.config.Logger.Warn("no member of a cluster is reachable", "error", err) })
+		}
+	}
+}
+
+// syncFromReplica advances the mirror to the node's control replica, if it has one. After the loss
+// of the leader, only the replicas may have the address of a voter that the next election needs.
+func (s *Service) syncFromReplica(ctx context.Context, readReplica func(func(*shard.Reader)) error) error {
+	return s.mirror.fetchChanges(ctx, func(since cursor) (page changes, err error) {
+		err = readReplica(func(reader *shard.Reader) { page = readChanges(reader, since) })
+		return page, err
+	})
+}
+
+func (s *Service) syncFromPeers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var memberAddresses []string
+	for _, member := range s.listPresentMembers() {
+		current, _ := s.mirror.GetMember(member.ID)
+		memberAddresses = append(memberAddresses, current.Address)
+	}
+	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
+	slices.Sort(addresses)
+	failures := make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range slices.Compact(addresses) {
+		calls.Go(func() {
+			failures[index] = s.syncFrom(ctx, func(request *syncRequest) (*syncResponse, error) {
+				return syncMethod.CallAddress(ctx, s.endpoint, address, request)
+			})
+		})
+	}
+	calls.Wait()
+	return errors.Join(failures...)
+}
+
+func (s *Service) samplePeers(addresses []string) []string {
+	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == s.config.Self.Address })
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), peerSampleSize)]
+}
+
+// syncFrom advances the mirror to that of the node that call reaches.
+func (s *Service) syncFrom(ctx context.Context, call func(*syncRequest) (*syncResponse, error)) error {
+	hasUnrecordedLoss := false
+	err := s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
+		response, err := call(&syncRequest{Sender: s.config.Self, Cursor: since})
+		if err == nil && response.Responder.Cluster != s.endpoint.Cluster() {
+			err = s.config.AdoptCluster(ctx, response.Responder.Cluster)
+		}
+		if err != nil {
+			return changes{}, err
+		}
+		s.mirror.recordAddress(response.Responder.Node, response.Responder.Address)
+		hasUnrecordedLoss = response.HasUnrecordedLoss
+		return response.Changes, nil
+	})
+	if err == nil {
+		s.peerHasUnrecordedLoss.Store(hasUnrecordedLoss)
+		s.syncedAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncResponse, error) {
+	response := &syncResponse{}
+	switch {
+	case s.endpoint.Cluster() == 0:
+		return nil, fmt.Errorf("peer %s: %w", s.config.Self.Address, errNotJoined)
+	case request.Report != nil:
+		if err := s.serveHeartbeat(ctx, request, response); err != nil {
+			return nil, err
+		}
+	case request.Sender.ID == s.config.Self.ID:
+		return nil, fmt.Errorf("%w: a join address leads to the node itself", core.ErrInvalid)
+	default:
+		s.mirror.recordAddress(request.Sender.ID, request.Sender.Address)
+	}
+	response.Responder, response.HasUnrecordedLoss = s.getIdentity(), response.HasUnrecordedLoss || s.mirror.hasUnrecordedLoss()
+	response.Changes = s.mirror.view.Load().readChanges(request.Cursor)
+	return response, nil
+}

@@ -1,0 +1,89 @@
+package index
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	// claimPollTimeout bounds one waiting query. The caller asks again.
+	claimPollTimeout = time.Second
+	// claimRetention is how long an expired claim remembers its rounds.
+	claimRetention = 10 * time.Second
+)
+
+// claimTable holds the claims of all index shards that a node leads or has led.
+type claimTable struct {
+	mu      sync.Mutex
+	claims  map[shard.Key]*claim
+	sweptAt time.Time
+}
+
+// updateClaim runs update on the claim of key, which it creates if necessary.
+func (c *claimTable) updateClaim(key shard.Key, update func(now time.Time, current *claim)) {
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.sweptAt) > claimRetention {
+		c.sweptAt = now
+		maps.DeleteFunc(c.claims, func(_ shard.Key, old *claim) bool { return now.Sub(old.getDeadline()) > claimRetention })
+	}
+	if c.claims[key] == nil {
+		c.claims[key] = newClaim()
+	}
+	update(now, c.claims[key])
+}
+
+// endClaim wakes the waiters for key, whose entry now exists.
+func (c *claimTable) endClaim(key shard.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ended := c.claims[key]; ended != nil {
+		close(ended.changed)
+		delete(c.claims, key)
+	}
+}
+
+func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key shard.Key, request *claimRequest) (claimResponse, error) {
+	if entry, exists := getEntry(reader, key); exists {
+		return claimResponse{Entry: &entry}, nil
+	}
+	var response claimResponse
+	if request.Claimant == "" {
+		return response, nil
+	}
+	var changed <-chan struct{}
+	var remaining time.Duration
+	c.updateClaim(key, func(now time.Time, current *claim) {
+		response.IsGranted = current.admitClaimant(now, request)
+		changed, remaining = current.changed, current.getDeadline().Sub(now)
+	})
+	// The entry may have appeared, and ended the previous claim, since the first read.
+	if entry, exists := getEntry(reader, key); exists {
+		c.endClaim(key)
+		return claimResponse{Entry: &entry}, nil
+	}
+	if response.IsGranted || !request.ShouldWait {
+		return response, nil
+	}
+	select {
+	case <-changed:
+	case <-time.After(min(remaining, claimPollTimeout)):
+	case <-ctx.Done():
+		return response, nil
+	}
+	request.ShouldWait = false
+	return c.serveClaim(ctx, reader, key, request)
+}
+
+func (c *claimTable) serveRenew(_ context.Context, reader *shard.Reader, key shard.Key, request *renewRequest) (codec.Empty, error) {
+	if _, exists := getEntry(reader, key); !exists {
+		c.updateClaim(key, func(now time.Time, current *claim) { current.recordRenewal(now, request) })
+	}
+	return codec.Empty{}, nil
+}

@@ -1,0 +1,122 @@
+// Package index maps a fingerprint to its entry: the size, the replicas and the refs that keep the
+// content stored. It also grants the claims that keep concurrent savers from all uploading.
+//
+// Invariants:
+//   - An entry's RefCount equals the number of its ref rows, and changes only with them.
+//   - An entry is removed only by a command that finds its RefCount zero when applied.
+//   - The command that unlists a blob also queues its deletion, by blob ID.
+package index
+
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+//go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple Entry refValue addRefRequest setReplicasRequest claimRequest claimResponse renewRequest
+//msgp:vartuple SharedContent ranking
+
+// The key of every table is the 32 bytes of a fingerprint.
+const (
+	// entryTable holds an Entry.
+	entryTable shard.Table = 1
+	// refTable holds a refValue for each ref ID.
+	refTable = 2 | shard.WithID
+	// pendingTable repeats the rows of the unconfirmed refs, partitioned by their epoch.
+	pendingTable = 3 | shard.Partitioned | shard.WithID
+	// unreferencedTable lists the entries without refs, partitioned by Entry.ReleaseEpoch.
+	unreferencedTable = 4 | shard.Partitioned
+	// nodeTable lists the IDs of the listed blobs, partitioned by node.
+	nodeTable = 5 | shard.Partitioned | shard.WithID
+	// repairTable lists the entries whose replicas need a check, each with a core.CommandID that
+	// differs for each request.
+	repairTable shard.Table = 6
+	// sharedTable lists the entries with several refs, partitioned by getShareClass.
+	sharedTable = 7 | shard.Partitioned
+)
+
+// RepairQueryCode is the operation code that is reserved for package repair.
+const RepairQueryCode = 14
+
+var (
+	addRefCommand        = shard.NewCommand[addRefRequest, Entry](shard.Index, 1)
+	confirmRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 2)
+	releaseRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
+	reclaimCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 4)
+	setReplicasCommand   = shard.NewCommand[setReplicasRequest, codec.Empty](shard.Index, 5)
+	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
+	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
+	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
+	lookupQuery          = shard.NewQuery[codec.Empty, Entry](shard.Index, 8)
+	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
+	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
+	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
+	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
+
+	// BlobResolver decides whether the entry of a fingerprint lists a blob.
+	BlobResolver = fence.NewResolver(shard.Index, 12, 13)
+)
+
+// Entry is the index's record of one fingerprint.
+type Entry struct {
+	Size     int64
+	Replicas []core.Location
+	RefCount int64
+	// ReleaseEpoch is when RefCount last fell to zero.
+	ReleaseEpoch core.Epoch
+}
+
+// SharedContent describes an entry with many refs.
+type SharedContent struct {
+	Fingerprint core.Fingerprint
+	Size        int64
+	RefCount    int64
+	// ExamplePath is the path of one of the refs. It may be a hidden one.
+	ExamplePath core.Path
+}
+
+// ranking lists the most shared content of the shard that ends at End.
+type ranking struct {
+	Contents []SharedContent
+	End      shard.Key
+}
+
+type refValue struct {
+	Path  core.Path
+	Epoch core.Epoch
+}
+
+type addRefRequest struct {
+	Ref  core.RefID
+	Path core.Path
+	// Size and Replicas, if there are any, create the entry if it is absent.
+	Size     int64
+	Replicas []core.Location
+}
+
+type setReplicasRequest struct {
+	Expected []core.Location
+	Replicas []core.Location
+}
+
+// claimRequest has the fields of Claim.
+type claimRequest struct {
+	Claimant    string
+	HasBody     bool
+	IsReentrant bool
+	ShouldWait  bool
+}
+
+// claimResponse has neither field set while another claimant holds the claim.
+type claimResponse struct {
+	Entry     *Entry
+	IsGranted bool
+}
+
+type renewRequest struct {
+	Claimant    string
+	ByteCount   int64
+	IsAbandoned bool
+}

@@ -1,0 +1,118 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	// minRankedRefCount keeps most entries out of sharedTable. It is a power of two.
+	minRankedRefCount = 4
+	// rankingLength is the number of entries that ListMostShared returns.
+	rankingLength = 20
+	// maxRankedRows bounds the rows that one shard reads for a ranking.
+	maxRankedRows = 256
+)
+
+// getShareClass returns the partition of sharedTable for refCount, or zero if it has none. Higher
+// powers of two get lower partitions, so a scan meets them first.
+func getShareClass(refCount int64) uint64 {
+	if refCount < minRankedRefCount {
+		return 0
+	}
+	return uint64(bits.LeadingZeros64(uint64(refCount)))
+}
+
+// updateShareClass writes only when the refcount crosses a power of two.
+func updateShareClass(tx *shard.Transaction, key shard.Key, oldRefCount, newRefCount int64) {
+	oldClass, newClass := getShareClass(oldRefCount), getShareClass(newRefCount)
+	if oldClass == newClass {
+		return
+	}
+	if oldClass != 0 {
+		tx.Delete(shard.Row{Table: sharedTable, Partition: oldClass, Key: key})
+	}
+	if newClass != 0 {
+		tx.Set(shard.Row{Table: sharedTable, Partition: newClass, Key: key}, &codec.Empty{})
+	}
+}
+
+// ListContentWithoutThirdReplica returns the content of the leader's shard that has enough refs for
+// a third replica, but lists only two.
+func ListContentWithoutThirdReplica(leader *shard.Leader) (fingerprints []core.Fingerprint, err error) {
+	err = leader.Read(func(reader *shard.Reader) {
+		end := shard.Row{Table: sharedTable, Partition: getShareClass(sharedRefCount) + 1}
+		for row := range reader.ScanUntil(shard.Row{Table: sharedTable}, end) {
+			if entry, _ := getEntry(reader, row.Key); len(entry.Replicas) < entry.CountRequiredReplicas(MinReplicaCount+1) {
+				fingerprints = append(fingerprints, DecodeKey(row.Key))
+			}
+		}
+	})
+	return fingerprints, err
+}
+
+func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.Empty) (ranking, error) {
+	var contents []SharedContent
+	for row := range reader.Scan(shard.Row{Table: sharedTable}) {
+		entry, _ := getEntry(reader, row.Key)
+		contents = append(contents, SharedContent{Fingerprint: DecodeKey(row.Key), Size: entry.Size, RefCount: entry.RefCount})
+		if len(contents) == maxRankedRows {
+			break
+		}
+	}
+	contents = selectMostShared(contents)
+	for position := range contents {
+		key := EncodeKey(contents[position].Fingerprint)
+		for row, value := range reader.ScanUntil(shard.Row{Table: refTable, Key: key}, shard.Row{Table: refTable, Key: key + "\x01"}) {
+			contents[position].ExamplePath = decodeRef(reader, row, value).Path
+			break
+		}
+	}
+	return ranking{Contents: contents, End: reader.Descriptor().End}, nil
+}
+
+func selectMostShared(contents []SharedContent) []SharedContent {
+	// A shard answers twice if the caller has missed a merge.
+	slices.SortFunc(contents, func(a, b SharedContent) int { return slices.Compare(a.Fingerprint[:], b.Fingerprint[:]) })
+	contents = slices.CompactFunc(contents, func(a, b SharedContent) bool { return a.Fingerprint == b.Fingerprint })
+	slices.SortStableFunc(contents, func(a, b SharedContent) int {
+		return cmp.Or(cmp.Compare(b.RefCount, a.RefCount), cmp.Compare(b.Size, a.Size))
+	})
+	return contents[:min(len(contents), rankingLength)]
+}
+
+// ListMostShared returns the entries with the most refs, in descending order, by one bounded query
+// of each shard. If a shard has more than maxRankedRows candidates, an omitted entry can have more
+// refs than a returned one, but fewer than twice as many.
+func (c *Client) ListMostShared(ctx context.Context) (contents []SharedContent, _ error) {
+	var queued []shard.Call[codec.Empty, ranking]
+	isQueued := map[shard.Key]bool{}
+	queueShard := func(start shard.Key) {
+		if !isQueued[start] {
+			queued, isQueued[start] = append(queued, shard.Call[codec.Empty, ranking]{Header: shard.Header{Key: start}}), true
+		}
+	}
+	queueShard("")
+	for _, descriptor := range c.router.Map().List(shard.Index) {
+		queueShard(descriptor.Start)
+	}
+	for len(queued) > 0 {
+		calls := queued
+		queued = nil
+		rankingQuery.CallBatch(ctx, c.router, calls)
+		for _, call := range calls {
+			if call.Err != nil {
+				return nil, call.Err
+			}
+			contents = append(contents, call.Response.Contents...)
+			queueShard(call.Response.End) // new only if the map has missed a split
+		}
+	}
+	return selectMostShared(contents), nil
+}

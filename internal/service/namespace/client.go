@@ -1,0 +1,43 @@
+package namespace
+
+import (
+	"context"
+	"iter"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// Client calls the namespace shards.
+type Client struct{ router *shard.Router }
+
+// NewClient returns a client that calls through router.
+func NewClient(router *shard.Router) Client { return Client{router: router} }
+
+// Link points the path header.Key at file, whose ref the index must already hold. If header repeats
+// an earlier command, the result has the Ref and content of that command.
+func (c Client) Link(ctx context.Context, header shard.Header, file core.File, precondition core.Precondition) (core.File, error) {
+	file.Path = ""
+	linked, err := linkCommand.Call(ctx, c.router, header, &linkRequest{File: file, Precondition: precondition})
+	return core.File{
+		Path: core.Path(header.Key), Attributes: file.Attributes,
+		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified,
+	}, err
+}
+
+// Unlink removes the path header.Key, or returns core.ErrNotFound.
+func (c Client) Unlink(ctx context.Context, header shard.Header, precondition core.Precondition) error {
+	_, err := unlinkCommand.Call(ctx, c.router, header, &precondition)
+	return err
+}
+
+// Stat returns the file at path, or core.ErrNotFound.
+func (c Client) Stat(ctx context.Context, path core.Path) (core.File, error) {
+	return statQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &codec.Empty{})
+}
+
+// ScanLinks yields all links, hidden ones too. A record's Key is the path.
+func (c Client) ScanLinks(ctx context.Context) iter.Seq2[[]shard.Record[core.File], error] {
+	return shard.ScanTable[core.File](ctx, c.router, shard.Namespace, linkTable)
+}

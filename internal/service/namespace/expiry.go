@@ -1,0 +1,31 @@
+package namespace
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+func makeExpiryRow(file *core.File) shard.Row {
+	return shard.Row{Table: expiryTable, Partition: uint64(max(file.Attributes.Expires, 0) / expiryPeriod), Key: shard.Key(file.Path)}
+}
+
+// expireLinks is the task that deletes links after Attributes.Expires, unless they were overwritten.
+func expireLinks(ctx context.Context, leader *shard.Leader) {
+	type unlinkCall = shard.Call[core.Precondition, codec.Empty]
+	shard.Queue[unlinkCall]{
+		Table: expiryTable,
+		GetDueBound: func(ctx context.Context) uint64 {
+			now, _ := leader.ReadQuorumTime(ctx) // zero after an error, so nothing is due
+			return uint64(now / expiryPeriod)
+		},
+		Decode: func(reader *shard.Reader, row shard.Row, value []byte) unlinkCall {
+			call := unlinkCall{Header: shard.Header{Key: row.Key}}
+			reader.Decode(value, &call.Request.Ref)
+			return call
+		},
+		Process: func(ctx context.Context, calls []unlinkCall) { unlinkCommand.CallBatch(ctx, leader.Router(), calls) },
+	}.Run(ctx, leader)
+}

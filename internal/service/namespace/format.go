@@ -1,0 +1,63 @@
+// Package namespace maps paths to links. A successful Link or Unlink command is the linearization
+// point of a write.
+//
+// Invariants:
+//   - Every link to nonempty content names a ref that the index holds.
+//   - The command that removes or replaces a link also queues the release of its ref.
+package namespace
+
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+//go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple linkRequest linkResult listRequest listResponse
+
+const (
+	// linkTable maps a path to a core.File without its Path.
+	linkTable shard.Table = 1
+	// expiryTable maps the expiry period and path of each expiring link to its core.RefID.
+	expiryTable = 2 | shard.Partitioned
+	// expiryPeriod is the width of a partition of expiryTable, in milliseconds.
+	expiryPeriod = 1000
+)
+
+var (
+	linkCommand   = shard.NewCommand[linkRequest, linkResult](shard.Namespace, 1)
+	unlinkCommand = shard.NewCommand[core.Precondition, codec.Empty](shard.Namespace, 2)
+	statQuery     = shard.NewQuery[codec.Empty, core.File](shard.Namespace, 3)
+	listQuery     = shard.NewQuery[listRequest, listResponse](shard.Namespace, 4)
+
+	// RefResolver decides whether the link at a path names a ref.
+	RefResolver = fence.NewResolver(shard.Namespace, 5, 6)
+)
+
+type linkRequest struct {
+	File         core.File
+	Precondition core.Precondition
+}
+
+// linkResult describes the link made, which for a repeated idempotency key is the first attempt's.
+type linkResult struct {
+	Ref         core.RefID
+	Fingerprint core.Fingerprint
+	Size        int64
+	Modified    core.Timestamp
+}
+
+// listRequest lists from the operation's key to the end of the prefix or of the shard.
+type listRequest struct {
+	Prefix    core.Path
+	Delimiter string
+	Limit     int
+}
+
+type listResponse struct {
+	Files    []core.File
+	Prefixes []core.Path
+	// Resume is the key at which a short page continues in the next shard, or empty at the end.
+	Resume core.Path
+}

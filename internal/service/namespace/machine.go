@@ -1,0 +1,108 @@
+package namespace
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// NewMachine returns the namespace state machine. The caller sets Deliver: an outbox row has the ID
+// of a ref to release, and its core.Fingerprint as the payload.
+func NewMachine() *shard.Machine {
+	machine := &shard.Machine{
+		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: []shard.Task{expireLinks},
+		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
+			return measureLink(new(decodeLink(reader, key, value)))
+		},
+	}
+	linkCommand.Handle(machine, applyLink)
+	unlinkCommand.Handle(machine, applyUnlink)
+	unlinkCommand.WaitForOutbox(machine)
+	statQuery.Handle(machine, serveStat)
+	listQuery.Handle(machine, serveList)
+	RefResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
+		current := getLink(reader, key)
+		return current != nil && current.Ref == id
+	})
+	return machine
+}
+
+func applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+	current := getLink(&tx.Reader, key)
+	if err := request.Precondition.Check(current); err != nil {
+		return linkResult{}, err
+	}
+	if current != nil {
+		releaseLink(tx, current)
+	}
+	file := &request.File
+	file.Modified = tx.Time()
+	tx.Set(shard.Row{Table: linkTable, Key: key}, file)
+	file.Path = core.Path(key)
+	if file.Attributes.Expires != 0 {
+		tx.Set(makeExpiryRow(file), &file.Ref)
+	}
+	tx.Counters().Add(measureLink(file))
+	return linkResult{Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified}, nil
+}
+
+func applyUnlink(tx *shard.Transaction, key shard.Key, precondition *core.Precondition) (codec.Empty, error) {
+	current := getLink(&tx.Reader, key)
+	if err := precondition.Check(current); err != nil {
+		return codec.Empty{}, err
+	}
+	if current == nil {
+		return codec.Empty{}, newNotFoundError(key)
+	}
+	tx.Delete(shard.Row{Table: linkTable, Key: key})
+	releaseLink(tx, current)
+	return codec.Empty{}, nil
+}
+
+// releaseLink undoes everything that came with the link of file, apart from its row.
+func releaseLink(tx *shard.Transaction, file *core.File) {
+	if file.Size > 0 {
+		tx.Enqueue(shard.Key(file.Path), file.Ref, &file.Fingerprint)
+	}
+	if file.Attributes.Expires != 0 {
+		tx.Delete(makeExpiryRow(file))
+	}
+	tx.Counters().Subtract(measureLink(file))
+}
+
+func serveStat(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (core.File, error) {
+	if current := getLink(reader, key); current != nil {
+		return *current, nil
+	}
+	return core.File{}, newNotFoundError(key)
+}
+
+// getLink returns nil for an absent path.
+func getLink(reader *shard.Reader, key shard.Key) *core.File {
+	file := &core.File{}
+	if !reader.Get(shard.Row{Table: linkTable, Key: key}, file) {
+		return nil
+	}
+	file.Path = core.Path(key)
+	return file
+}
+
+func decodeLink(reader *shard.Reader, key shard.Key, value []byte) (file core.File) {
+	reader.Decode(value, &file)
+	file.Path = core.Path(key)
+	return file
+}
+
+// measureLink counts visible files as Items, and the sizes of all links as Bytes.
+func measureLink(file *core.File) shard.Counters {
+	counters := shard.Counters{Rows: 1, Bytes: file.Size}
+	if !file.Path.IsHidden() {
+		counters.Items = 1
+	}
+	return counters
+}
+
+func newNotFoundError(key shard.Key) error { return fmt.Errorf("%w: path %q", core.ErrNotFound, key) }

@@ -1,0 +1,109 @@
+package blob
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+)
+
+func openDiskStore(b testing.TB) *Store {
+	directory := b.TempDir()
+	logger, onFatal := slog.New(slog.DiscardHandler), func(err error) { b.Error(err) }
+	db, err := database.Open(database.Config{FS: vfs.Default, Directory: directory + "/db", Logger: logger, OnFatal: onFatal})
+	require.NoError(b, err)
+	store, err := Open(Config{
+		FS: vfs.Default, Directory: directory + "/blobs", DB: db, Epochs: core.NewEpochClock(time.Second), Logger: logger, OnFatal: onFatal,
+	})
+	require.NoError(b, err)
+	b.Cleanup(func() {
+		require.NoError(b, store.Close())
+		require.NoError(b, db.Close())
+	})
+	return store
+}
+
+func generateRandomBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func generateKey() Key {
+	id := core.NewID[core.BlobID]()
+	return Key{Fingerprint: sha256.Sum256(id[:]), ID: id}
+}
+
+// runClients times b.N operations in a closed loop, and reports their latency.
+func runClients(b *testing.B, clientCount int, operation func(index int) error) {
+	latencies := make([]time.Duration, b.N)
+	var startedCount atomic.Int64
+	var group errgroup.Group
+	b.ResetTimer()
+	for range clientCount {
+		group.Go(func() error {
+			for index := int(startedCount.Add(1)) - 1; index < b.N; index = int(startedCount.Add(1)) - 1 {
+				start := time.Now()
+				if err := operation(index); err != nil {
+					return err
+				}
+				latencies[index] = time.Since(start)
+			}
+			return nil
+		})
+	}
+	require.NoError(b, group.Wait())
+	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[b.N/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(latencies[b.N*99/100].Seconds()*1e3, "p99-ms")
+}
+
+func BenchmarkWrite(b *testing.B) {
+	for _, test := range []struct{ size, clientCount int }{{16 << 10, 1}, {16 << 10, 64}, {32 << 20, 1}} {
+		b.Run(fmt.Sprintf("size=%d/clients=%d", test.size, test.clientCount), func(b *testing.B) {
+			store, data := openDiskStore(b), generateRandomBytes(test.size)
+			b.SetBytes(int64(test.size))
+			runClients(b, test.clientCount, func(int) error { return writeBlob(store, generateKey(), data) })
+		})
+	}
+}
+
+func BenchmarkCheckPresence(b *testing.B) {
+	store, key := openDiskStore(b), generateKey()
+	require.NoError(b, writeBlob(store, key, []byte{1}))
+	runClients(b, 1, func(int) error { return store.CheckPresence(key) })
+}
+
+// BenchmarkResidualCompaction times the removal of one blob from a full segment.
+func BenchmarkResidualCompaction(b *testing.B) {
+	for _, size := range []int{1 << 10, 16 << 10, 512 << 10} {
+		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {
+			store, data := openDiskStore(b), generateRandomBytes(size)
+			keys := make([]Key, int(store.config.SegmentSize)/(headerSize+size))
+			var group errgroup.Group
+			group.SetLimit(256)
+			for index := range keys {
+				keys[index] = generateKey()
+				group.Go(func() error { return writeBlob(store, keys[index], data) })
+			}
+			require.NoError(b, group.Wait())
+			for ; b.Loop(); keys = keys[1:] {
+				require.NoError(b, store.Delete(keys[:1]))
+				store.compactResidualGarbage(b.Context())
+				require.Zero(b, store.GetUsage().GarbageBytes)
+			}
+		})
+	}
+}

@@ -1,0 +1,212 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+)
+
+const (
+	testBlockSize   = 4096
+	testSegmentSize = 64 << 10
+	smallSize       = 1000
+	largeSize       = 3*testBlockSize + 100
+	testDirectory   = "/data/blobs"
+)
+
+// fixture is a store on a crashable file system, whose operations under testDirectory can be intercepted.
+type fixture struct {
+	*Store
+	t           *testing.T
+	memory      *vfs.MemFS
+	random      *rand.Rand
+	interceptor atomic.Pointer[func(errorfs.Op) error]
+	fatalCount  atomic.Int32
+}
+
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := openFixture(t, vfs.NewCrashableMem())
+		defer f.close()
+		test(t, f)
+	})
+}
+
+func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
+	f := &fixture{t: t, memory: memory, random: rand.New(rand.NewPCG(1, 1))}
+	db, err := database.Open(database.Config{
+		FS: memory, Directory: "/db", MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	f.Store, err = Open(Config{
+		FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if intercept := f.interceptor.Load(); intercept != nil && *intercept != nil {
+				return (*intercept)(op)
+			}
+			return nil
+		})),
+		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1), Logger: slog.New(slog.DiscardHandler),
+		OnFatal:   func(error) { f.fatalCount.Add(1) },
+		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ReserveBytes: 1 << 20,
+	})
+	require.NoError(t, err)
+	return f
+}
+
+func (f *fixture) close() {
+	f.setInterceptor(nil)
+	require.NoError(f.t, f.Close())
+	require.NoError(f.t, f.config.DB.Close())
+}
+
+func (f *fixture) setInterceptor(interceptor func(errorfs.Op) error) {
+	f.interceptor.Store(&interceptor)
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+
+func isWrite(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+}
+
+func (f *fixture) generateBlob(size int) (Key, []byte) {
+	data := make([]byte, size)
+	for index := range data {
+		data[index] = byte(f.random.Uint32())
+	}
+	fingerprint := sha256.Sum256(data)
+	id := core.BlobID(fingerprint[:])
+	id[0], id[1] = byte(f.random.Uint32()), byte(f.random.Uint32())
+	return Key{Fingerprint: fingerprint, ID: id}, data
+}
+
+func appendBlocks(writer *Writer, data []byte) error {
+	digest := sha256.New()
+	for block := range slices.Chunk(data, writer.store.BlockSize()) {
+		digest.Write(block)
+		if err := writer.AppendBlock(block, GetCheckpoint(digest)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeBlob(store *Store, key Key, data []byte) error {
+	if len(data) <= store.SmallLimit() {
+		_, err := store.Put(key, data)
+		return err
+	}
+	writer, err := store.CreateWriter(int64(len(data)))
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	if err := appendBlocks(writer, data); err != nil {
+		return err
+	}
+	_, err = writer.Seal(key, int64(len(data)))
+	return err
+}
+
+func (f *fixture) addBlob(size int) Key {
+	key, data := f.generateBlob(size)
+	require.NoError(f.t, writeBlob(f.Store, key, data))
+	return key
+}
+
+func (f *fixture) addBlobs(count, size int) (keys []Key) {
+	for range count {
+		keys = append(keys, f.addBlob(size))
+	}
+	return keys
+}
+
+// requireReadable hashes each blob independently of the store's own verification.
+func (f *fixture) requireReadable(keys ...Key) {
+	f.t.Helper()
+	buffer := make([]byte, testBlockSize+MaxProofSize)
+	for _, key := range keys {
+		reader, err := f.OpenReader(key)
+		require.NoError(f.t, err)
+		digest := sha256.New()
+		for index := range reader.Layout().CountBlocks() {
+			encoded, err := reader.ReadBlock(index, buffer)
+			require.NoError(f.t, err)
+			data, _ := reader.Layout().SplitBlock(index, encoded)
+			digest.Write(data)
+		}
+		reader.Close()
+		require.Equal(f.t, key.Fingerprint[:], digest.Sum(nil))
+	}
+}
+
+// requireConsistent checks the files against the catalog, and the totals against its rows.
+func (f *fixture) requireConsistent() (keys []Key) {
+	f.t.Helper()
+	report, err := f.Audit(f.t.Context(), true)
+	require.NoError(f.t, err)
+	require.Zero(f.t, report)
+	infos, err := f.Scan(Key{}, noLimit)
+	require.NoError(f.t, err)
+	pending, err := f.listKeys(tablePending)
+	require.NoError(f.t, err)
+	var contentBytes int64
+	for _, info := range infos {
+		keys, contentBytes = append(keys, info.Key), contentBytes+info.Size
+	}
+	usage := f.GetUsage()
+	require.Equal(f.t, []int64{int64(len(infos)), int64(len(pending)), contentBytes}, []int64{usage.BlobCount, usage.PendingCount, usage.ContentBytes})
+	return keys
+}
+
+func (f *fixture) sumFileSizes() (total int64) {
+	for _, directory := range listDirectories() {
+		names, err := f.memory.List(f.joinPath(directory, ""))
+		require.NoError(f.t, err)
+		for _, name := range names {
+			info, err := f.memory.Stat(f.joinPath(directory, name))
+			require.NoError(f.t, err)
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func (f *fixture) locateBlob(key Key) (path string, offset int64) {
+	row, err := f.accessFile(key, func(found string, _ record) error {
+		path = found
+		return nil
+	})
+	require.NoError(f.t, err)
+	return path, row.Offset
+}
+
+func (f *fixture) flipBit(key Key, offset int64) {
+	path, start := f.locateBlob(key)
+	file, err := f.memory.OpenReadWrite(path, writeCategory)
+	require.NoError(f.t, err)
+	value := []byte{0}
+	_, err = file.ReadAt(value, start+offset)
+	require.NoError(f.t, err)
+	_, err = file.WriteAt([]byte{value[0] ^ 1}, start+offset)
+	require.NoError(f.t, err)
+	require.NoError(f.t, file.Sync())
+	require.NoError(f.t, file.Close())
+}
+
+func (f *fixture) setAvailableBytes(count uint64) {
+	f.memory.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: count, TotalBytes: 1 << 30})
+}

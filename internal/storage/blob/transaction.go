@@ -1,0 +1,137 @@
+package blob
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// maxTransactionKeys bounds the lookups for which a group commit may wait on catalogLock.
+const maxTransactionKeys = 32
+
+// transaction is an atomic change of catalog rows and of the totals derived from them.
+type transaction struct {
+	store *Store
+	batch *pebble.Batch
+	state catalogState
+	// segments holds the changed rows. A zero value removes its row.
+	segments map[uint64]segmentUsage
+}
+
+// updateCatalog commits the changes of update, without a sync.
+func (s *Store) updateCatalog(update func(*transaction) error) error {
+	s.catalogLock.acquire()
+	defer s.catalogLock.release()
+	t := &transaction{store: s, batch: s.config.DB.NewBatch(), state: s.state, segments: map[uint64]segmentUsage{}}
+	defer t.batch.Close()
+	if err := update(t); err != nil {
+		return err
+	}
+	t.setRow([]byte(tableState), codec.Encode(&t.state))
+	for segment, usage := range t.segments {
+		t.updateRow([]byte(tableSegments.appendNumber(segment)), codec.Encode(&usage), usage != segmentUsage{})
+	}
+	if err := s.checkSync(t.batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state = t.state
+	for segment, usage := range t.segments {
+		if s.segments[segment] = usage; usage == (segmentUsage{}) {
+			delete(s.segments, segment)
+		}
+	}
+	return nil
+}
+
+// updateRecords calls update for each of keys that is in the catalog, in several transactions.
+func (s *Store) updateRecords(keys []Key, update func(t *transaction, key Key, current record)) error {
+	// A transaction does not read its own writes, so a repeated key would be counted twice.
+	keys = slices.Compact(slices.SortedFunc(slices.Values(keys), Key.Compare))
+	for chunk := range slices.Chunk(keys, maxTransactionKeys) {
+		err := s.updateCatalog(func(t *transaction) error {
+			for _, key := range chunk {
+				if current, err := s.getRecord(key); err == nil {
+					update(t, key, current)
+				} else if !errors.Is(err, core.ErrContentMissing) {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Set and Delete fail only on an indexed batch.
+func (t *transaction) setRow(rowKey, value []byte) { _ = t.batch.Set(rowKey, value, nil) }
+func (t *transaction) deleteRow(rowKey []byte)     { _ = t.batch.Delete(rowKey, nil) }
+
+func (t *transaction) updateRow(rowKey, value []byte, exists bool) {
+	if exists {
+		t.setRow(rowKey, value)
+	} else {
+		t.deleteRow(rowKey)
+	}
+}
+
+// replaceRecord changes the record of key, its secondary rows and the totals. Nil means absent.
+func (t *transaction) replaceRecord(key Key, previous, next *record) {
+	var before, after record
+	var value []byte
+	if previous != nil {
+		before = *previous
+		t.addToTotals(before, -1)
+	}
+	if next != nil {
+		after, value = *next, codec.Encode(next)
+		t.addToTotals(after, 1)
+	}
+	t.updateRow(encodeRowKey(tableBlobs, key), value, next != nil)
+	if before.Pending || after.Pending {
+		t.updateRow(encodeRowKey(tablePending, key), value, after.Pending)
+	}
+	if before.Corrupt || after.Corrupt {
+		t.updateRow(encodeRowKey(tableCorrupt, key), value, after.Corrupt)
+	}
+	if before.Segment == after.Segment {
+		return
+	}
+	if before.Segment != 0 {
+		t.deleteRow(encodeMemberKey(key, before))
+		t.addToSegment(before.Segment, -(headerSize + before.Size), headerSize+before.Size)
+	}
+	if after.Segment != 0 {
+		t.setRow(encodeMemberKey(key, after), nil)
+		t.addToSegment(after.Segment, headerSize+after.Size, 0)
+	}
+}
+
+func (t *transaction) addToTotals(row record, sign int64) {
+	totals := &t.state.Totals
+	totals.BlobCount += sign
+	totals.ContentBytes += sign * row.Size
+	if row.Pending {
+		totals.PendingCount += sign
+	}
+	if row.Corrupt {
+		totals.CorruptCount += sign
+	}
+}
+
+func (t *transaction) addToSegment(segment uint64, liveBytes, garbageBytes int64) {
+	usage, ok := t.segments[segment]
+	if !ok {
+		usage = t.store.segments[segment]
+	}
+	t.segments[segment] = segmentUsage{LiveBytes: usage.LiveBytes + liveBytes, GarbageBytes: usage.GarbageBytes + garbageBytes}
+	t.state.Totals.GarbageBytes += garbageBytes
+}

@@ -1,0 +1,279 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
+)
+
+// The test machine keeps one counter for each key.
+type counter = core.Epoch
+
+const counterTable Table = 1
+
+var (
+	incrementCommand = NewCommand[codec.Empty, counter](Namespace, 1)
+	enqueueCommand   = NewCommand[core.RefID, codec.Empty](Namespace, 2)
+	counterQuery     = NewQuery[codec.Empty, counter](Namespace, 3)
+	deleteCommand    = NewCommand[codec.Empty, counter](Namespace, 4)
+)
+
+func newCounterMachine(deliver func(context.Context, []OutboxRow) []bool) *Machine {
+	machine := &Machine{
+		Kind: Namespace, PrimaryTable: counterTable, Deliver: deliver,
+		Measure: func(*Reader, Key, []byte) Counters { return Counters{Rows: 1} },
+	}
+	incrementCommand.Handle(machine, func(tx *Transaction, key Key, _ *codec.Empty) (value counter, _ error) {
+		row := Row{Table: counterTable, Key: key}
+		if !tx.Get(row, &value) {
+			tx.Counters().Rows++
+		}
+		value++
+		tx.Set(row, &value)
+		return value, nil
+	})
+	deleteCommand.Handle(machine, func(tx *Transaction, key Key, _ *codec.Empty) (counter, error) {
+		tx.Delete(Row{Table: counterTable, Key: key})
+		tx.Counters().Rows--
+		return 0, nil
+	})
+	enqueueCommand.Handle(machine, func(tx *Transaction, key Key, id *core.RefID) (codec.Empty, error) {
+		tx.Enqueue(key, *id, id)
+		tx.Fence(tx.Epoch())
+		return codec.Empty{}, nil
+	})
+	enqueueCommand.WaitForOutbox(machine)
+	counterQuery.Handle(machine, func(_ context.Context, reader *Reader, key Key, _ *codec.Empty) (value counter, _ error) {
+		reader.Get(Row{Table: counterTable, Key: key}, &value)
+		return value, nil
+	})
+	return machine
+}
+
+// testCluster runs stores on a simulated network and clock. Node IDs count from 1.
+type testCluster struct {
+	*testing.T
+	network *rpctest.Network
+	disks   map[core.NodeID]*vfs.MemFS
+	stores  map[core.NodeID]*Store
+	// router belongs to a node that has no store and never fails.
+	router        *Router
+	memTableBytes uint64
+	maxLogBytes   int
+
+	mu           sync.Mutex
+	maps         []*Map
+	clockOffsets map[core.NodeID]time.Duration
+	delivered    map[[16]byte]int
+}
+
+type staticMembers struct{}
+
+func (staticMembers) GetMember(id core.NodeID) (core.Member, bool) {
+	return core.Member{ID: id, Address: id.String()}, true
+}
+func (staticMembers) ListMembers() ([]core.Member, <-chan struct{}) { return nil, nil }
+
+// runCluster starts nodeCount nodes, and one shard with voters on the first voterCount of them.
+func runCluster(t *testing.T, nodeCount, voterCount core.NodeID, test func(c *testCluster)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{
+			T: t, network: rpctest.NewNetwork(1), disks: map[core.NodeID]*vfs.MemFS{}, stores: map[core.NodeID]*Store{},
+			clockOffsets: map[core.NodeID]time.Duration{}, delivered: map[[16]byte]int{},
+		}
+		const clientNode core.NodeID = 100
+		c.router = c.attachRouter(clientNode)
+		defer func() {
+			c.network.Detach(clientNode.String())
+			for node := range c.stores {
+				c.crashNode(node)
+			}
+			time.Sleep(time.Minute) // delayed messages expire
+		}()
+		for node := range nodeCount {
+			c.disks[node+1] = vfs.NewCrashableMem()
+			c.startNode(node + 1)
+		}
+		require.NoError(t, c.stores[1].Bootstrap(t.Context(), c.stores[1].config.DB.NewBatch(), nil))
+		for node := core.NodeID(2); node <= voterCount; node++ {
+			c.addVoter("", node)
+		}
+		test(c)
+	})
+}
+
+func (c *testCluster) attachRouter(node core.NodeID) *Router {
+	endpoint := rpc.NewEndpoint(node, c.network.NewTransport(node.String()), staticMembers{}, core.NewEpochClock(time.Second))
+	c.network.Attach(node.String(), endpoint)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.maps = append(c.maps, &Map{})
+	return NewRouter(endpoint, c.maps[len(c.maps)-1])
+}
+
+func (c *testCluster) startNode(node core.NodeID) {
+	logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", uint64(node))
+	onFatal := func(err error) { panic(err) }
+	db, err := database.Open(database.Config{
+		FS: c.disks[node], Directory: "db", CacheBytes: 1 << 20, MemTableBytes: max(c.memTableBytes, 256<<10), Logger: logger, OnFatal: onFatal,
+	})
+	require.NoError(c, err)
+	c.stores[node], err = Open(Config{
+		DB: db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
+		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
+		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
+		Clock: func() time.Time {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return time.Now().Add(c.clockOffsets[node])
+		},
+	})
+	require.NoError(c, err)
+}
+
+// publishDescriptor stands in for the control shard's directory.
+func (c *testCluster) publishDescriptor(ctx context.Context, leader *Leader) {
+	for isRunning := true; isRunning; isRunning = core.Sleep(ctx, 2*time.Second) {
+		c.mu.Lock()
+		for _, shards := range c.maps {
+			shards.Update(leader.GetStatus().Descriptor)
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *testCluster) deliverSecondAttempts(_ context.Context, rows []OutboxRow) (isDone []bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, row := range rows {
+		c.delivered[row.ID]++
+		isDone = append(isDone, c.delivered[row.ID] > 1)
+	}
+	return isDone
+}
+
+// copyDisk returns what the disk of node would hold after a power loss.
+func (c *testCluster) copyDisk(node core.NodeID) *vfs.MemFS {
+	return c.disks[node].CrashClone(vfs.CrashCloneCfg{})
+}
+
+func (c *testCluster) crashNode(node core.NodeID) {
+	c.network.Detach(node.String())
+	c.disks[node] = c.copyDisk(node)
+	c.stores[node].Close()
+	require.NoError(c, c.stores[node].config.DB.Close())
+	delete(c.stores, node)
+}
+
+func (c *testCluster) restartNodes() {
+	for node := range c.disks {
+		c.crashNode(node)
+		c.startNode(node)
+	}
+}
+
+func (c *testCluster) setLinkBlocked(a, b core.NodeID, isBlocked bool) {
+	c.network.SetBlocked(a.String(), b.String(), isBlocked)
+	c.network.SetBlocked(b.String(), a.String(), isBlocked)
+}
+
+func (c *testCluster) isolateNode(node core.NodeID) {
+	for other := range c.disks {
+		c.setLinkBlocked(node, other, true)
+	}
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
+		require.True(c, time.Now().Before(deadline), "timeout waiting until %s", description)
+	}
+}
+
+// findLeader waits for a confirmed leader of the shard that covers key.
+func (c *testCluster) findLeader(key Key) (leader *Leader) {
+	c.Helper()
+	c.waitUntil("the shard has a leader", func() bool {
+		for _, store := range c.stores {
+			for _, r := range store.listReplicas() {
+				if r.view.Load().isLeader && r.runSubmission(c.Context(), &submission{}) && r.view.Load().state.servesKey(key) {
+					leader = &Leader{r}
+				}
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+func (c *testCluster) moveLeader(key Key, node core.NodeID) {
+	c.waitUntil("the leadership moves", func() bool {
+		c.findLeader(key).TransferLeadership(node)
+		return c.findLeader(key).GetStatus().Leader == node
+	})
+}
+
+func (c *testCluster) addVoter(key Key, node core.NodeID) {
+	c.Helper()
+	leader := c.findLeader(key)
+	require.NoError(c, leader.AddLearner(c.Context(), leader.GetStatus().Descriptor.Generation, node))
+	descriptor := leader.GetStatus().Descriptor
+	learner, _ := descriptor.FindReplica(node)
+	c.waitUntil("the learner is current", func() bool {
+		current, _ := leader.ListCurrentReplicas(c.Context())
+		return slices.Contains(current, learner)
+	})
+	require.NoError(c, leader.PromoteLearner(c.Context(), descriptor.Generation, learner))
+}
+
+func (c *testCluster) removeVoter(key Key, node core.NodeID) {
+	c.Helper()
+	leader := c.findLeader(key)
+	descriptor := leader.GetStatus().Descriptor
+	removed, _ := descriptor.FindReplica(node)
+	require.NoError(c, leader.RemoveReplica(c.Context(), descriptor.Generation, removed))
+}
+
+func (c *testCluster) newHeader(key Key) Header {
+	return Header{Key: key, ID: core.NewID[core.CommandID](), Epoch: c.router.endpoint.Epochs().Now()}
+}
+
+func (c *testCluster) sendIncrement(header Header) (counter, error) {
+	return incrementCommand.Call(c.Context(), c.router, header, &codec.Empty{})
+}
+
+func (c *testCluster) incrementCounter(key Key, count int) {
+	c.Helper()
+	for range count {
+		_, err := c.sendIncrement(c.newHeader(key))
+		require.NoError(c, err)
+	}
+}
+
+func (c *testCluster) readCounter(key Key) (counter, error) {
+	return counterQuery.Call(c.Context(), c.router, Header{Key: key}, &codec.Empty{})
+}
+
+func (c *testCluster) requireCounter(key Key, expected counter) {
+	c.Helper()
+	actual, err := c.readCounter(key)
+	require.NoError(c, err)
+	require.Equal(c, expected, actual, "counter %q", key)
+}
+
+func formatKey(index int) Key { return Key(fmt.Sprintf("key%02d", index)) }

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// generationGap lifts a generation above the membership changes that its author cannot know of:
+// those of a frozen shard after its rows were sent, or those that only lost replicas had.
+const generationGap = 1 << 16
+
+// DeclareLost is the local part of forced recovery, which the operator runs on every surviving
+// node. The lost nodes count as having reported in recovery handshakes until this node restarts.
+// A shard that has lost its quorum continues on its survivors, from the longest surviving log.
+//
+// Acknowledged commands may be lost, so the caller first suspends reclamation, and the lost nodes
+// must never return with their disks. It returns the shards that it restarted; call it again until
+// no node returns any, because the surviving logs may contain splits.
+func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID) ([]Descriptor, error) {
+	s.mu.Lock()
+	s.lostNodes = append(s.lostNodes, lost...)
+	s.mu.Unlock()
+	var restarted []Descriptor
+	var failures []error
+	for _, r := range s.listReplicas() {
+		descriptor := r.view.Load().state.Descriptor
+		collected := s.collectReports(ctx, descriptor, nil)
+		survivors, err := collected.rankSurvivors()
+		if err == nil && collected.descriptor.ID == r.id && len(survivors) > 0 && survivors[0].Node == s.endpoint.Self() {
+			if err = s.forceReplicas(ctx, r, survivors, collected); err == nil {
+				restarted = append(restarted, descriptor)
+			}
+		}
+		failures = append(failures, err)
+	}
+	return restarted, errors.Join(failures...)
+}
+
+func (s *Store) listLostNodes() []core.NodeID {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.lostNodes)
+}
+
+// rankSurvivors returns the remaining replicas, longest log first, or none if they form a quorum.
+func (s *survey) rankSurvivors() ([]Replica, error) {
+	remaining := s.descriptor
+	remaining.Replicas = slices.DeleteFunc(slices.Clone(remaining.Replicas), func(member Replica) bool { return s.isLost(member.Node) })
+	if remaining.CountVoters() > s.descriptor.CountVoters()/2 {
+		return nil, nil
+	}
+	var survivors []Replica
+	for _, member := range remaining.Replicas {
+		switch received := s.reports[member.Node]; {
+		case received == nil:
+			return nil, fmt.Errorf("%w: node %s has a replica of shard %s, and is neither reachable nor declared lost",
+				core.ErrUnavailable, member.Node, remaining.ID)
+		case received.Replica == member.ID:
+			survivors = append(survivors, Replica{ID: member.ID, Node: member.Node})
+		}
+	}
+	slices.SortFunc(survivors, func(a, b Replica) int {
+		return cmp.Or(s.reports[b.Node].Last.compare(s.reports[a.Node].Last), cmp.Compare(a.ID, b.ID))
+	})
+	return survivors, nil
+}
+
+// forceReplicas appends a committed entry that makes survivors the only voters, in a term that no
+// leader has used, and restarts r. The other survivors receive it from r once they have elected it.
+func (s *Store) forceReplicas(ctx context.Context, r *replica, survivors []Replica, collected *survey) error {
+	if err := s.lockRanges(ctx); err != nil {
+		return err
+	}
+	defer s.unlockRanges()
+	if s.findReplica(r.id) != r {
+		return fmt.Errorf("%w: the replica of shard %s was replaced meanwhile", core.ErrUnavailable, r.id)
+	}
+	r.stop()
+	term := r.hardState.Term
+	for _, received := range collected.reports {
+		term = max(term, received.Term)
+	}
+	command := operation{Code: codeForce, Payload: codec.Encode(&forceRequest{Survivors: survivors})}
+	forced := &entry{Term: term + generationGap, Index: r.last.Index + 1, Data: codec.Encode(&proposal{Operations: []operation{command}})}
+	tx := newTransaction(s.config.DB, &r.state)
+	tx.setRaw(makeLogKey(r.id, forced.Index), forced)
+	tx.setRaw(makeReplicaKey(hardStatePrefix, r.id), &hardState{Term: forced.Term, Commit: forced.Index})
+	if err := tx.commit(pebble.Sync); err != nil {
+		return s.stopOnError(err)
+	}
+	r.logger.Warn("forced recovery", "survivor_count", len(survivors), "last_index", r.last.Index)
+	_, err := s.startReplica(r.state, recovery{})
+	return s.stopOnError(err)
+}
+
+func (a *application) applyForce(force *forceRequest) (codec.Empty, error) {
+	generation := a.descriptor.Generation
+	for _, survivor := range force.Survivors {
+		a.replica.updateReplicas(&replicaChange{Replica: survivor})
+	}
+	for _, member := range a.descriptor.Replicas {
+		if !slices.Contains(force.Survivors, member) {
+			a.replica.updateReplicas(&replicaChange{Replica: member, IsRemoval: true})
+		}
+	}
+	a.descriptor.Generation = generation + generationGap
+	return codec.Empty{}, nil
+}

@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+// reportTimeoutTicks is how long one round of the handshake waits for a silent node.
+const reportTimeoutTicks = 10
+
+// reportMethod needs no nonce: the transport pairs each response with its call, so every report
+// was made after the caller started.
+var reportMethod = rpc.NewMethod[reportRequest, report]("shard.report")
+
+// survey is one round of reports about a shard.
+type survey struct {
+	// descriptor is the newest one known after the round.
+	descriptor Descriptor
+	reports    map[core.NodeID]*report
+	// lost lists the nodes whose disks are known to be gone.
+	lost []core.NodeID
+}
+
+// bounds is what a survey proves about the past of one replica.
+type bounds struct {
+	isProven    bool
+	abstainTerm uint64
+	required    Position
+	awaited     []core.NodeID
+}
+
+func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*report, error) {
+	r := s.findReplica(received.Shard)
+	if r == nil {
+		absent := &report{}
+		_, err := database.Get(s.config.DB, makeReplicaKey(tombstonePrefix, received.Shard), &absent.Descriptor)
+		return absent, err
+	}
+	return callReplica(ctx, r, func() *report {
+		r.markActive()
+		return &report{
+			Replica: r.state.Self, Descriptor: r.state.Descriptor, Term: r.hardState.Term, Last: r.last,
+			IsSettledLeader: r.isSettledLeader(),
+		}
+	})
+}
+
+// collectReports asks the members of descriptor, of any newer one in the shard map, and otherNodes.
+func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, otherNodes []core.NodeID) *survey {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeoutTicks*s.config.TickInterval)
+	defer cancel()
+	newest, _ := s.shards.Lookup(descriptor.Kind, descriptor.Start)
+	nodes := otherNodes
+	for _, member := range newest.Replicas {
+		nodes = append(nodes, member.Node)
+	}
+	slices.Sort(nodes)
+	collected := &survey{reports: map[core.NodeID]*report{}, lost: s.listLostNodes()}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range slices.DeleteFunc(slices.Compact(nodes), collected.isLost) {
+		calls.Go(func() {
+			received, err := reportMethod.Call(ctx, s.endpoint, node, &reportRequest{Shard: descriptor.ID})
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, core.ErrWrongNode) {
+				collected.lost = append(collected.lost, node)
+			} else if err == nil {
+				collected.reports[node] = received
+				if received.Descriptor.ID != 0 {
+					s.shards.Update(received.Descriptor)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	collected.descriptor, _ = s.shards.Lookup(descriptor.Kind, descriptor.Start)
+	return collected
+}
+
+func (s *survey) isLost(node core.NodeID) bool { return slices.Contains(s.lost, node) }
+
+// computeBounds needs answers from a majority of the voters, not counting self: every quorum that
+// self was ever part of then has another member among them.
+func (s *survey) computeBounds(self ReplicaID) bounds {
+	var computed bounds
+	var leaderTerm uint64
+	otherCount, reportCount := 0, 0
+	for _, member := range s.descriptor.Replicas {
+		if member.ID == self || member.IsLearner {
+			continue
+		}
+		otherCount++
+		received := s.reports[member.Node]
+		if received == nil {
+			if !s.isLost(member.Node) {
+				computed.awaited = append(computed.awaited, member.Node)
+			}
+			continue
+		}
+		reportCount++
+		computed.abstainTerm = max(computed.abstainTerm, received.Term)
+		if received.Last.compare(computed.required) > 0 {
+			computed.required = received.Last
+		}
+		if received.IsSettledLeader && received.Descriptor.Generation == s.descriptor.Generation {
+			leaderTerm = max(leaderTerm, received.Term)
+		}
+	}
+	own, isMember := s.descriptor.findReplicaByID(self)
+	computed.isProven = isMember && otherCount-len(computed.awaited) >= min(s.descriptor.CountVoters()/2+1, otherCount)
+	hasNeverVoted := own.IsLearner && leaderTerm == computed.abstainTerm
+	if reportCount < otherCount && !hasNeverVoted {
+		// A voter that did not report may hold this replica's vote for the next term.
+		computed.abstainTerm++
+	}
+	return computed
+}
+
+// startHandshake begins a round of reports, unless one is running or the bounds are already met.
+func (r *replica) startHandshake() {
+	if r.recovery.isProbing || r.hasRequiredLog() {
+		return
+	}
+	r.recovery.isProbing = true
+	descriptor := r.state.Descriptor
+	var senders []core.NodeID
+	for _, sender := range r.peers {
+		senders = append(senders, sender.node)
+	}
+	r.store.group.Go(func() {
+		collected := r.store.collectReports(r.ctx, descriptor, senders)
+		r.postFunction(func() { r.finishHandshake(collected) })
+	})
+}
+
+func (r *replica) finishHandshake(collected *survey) {
+	r.recovery.isProbing = false
+	computed := collected.computeBounds(r.state.Self)
+	switch {
+	case !computed.isProven || collected.descriptor.ID != r.id:
+		if r.recovery.phase == awaitingReports {
+			r.recovery.awaited = computed.awaited
+		}
+	case r.recovery.phase == awaitingReports:
+		r.recovery = recovery{
+			phase: catchingUp, abstainTerm: computed.abstainTerm, required: computed.required, descriptor: collected.descriptor,
+		}
+		// A forgotten vote was also a promise to ignore the leaders of earlier terms.
+		r.adoptTerm(computed.abstainTerm)
+	case r.recovery.phase == catchingUp && computed.required.compare(r.recovery.required) < 0:
+		// Each round is a proof by itself. An earlier one may have named an entry that was never
+		// durable and that no replica has any longer.
+		r.recovery.required = computed.required
+	}
+	r.advanceRecovery()
+	r.publishView()
+}

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// Task is background work that runs while the local replica leads a shard. It returns when ctx ends.
+type Task func(ctx context.Context, leader *Leader)
+
+// Machine is the state machine of one kind of shard. Its commands and queries register themselves
+// with Handle before the Store opens.
+type Machine struct {
+	Kind Kind
+	// PrimaryTable has one row for each key, and Measure returns that key's share of the
+	// Counters. Measure is nil for a kind that never splits.
+	PrimaryTable Table
+	Measure      func(reader *Reader, key Key, value []byte) Counters
+	// Deliver performs outbox rows and reports which ones are done. It may see a row again.
+	Deliver func(ctx context.Context, rows []OutboxRow) (isDone []bool)
+	Tasks   []Task
+
+	handlers [256]handler
+}
+
+// handler has either apply or query set.
+type handler struct {
+	apply   func(tx *Transaction, key Key, payload []byte) ([]byte, error)
+	query   func(ctx context.Context, reader *Reader, key Key, payload []byte) ([]byte, error)
+	isStale bool
+	// waitsForOutbox delays the command while the outbox is full.
+	waitsForOutbox bool
+}
+
+// The codes of the operations that every shard has. A machine's own codes are lower.
+const (
+	codePrune uint8 = 200 + iota
+	codeAcknowledge
+	codeFreeze
+	codeDescribe
+	codeScan
+	// A command with one of the remaining codes changes the descriptor and has an entry to itself.
+	codeSplit
+	codeAbsorb
+	codeForce
+)
+
+func (o *operation) changesDescriptor() bool { return o.Code >= codeSplit }
+
+func (m *Machine) registerHandler(kind Kind, code uint8, added handler) {
+	if existing := m.handlers[code]; kind != m.Kind || existing.apply != nil || existing.query != nil {
+		panic(fmt.Sprintf("shard: cannot register %s operation %d with the %s machine", kind, code, m.Kind))
+	}
+	m.handlers[code] = added
+}
+
+func (m *Machine) registerBuiltins() {
+	newPruneCommand(m.Kind).Handle(m, applyPrune)
+	newAcknowledgeCommand(m.Kind).Handle(m, applyAcknowledge)
+	newFreezeCommand(m.Kind).Handle(m, applyFreeze)
+	newScanQuery(m.Kind).Handle(m, serveScan)
+	newDescribeQuery(m.Kind).Handle(m, func(_ context.Context, reader *Reader, _ Key, _ *codec.Empty) (Descriptor, error) {
+		return *reader.descriptor, nil
+	})
+}
+
+func newDescribeQuery(kind Kind) Query[codec.Empty, Descriptor] {
+	return NewQuery[codec.Empty, Descriptor](kind, codeDescribe)
+}
+
+// Describe returns the current descriptor of the shard that covers key. Success shows that the
+// shard has a leader and a quorum.
+func (r *Router) Describe(ctx context.Context, kind Kind, key Key) (Descriptor, error) {
+	descriptor, err := newDescribeQuery(kind).Call(ctx, r, Header{Key: key}, &codec.Empty{})
+	if err == nil {
+		r.shards.Update(descriptor)
+	}
+	return descriptor, err
+}

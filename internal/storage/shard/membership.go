@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// maxCurrentLag is the number of committed entries that a current replica may lack.
+const maxCurrentLag = 256
+
+// ListCurrentReplicas returns the replicas that keep up with the log and have answered within the
+// last election timeout. A learner should be one of them before it is promoted, and a majority of
+// the remaining voters before a voter is removed.
+func (l *Leader) ListCurrentReplicas(ctx context.Context) ([]Replica, error) {
+	r := l.replica
+	return callReplica(ctx, r, func() (current []Replica) {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			member, _ := r.state.Descriptor.findReplicaByID(ReplicaID(id))
+			keepsUp := progress.State == tracker.StateReplicate && progress.Match+maxCurrentLag >= r.hardState.Commit
+			if member.ID == r.state.Self || (keepsUp && r.isResponsive(member.ID)) {
+				current = append(current, member)
+			}
+		})
+		return current
+	})
+}
+
+// AddLearner adds a non-voting replica on node, which then receives a snapshot. Like the other
+// membership changes, it fails unless the descriptor still has generation.
+func (l *Leader) AddLearner(ctx context.Context, generation uint64, node core.NodeID) error {
+	learner := Replica{ID: core.NewShortID[ReplicaID](), Node: node, IsLearner: true}
+	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: learner})
+}
+
+// PromoteLearner makes learner a voter.
+func (l *Leader) PromoteLearner(ctx context.Context, generation uint64, learner Replica) error {
+	learner.IsLearner = false
+	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: learner})
+}
+
+// RemoveReplica removes a replica other than the leader's own.
+func (l *Leader) RemoveReplica(ctx context.Context, generation uint64, removed Replica) error {
+	return l.changeReplicas(ctx, &replicaChange{Generation: generation, Replica: removed, IsRemoval: true})
+}
+
+func (l *Leader) changeReplicas(ctx context.Context, change *replicaChange) error {
+	r := l.replica
+	submitted := &submission{done: make(chan bool, 1)}
+	r.postFunction(func() {
+		r.markActive()
+		isProposed := r.isSettledLeader() && change.isValid(&r.state) && r.raft.ProposeConfChange(change.toRaft()) == nil
+		if r.trackProposal([]*submission{submitted}, isProposed); isProposed {
+			r.leadership.changeIndex = r.leadership.lastIndex
+		}
+	})
+	select {
+	case isApplied := <-submitted.done:
+		if isApplied && slices.Contains(l.GetStatus().Descriptor.Replicas, change.Replica) != change.IsRemoval {
+			return nil
+		}
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+	return fmt.Errorf("%w: change of the replica of shard %s on node %s at generation %d did not complete",
+		core.ErrOutcomeUnknown, r.id, change.Replica.Node, change.Generation)
+}
+
+// isSettledLeader reports whether the replica leads and its log has no unapplied membership change.
+func (r *replica) isSettledLeader() bool {
+	l := r.leadership
+	return l != nil && r.state.Applied.compare(Position{Term: l.term, Index: l.changeIndex}) >= 0
+}
+
+func (c *replicaChange) isValid(current *state) bool {
+	existing, exists := current.Descriptor.FindReplica(c.Replica.Node)
+	if c.Generation != current.Descriptor.Generation || c.Replica.ID == current.Self {
+		return false
+	}
+	if c.Replica.IsLearner && !c.IsRemoval {
+		return !exists
+	}
+	return existing.ID == c.Replica.ID
+}
+
+func (c *replicaChange) toRaft() *raftpb.ConfChange {
+	changeType := raftpb.ConfChangeAddNode
+	if c.IsRemoval {
+		changeType = raftpb.ConfChangeRemoveNode
+	} else if c.Replica.IsLearner {
+		changeType = raftpb.ConfChangeAddLearnerNode
+	}
+	return &raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(c.Replica.ID)), Context: codec.Encode(c)}
+}
+
+// applyReplicaChange applies a configuration entry, unless a split or merge came before it.
+func (a *application) applyReplicaChange(position Position, data []byte) {
+	var confChange raftpb.ConfChange
+	var change replicaChange
+	a.recordError(proto.Unmarshal(data, &confChange))
+	a.Decode(confChange.GetContext(), &change)
+	if a.err == nil && change.Generation == a.descriptor.Generation {
+		a.replica.updateReplicas(&change)
+		a.descriptor.Origin = position
+	}
+}
+
+// updateReplicas makes the same change to the descriptor and to Raft's configuration.
+func (r *replica) updateReplicas(change *replicaChange) {
+	descriptor := &r.state.Descriptor
+	descriptor.Generation++
+	descriptor.Replicas = slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member Replica) bool { return member.ID == change.Replica.ID })
+	if change.IsRemoval {
+		delete(r.peers, change.Replica.ID)
+	} else {
+		descriptor.Replicas = append(descriptor.Replicas, change.Replica)
+	}
+	r.raft.ApplyConfChange(change.toRaft())
+}

@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// A merge needs no common replicas, because only nearly empty shards are merged and their rows
+// travel through the left neighbor's log:
+//
+//  1. The right shard freezes. It never serves a key again.
+//  2. Its leader, whichever that is, sends the rows to the shard on its left until that has them.
+//     state.Next makes this idempotent.
+//  3. Each right replica removes itself when it sees the left shard's new descriptor.
+
+const (
+	maxMergeBytes = 2 << 20
+	// maxEntriesBeforeFreeze keeps the rows of a frozen shard within one rpc.MaxFrameSize.
+	maxEntriesBeforeFreeze = 2
+)
+
+func newFreezeCommand(kind Kind) Command[freezeRequest, codec.Empty] {
+	return NewCommand[freezeRequest, codec.Empty](kind, codeFreeze)
+}
+
+// MergeLeft starts to merge the shard into its left neighbor. It fails with core.ErrPrecondition
+// for the first shard of a kind, and for one that is large or busy.
+func (l *Leader) MergeLeft(ctx context.Context) error {
+	r := l.replica
+	freeze, byteCount := &freezeRequest{Shard: r.id}, 0
+	err := r.readRows(func(reader *Reader, current *state) {
+		freeze.MaxIndex = current.Applied.Index + maxEntriesBeforeFreeze
+		for key, value := range reader.scanAll() {
+			if byteCount += len(key) + len(value); byteCount > maxMergeBytes {
+				reader.recordError(fmt.Errorf("%w: shard %s exceeds the merge limit of %d bytes", core.ErrPrecondition, r.id, maxMergeBytes))
+				return
+			}
+		}
+	})
+	if err == nil {
+		_, err = newFreezeCommand(r.machine.Kind).Call(ctx, r.store.config.Router, Header{Key: l.GetStatus().Descriptor.Start}, freeze)
+	}
+	return err
+}
+
+func applyFreeze(tx *Transaction, key Key, freeze *freezeRequest) (codec.Empty, error) {
+	if key == "" || freeze.Shard != tx.descriptor.ID || tx.state.Applied.Index > freeze.MaxIndex {
+		return codec.Empty{}, fmt.Errorf("%w: shard %s has changed or has no left neighbor", core.ErrPrecondition, freeze.Shard)
+	}
+	tx.state.IsFrozen = true
+	return codec.Empty{}, nil
+}
+
+// completeMerge is the Task that performs step 2.
+func completeMerge(ctx context.Context, leader *Leader) {
+	r := leader.replica
+	select {
+	case <-r.frozen:
+	case <-ctx.Done():
+		return
+	}
+	for {
+		err := r.sendAbsorb(ctx)
+		leader.LogFailure(ctx, "merge", err)
+		if err == nil || !core.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+func (r *replica) sendAbsorb(ctx context.Context) error {
+	absorb := &absorbRequest{}
+	err := r.readRows(func(reader *Reader, current *state) {
+		absorb.Right = *current
+		for key, value := range reader.scanAll() {
+			absorb.Rows = append(absorb.Rows, rawRow{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	header := Header{Key: findPredecessor(absorb.Right.Descriptor.Start)}
+	left, err := NewCommand[absorbRequest, Descriptor](r.machine.Kind, codeAbsorb).Call(ctx, r.store.config.Router, header, absorb)
+	if err == nil {
+		r.logger.Info("merged", "left", left.ID)
+		r.store.shards.Update(left)
+	}
+	return err
+}
+
+// findPredecessor returns a key below key, which is not empty, with no valid key between the two.
+func findPredecessor(key Key) Key {
+	prefix, lastByte := key[:len(key)-1], key[len(key)-1]
+	if lastByte == 0 {
+		return prefix
+	}
+	return prefix + Key([]byte{lastByte - 1}) + Key(strings.Repeat("\xff", core.MaxHiddenPathLength))
+}
+
+// applyAbsorb extends the shard over its frozen right neighbor and returns the new descriptor.
+func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
+	r, left, right := a.replica, a.state, &absorb.Right
+	if left.Next != right.Descriptor.ID {
+		return left.Descriptor, nil
+	}
+	if err := a.acquireRangeLock(); err != nil {
+		return Descriptor{}, err
+	}
+	merged := left.Descriptor
+	merged.End = right.Descriptor.End
+	merged.Generation = max(merged.Generation, right.Descriptor.Generation) + generationGap
+	overlapping := r.store.listOverlapping(&merged)
+	if slices.ContainsFunc(overlapping, func(other *replica) bool { return other.view.Load().state.Descriptor.Generation > merged.Generation }) {
+		// This replica lags so far that the node already holds a shard split off after the merge,
+		// whose rows the merge would overwrite.
+		r.needsSnapshot = true
+		if r.leadership != nil {
+			r.adoptTerm(r.leadership.term + 1)
+		}
+		return merged, nil
+	}
+	for _, other := range overlapping {
+		if err := r.store.destroyReplica(other, merged); err != nil {
+			return Descriptor{}, err
+		}
+	}
+	for _, row := range absorb.Rows {
+		a.recordError(a.batch.Set(row.Key, row.Value, nil))
+	}
+	left.Descriptor, left.Next = merged, right.Next
+	left.Floor = max(left.Floor, right.Floor)
+	left.ResultFloor = max(left.ResultFloor, right.ResultFloor)
+	left.ExpiryFloor = max(left.ExpiryFloor, right.ExpiryFloor)
+	left.Counters.Add(right.Counters)
+	return merged, nil
+}

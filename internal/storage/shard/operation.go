@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// Header routes an operation and, for a command, says when it may apply.
+type Header struct {
+	Key Key
+	// ID, if nonzero, makes the command apply at most once: a repeat gets the recorded result.
+	// A command without an ID may apply many times and at any later time.
+	ID core.CommandID
+	// Epoch is required with ID, and is the same in every retry. Below the shard's floor, the
+	// command fails with core.ErrFenced, or with core.ErrOutcomeUnknown once results are pruned.
+	Epoch core.Epoch
+	// Expires, if nonzero, keeps the result until that time, whatever the epoch of a repeat.
+	// After it the command fails with core.ErrOutcomeUnknown, since an earlier attempt may have applied.
+	Expires core.Timestamp
+}
+
+// Call is one operation of a batch and, after CallBatch, its outcome.
+type Call[Request, Response any] struct {
+	Header
+	Request  Request
+	Response Response
+	Err      error
+}
+
+// caller is the client side of a Command or a Query.
+type caller[Request, Response any] struct {
+	kind      Kind
+	code      uint8
+	isCommand bool
+}
+
+// Call runs the operation on the leader of the shard that covers header.Key, with retries. If no
+// leader answers in time, it returns core.ErrOutcomeUnknown for a command that may have been
+// received, and core.ErrUnavailable otherwise.
+func (c caller[Request, Response]) Call(ctx context.Context, router *Router, header Header, request *Request) (Response, error) {
+	var response Response
+	routed := c.encodeCall(header, request)
+	router.executeCalls(ctx, c.kind, []*routedCall{routed})
+	err := routed.decodeResult(codec.AsMessage(&response))
+	return response, err
+}
+
+// CallBatch is Call for many operations, with one request for each shard. It is not atomic.
+func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router, calls []Call[Request, Response]) {
+	routed := make([]*routedCall, len(calls))
+	for index := range calls {
+		routed[index] = c.encodeCall(calls[index].Header, &calls[index].Request)
+	}
+	router.executeCalls(ctx, c.kind, routed)
+	for index := range calls {
+		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
+	}
+}
+
+func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
+	return &routedCall{isCommand: c.isCommand, operation: operation{
+		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
+		Payload: codec.Encode(codec.AsMessage(request)),
+	}}
+}
+
+// Command is a typed write, ordered by the shard's log.
+type Command[Request, Response any] struct{ caller[Request, Response] }
+
+// NewCommand declares a command. The code is part of the disk format, and below 200.
+func NewCommand[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](kind Kind, code uint8) Command[Request, Response] {
+	return Command[Request, Response]{caller[Request, Response]{kind: kind, code: code, isCommand: true}}
+}
+
+// Handle registers apply, which must be deterministic. To reject the command, it returns an error
+// of a class in package core before it writes anything.
+func (c Command[Request, Response]) Handle(machine *Machine, apply func(*Transaction, Key, *Request) (Response, error)) {
+	machine.registerHandler(c.kind, c.code, handler{apply: func(tx *Transaction, key Key, payload []byte) ([]byte, error) {
+		return runHandler(payload, func(request *Request) (Response, error) { return apply(tx, key, request) })
+	}})
+}
+
+// Query is a typed read on a shard's leader.
+type Query[Request, Response any] struct {
+	caller[Request, Response]
+	isStale bool
+}
+
+// NewQuery declares a linearizable query. Queries and commands share one set of codes.
+func NewQuery[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](kind Kind, code uint8) Query[Request, Response] {
+	return Query[Request, Response]{caller: caller[Request, Response]{kind: kind, code: code}}
+}
+
+// AllowStale returns a query that a deposed leader may answer, which saves a round to the followers.
+func (q Query[Request, Response]) AllowStale() Query[Request, Response] {
+	q.isStale = true
+	return q
+}
+
+// Handle registers query, which runs concurrently with commands and may block for up to 2 s.
+func (q Query[Request, Response]) Handle(machine *Machine, query func(context.Context, *Reader, Key, *Request) (Response, error)) {
+	machine.registerHandler(q.kind, q.code, handler{
+		isStale: q.isStale,
+		query: func(ctx context.Context, reader *Reader, key Key, payload []byte) ([]byte, error) {
+			return runHandler(payload, func(request *Request) (Response, error) { return query(ctx, reader, key, request) })
+		},
+	})
+}
+
+func runHandler[Request, Response any](payload []byte, run func(*Request) (Response, error)) ([]byte, error) {
+	var values struct { // one allocation for both
+		request  Request
+		response Response
+	}
+	err := codec.Decode(payload, codec.AsMessage(&values.request))
+	if err != nil {
+		return nil, err
+	}
+	if values.response, err = run(&values.request); err != nil {
+		return nil, err
+	}
+	return codec.Encode(codec.AsMessage(&values.response)), nil
+}

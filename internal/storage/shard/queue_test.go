@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+func TestQueueAddsConcurrencyWhenBehind(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		calls := make([]Call[codec.Empty, counter], 10*queueBatchSize)
+		for index := range calls {
+			calls[index].Key = Key(fmt.Sprint(index))
+		}
+		incrementCommand.CallBatch(c.Context(), c.router, calls)
+		// A concurrent pass runs 1, 2, 3 and 4 batches in successive seconds.
+		for isSerial, expected := range map[bool]time.Duration{true: 10 * time.Second, false: 4 * time.Second} {
+			var rowCount atomic.Int64
+			leader := c.findLeader("")
+			start := time.Now()
+			Queue[Key]{
+				Table: counterTable, IsSerial: isSerial,
+				Decode: func(_ *Reader, row Row, _ []byte) Key { return row.Key },
+				Process: func(_ context.Context, keys []Key) {
+					time.Sleep(time.Second)
+					rowCount.Add(int64(len(keys)))
+				},
+			}.RunPass(c.Context(), leader)
+			require.EqualValues(c, len(calls), rowCount.Load())
+			require.Equal(c, expected, time.Since(start))
+		}
+	})
+}
+
+// iteratorRecorder keeps the last iterator that it has opened.
+type iteratorRecorder struct {
+	pebble.Reader
+	iterator *pebble.Iterator
+}
+
+func (r *iteratorRecorder) NewIter(options *pebble.IterOptions) (_ *pebble.Iterator, err error) {
+	r.iterator, err = r.Reader.NewIter(options)
+	return r.iterator, err
+}
+
+func TestScanCrossesOnlyOwnTombstonesOnce(t *testing.T) {
+	const tombstoneCount = 100
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer db.Close()
+	descriptor := Descriptor{Kind: Namespace, Start: "b"}
+	tx := newTransaction(db, &state{Descriptor: descriptor})
+	for index := range tombstoneCount {
+		tx.Delete(Row{Table: counterTable, Key: Key(fmt.Sprint("a", index))})
+		tx.Delete(Row{Table: counterTable, Key: Key(fmt.Sprint("b", index))})
+	}
+	tx.Set(Row{Table: counterTable, Key: "c"}, &codec.Empty{})
+	require.NoError(t, tx.commit(pebble.NoSync))
+
+	source := &iteratorRecorder{Reader: db}
+	var visitedCount uint64
+	for range (&Reader{source: source, descriptor: &descriptor}).Scan(Row{Table: counterTable}) {
+		visitedCount = source.iterator.Stats().InternalStats.PointCount
+	}
+	require.InDelta(t, tombstoneCount, visitedCount, 10)
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// expiryPeriod is the width of a partition of expiringResultTable, in milliseconds.
+const expiryPeriod = 10_000
+
+// applyOnce implements safety rules 2, 3 and 11. A command either finds its recorded result, or is
+// refused for good, or runs and records its result.
+func (a *application) applyOnce(command *operation) result {
+	row := Row{Table: resultTable, Partition: uint64(command.Epoch), Key: command.Key, ID: command.ID}
+	prunedBelow := a.state.ResultFloor
+	if command.Expires != 0 {
+		row.Table, row.Partition = expiringResultTable, uint64(command.Expires/expiryPeriod)
+		prunedBelow = a.state.ExpiryFloor
+	}
+	var recorded result
+	switch {
+	case a.Get(row, &recorded):
+	case row.Partition < prunedBelow:
+		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age", core.ErrOutcomeUnknown))
+	case command.Epoch < a.state.Floor:
+		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))
+	default:
+		recorded = a.runCommand(command)
+		a.Set(row, &recorded)
+	}
+	return recorded
+}
+
+func newPruneCommand(kind Kind) Command[pruneRequest, codec.Empty] {
+	return NewCommand[pruneRequest, codec.Empty](kind, codePrune)
+}
+
+func (p *pruneRequest) listSpans(kind Kind) []span {
+	var spans []span
+	for _, end := range []Row{{Table: resultTable, Partition: p.ResultFloor}, {Table: expiringResultTable, Partition: p.ExpiryFloor}} {
+		spans = append(spans, span{(&Row{Table: end.Table}).appendBound(nil, kind), end.appendBound(nil, kind)})
+	}
+	return spans
+}
+
+// applyPrune removes old results, and in the same entry starts to refuse their commands.
+func applyPrune(tx *Transaction, _ Key, prune *pruneRequest) (codec.Empty, error) {
+	tx.state.ResultFloor = max(tx.state.ResultFloor, prune.ResultFloor)
+	tx.state.ExpiryFloor = max(tx.state.ExpiryFloor, prune.ExpiryFloor)
+	tx.state.Floor = max(tx.state.Floor, core.Epoch(prune.ResultFloor))
+	for _, bounds := range prune.listSpans(tx.descriptor.Kind) {
+		tx.deleteRows(bounds)
+	}
+	return codec.Empty{}, nil
+}
+
+// pruneResults is the Task that removes results after Config.ResultRetention or their expiry.
+func pruneResults(ctx context.Context, leader *Leader) {
+	store, kind := leader.replica.store, leader.replica.machine.Kind
+	epochs, retention := store.endpoint.Epochs(), store.config.ResultRetention
+	retainedEpochs := max(uint64(retention/epochs.Interval()), 1)
+	for core.Sleep(ctx, retention/4) {
+		now, err := leader.ReadQuorumTime(ctx)
+		if err != nil {
+			continue
+		}
+		prune := &pruneRequest{
+			ResultFloor: max(uint64(epochs.Now()), retainedEpochs) - retainedEpochs,
+			ExpiryFloor: uint64(now / expiryPeriod),
+		}
+		hasOldResults := false
+		err = leader.Read(func(reader *Reader) {
+			for _, bounds := range prune.listSpans(kind) {
+				for range reader.scanSpans(bounds) {
+					hasOldResults = true
+				}
+			}
+		})
+		if err == nil && hasOldResults {
+			_, err = newPruneCommand(kind).Call(ctx, store.config.Router, Header{Key: leader.GetStatus().Descriptor.Start}, prune)
+		}
+		leader.LogFailure(ctx, "prune results", err)
+	}
+}
+
+// ReadQuorumTime returns a time that the clocks of a majority of the voters have reached. Whatever
+// expires by it is not expired early by one clock that jumps ahead.
+func (l *Leader) ReadQuorumTime(ctx context.Context) (core.Timestamp, error) {
+	return callReplica(ctx, l.replica, l.replica.computeQuorumTime)
+}
+
+func (r *replica) computeQuorumTime() core.Timestamp {
+	times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
+	for _, member := range r.state.Descriptor.Replicas {
+		if !member.IsLearner && member.ID != r.state.Self {
+			times = append(times, r.getPeer(member.ID).time)
+		}
+	}
+	slices.Sort(times)
+	return max(times[(len(times)-1)/2], 0)
+}

@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+const (
+	// callTimeout bounds all attempts of one operation, and attemptTimeout each of them.
+	callTimeout    = 10 * time.Second
+	attemptTimeout = 4 * time.Second
+	// probeInterval is how long an attempt waits before it asks another replica who leads.
+	probeInterval     = 150 * time.Millisecond
+	maxRetryDelay     = 50 * time.Millisecond
+	maxParallelShards = 32
+)
+
+var errNoLeader = errors.New("no replica accepts requests as the leader")
+
+// Router sends operations to shard leaders. It is safe for concurrent use.
+type Router struct {
+	endpoint *rpc.Endpoint
+	shards   *Map
+}
+
+// NewRouter returns a router that reads and updates shards.
+func NewRouter(endpoint *rpc.Endpoint, shards *Map) *Router {
+	return &Router{endpoint: endpoint, shards: shards}
+}
+
+// Endpoint returns the endpoint that the router calls through.
+func (r *Router) Endpoint() *rpc.Endpoint { return r.endpoint }
+
+// Map returns the router's shard map.
+func (r *Router) Map() *Map { return r.shards }
+
+type routedCall struct {
+	operation operation
+	isCommand bool
+	wasSent   bool
+	result    result
+}
+
+func (c *routedCall) decodeResult(response codec.Message) error {
+	if err := c.result.Failure.Err(); err != nil {
+		return err
+	}
+	return codec.Decode(c.result.Payload, response)
+}
+
+// executeCalls sets the result of every call.
+func (r *Router) executeCalls(ctx context.Context, kind Kind, calls []*routedCall) {
+	r.executeUntil(ctx, time.Now().Add(callTimeout), kind, calls)
+}
+
+func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind Kind, calls []*routedCall) {
+	var cause error
+	for attempt := 0; len(calls) > 0; attempt++ {
+		// The first retries follow redirects, so they do not wait.
+		if attempt > 2 {
+			core.Sleep(ctx, min(time.Duration(attempt*attempt)*time.Millisecond/4, maxRetryDelay))
+		}
+		if ctx.Err() != nil || (attempt > 0 && !time.Now().Before(deadline)) {
+			failCalls(kind, calls, errors.Join(cause, ctx.Err()))
+			return
+		}
+		target := r.shards.findRoute(kind, calls[0].operation.Key)
+		switch {
+		case slices.ContainsFunc(calls[1:], func(c *routedCall) bool { return r.shards.findRoute(kind, c.operation.Key) != target }):
+			r.executeByShard(ctx, deadline, kind, calls)
+			return
+		case target == nil:
+			cause = errors.New("the shard map does not cover the key")
+		default:
+			calls, cause = r.sendAttempt(ctx, deadline, target, calls)
+		}
+	}
+}
+
+func (r *Router) executeByShard(ctx context.Context, deadline time.Time, kind Kind, calls []*routedCall) {
+	callsByRoute := map[*route][]*routedCall{}
+	for _, call := range calls {
+		target := r.shards.findRoute(kind, call.operation.Key)
+		callsByRoute[target] = append(callsByRoute[target], call)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelShards)
+	for _, shardCalls := range callsByRoute {
+		group.Go(func() error {
+			r.executeUntil(ctx, deadline, kind, shardCalls)
+			return nil
+		})
+	}
+	_ = group.Wait() // each call has its own result
+}
+
+// failCalls implements safety rule 4: a command that may have been received has an unknown outcome.
+func failCalls(kind Kind, calls []*routedCall, cause error) {
+	for _, call := range calls {
+		class := core.ErrUnavailable
+		if call.isCommand && call.wasSent {
+			class = core.ErrOutcomeUnknown
+		}
+		// cause contributes only its text: its own class must not reach the caller.
+		call.result = result{Failure: core.NewFailure(fmt.Errorf("%w: the %s shard did not answer: %s", class, kind, cause.Error()))}
+	}
+}
+
+// sendAttempt sends calls to the presumed leader. It returns those that remain, and why.
+func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *route, calls []*routedCall) ([]*routedCall, error) {
+	sent := &request{Kind: target.descriptor.Kind, Shard: target.descriptor.ID, Operations: make([]operation, len(calls))}
+	for index, call := range calls {
+		sent.Operations[index] = call.operation
+	}
+	leader := target.getLeader()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(probeInterval, func() {
+		defer cancel()
+		r.waitForLeaderChange(ctx, min(attemptTimeout, time.Until(deadline)), target, leader)
+	})
+	received, err := executeMethod.Call(ctx, r.endpoint, leader, sent)
+	watchdog.Stop()
+	for _, call := range calls {
+		call.wasSent = call.wasSent || !errors.Is(err, rpc.ErrNotSent)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			target.rotateLeader(leader)
+		}
+		return calls, err
+	}
+	if received.Leader == 0 {
+		target.rotateLeader(leader)
+	}
+	r.followRedirect(target, received)
+	var remaining []*routedCall
+	for index, call := range calls {
+		if index < len(received.Results) && !received.Results[index].IsMisrouted {
+			call.result = received.Results[index]
+		} else {
+			remaining = append(remaining, call)
+		}
+	}
+	return remaining, errNoLeader
+}
+
+func (r *Router) followRedirect(target *route, received *response) {
+	if received.Leader != 0 && received.Leader != target.getLeader() {
+		target.leader.Store(uint64(received.Leader))
+	}
+	for _, descriptor := range received.Descriptors {
+		r.shards.Update(descriptor)
+	}
+}
+
+// waitForLeaderChange returns when another replica reports that leader was replaced, or after
+// timeout. A slow leader thus gets no repeated request, and a paused one costs only its election.
+func (r *Router) waitForLeaderChange(ctx context.Context, timeout time.Duration, target *route, leader core.NodeID) {
+	others := slices.DeleteFunc(slices.Clone(target.descriptor.Replicas), func(replica Replica) bool { return replica.Node == leader })
+	for start := time.Now(); target.getLeader() == leader; {
+		if time.Since(start) >= timeout {
+			target.rotateLeader(leader)
+			return
+		}
+		isProber := len(others) > 0 && target.isProbing.CompareAndSwap(false, true)
+		if isProber {
+			r.probeLeader(ctx, target, others[rand.IntN(len(others))].Node)
+		}
+		keepWaiting := target.getLeader() == leader && core.Sleep(ctx, maxRetryDelay)
+		if isProber {
+			target.isProbing.Store(false)
+		}
+		if !keepWaiting {
+			return
+		}
+	}
+}
+
+func (r *Router) probeLeader(ctx context.Context, target *route, node core.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, probeInterval)
+	defer cancel()
+	probe := &request{Kind: target.descriptor.Kind, Shard: target.descriptor.ID}
+	if received, err := executeMethod.Call(ctx, r.endpoint, node, probe); err == nil {
+		r.followRedirect(target, received)
+	}
+}

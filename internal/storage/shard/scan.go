@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"math"
+
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+const scanPageSize = 512
+
+// Record is a decoded row.
+type Record[Value any] struct {
+	Row
+	Value Value
+}
+
+func newScanQuery(kind Kind) Query[scanRequest, scanResponse] {
+	return NewQuery[scanRequest, scanResponse](kind, codeScan)
+}
+
+func serveScan(_ context.Context, reader *Reader, firstKey Key, scan *scanRequest) (scanResponse, error) {
+	page := scanResponse{End: reader.descriptor.End}
+	for key, value := range reader.scanRaw(span{scan.Lower, scan.Upper}) {
+		if parseRow(key).Key >= firstKey {
+			page.Rows = append(page.Rows, rawRow{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		}
+		if len(page.Rows) == scanPageSize {
+			break
+		}
+	}
+	return page, nil
+}
+
+// ScanTable yields a table of all shards of kind in pages, each read linearizably. It ends after
+// an error.
+func ScanTable[Value any, P codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table) iter.Seq2[[]Record[Value], error] {
+	all := Descriptor{Kind: kind}
+	return scanShards[Value, P](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
+}
+
+// ScanPartition is ScanTable for one partition.
+func ScanPartition[Value any, P codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table, partition uint64) iter.Seq2[[]Record[Value], error] {
+	all := Descriptor{Kind: kind}
+	return scanShards[Value, P](ctx, router, kind, all.getSpan(table, partition))
+}
+
+func scanShards[Value any, P codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, bounds span) iter.Seq2[[]Record[Value], error] {
+	return func(yield func([]Record[Value], error) bool) {
+		header, scan := Header{}, scanRequest{Lower: bounds.lower, Upper: bounds.upper}
+		for {
+			page, err := newScanQuery(kind).Call(ctx, router, header, &scan)
+			records := make([]Record[Value], len(page.Rows))
+			for index := 0; index < len(records) && err == nil; index++ {
+				records[index].Row = parseRow(page.Rows[index].Key)
+				err = codec.Decode(page.Rows[index].Value, P(&records[index].Value))
+			}
+			switch {
+			case err != nil:
+				yield(nil, err)
+				return
+			case len(records) > 0 && !yield(records, nil):
+				return
+			case len(records) == scanPageSize:
+				scan.Lower = append(bytes.Clone(page.Rows[scanPageSize-1].Key), 0)
+			case page.End == "":
+				return
+			default:
+				header.Key, scan.Lower = page.End, bounds.lower
+			}
+		}
+	}
+}

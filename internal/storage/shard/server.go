@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+var executeMethod = rpc.NewMethod[request, response]("shard.execute")
+
+// serveRequest runs operations on a local replica, and redirects those that it does not serve.
+func (s *Store) serveRequest(ctx context.Context, received *request) (*response, error) {
+	reply := &response{}
+	if r := s.findReplica(received.Shard); r != nil {
+		if len(received.Operations) == 0 || !r.view.Load().isLeader {
+			r.enqueueWake()
+		} else {
+			var err error
+			if reply.Results, err = r.executeOperations(ctx, received.Operations); err != nil {
+				return nil, err
+			}
+		}
+		reply.Leader = r.view.Load().leader
+	}
+	for index := range received.Operations {
+		if reply.Results != nil && !reply.Results[index].IsMisrouted {
+			continue
+		}
+		owner, ok := s.shards.Lookup(received.Kind, received.Operations[index].Key)
+		if ok && !slices.ContainsFunc(reply.Descriptors, func(d Descriptor) bool { return d.ID == owner.ID }) {
+			reply.Descriptors = append(reply.Descriptors, owner)
+		}
+	}
+	return reply, nil
+}
+
+// executeOperations returns no results if the replica does not lead, or stops leading first.
+func (r *replica) executeOperations(ctx context.Context, operations []operation) ([]result, error) {
+	first := &operations[0]
+	r.load.recordRequest(first.Key, len(operations))
+	switch registered := &r.machine.handlers[first.Code]; {
+	case registered.query != nil:
+		// A new leader may not have applied what its predecessor acknowledged.
+		current := r.view.Load()
+		if needsBarrier := !registered.isStale || current.state.Applied.Term != current.term; needsBarrier && !r.runSubmission(ctx, &submission{}) {
+			return nil, nil
+		}
+		return r.runQueries(ctx, registered, operations), nil
+	case registered.apply != nil || first.changesDescriptor():
+		if registered.waitsForOutbox {
+			r.outbox.waitForRoom(ctx)
+		}
+		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
+			return submitted.results, nil
+		}
+		return nil, nil
+	}
+	return nil, fmt.Errorf("%w: unknown %s operation %d", core.ErrInvalid, r.machine.Kind, first.Code)
+}
+
+func (r *replica) runQueries(ctx context.Context, registered *handler, operations []operation) []result {
+	results := make([]result, len(operations))
+	err := r.readRows(func(reader *Reader, current *state) {
+		for index, query := range operations {
+			if !current.servesKey(query.Key) {
+				results[index].IsMisrouted = true
+				continue
+			}
+			payload, err := registered.query(ctx, reader, query.Key, query.Payload)
+			results[index] = result{Payload: payload, Failure: core.NewFailure(err)}
+		}
+	})
+	if err != nil {
+		r.logger.Debug("query discarded", "error", err)
+		return nil
+	}
+	return results
+}
+
+// readRows runs visit on the live store, from any goroutine. It fails if the replica stopped or lost
+// part of its range meanwhile, because those rows may have been deleted under the reader.
+func (r *replica) readRows(visit func(*Reader, *state)) error {
+	before := r.view.Load()
+	reader := &Reader{source: r.store.config.DB, descriptor: &before.state.Descriptor, primaryTable: r.machine.PrimaryTable}
+	visit(reader, &before.state)
+	if reader.tombstoneCount >= minTombstoneCount {
+		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)
+	}
+	if r.ctx.Err() != nil || r.view.Load().state.Next != before.state.Next {
+		return fmt.Errorf("%w: shard %s changed during a read", core.ErrUnavailable, r.id)
+	}
+	return reader.err
+}

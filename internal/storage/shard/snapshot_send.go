@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+const (
+	snapshotBatchBytes = 256 << 10
+	// snapshotStallTimeout ends a transfer in which no batch moves.
+	snapshotStallTimeout = 10 * time.Second
+	snapshotRetryTicks   = 3
+	maxOutgoingSnapshots = 4
+)
+
+// snapshotMethod transfers a shard outside Raft. The receiver accepts the header with an empty
+// message or ends the stream, and then receives rowBatch messages.
+var snapshotMethod = rpc.NewStreamMethod[snapshotHeader]("shard.snapshot")
+
+// startSnapshot sends the applied state to a follower, unless a transfer is running or just ended.
+func (r *replica) startSnapshot(to ReplicaID) {
+	member, isMember := r.state.Descriptor.findReplicaByID(to)
+	follower := r.getPeer(to)
+	if !isMember || follower.isSendingSnapshot {
+		return
+	}
+	follower.isSendingSnapshot = true
+	r.store.group.Go(func() {
+		if err := r.sendSnapshot(member); err != nil {
+			r.logger.Debug("snapshot failed", "node", member.Node, "error", err)
+		}
+		r.postFunction(func() {
+			follower.hasSnapshot = true
+			r.markActive()
+		})
+		core.Sleep(r.ctx, snapshotRetryTicks*r.store.config.TickInterval)
+		r.postFunction(func() {
+			follower.isSendingSnapshot = false
+			// Raft did not choose the snapshot's index. Reporting a failure makes it assume
+			// nothing, and the follower's next heartbeat response tells it where to continue.
+			r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+		})
+	})
+}
+
+func (r *replica) sendSnapshot(to Replica) (err error) {
+	if err := r.store.snapshotSlots.Acquire(r.ctx, 1); err != nil {
+		return err
+	}
+	defer r.store.snapshotSlots.Release(1)
+	source := r.store.config.DB.NewSnapshot()
+	defer func() { err = errors.Join(err, source.Close()) }()
+	header := &snapshotHeader{}
+	if exists, err := database.Get(source, makeReplicaKey(statePrefix, r.id), &header.State); !exists || err != nil {
+		return errors.Join(errors.New("replica has no readable state"), err)
+	}
+	header.State.Self, header.State.Truncated = to.ID, header.State.Applied
+
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(snapshotStallTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := snapshotMethod.Open(ctx, r.store.endpoint, to.Node, header)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err = stream.ReceiveMessage(&codec.Empty{}); err == nil {
+		if err = sendRows(stream, &Reader{source: source, descriptor: &header.State.Descriptor}, watchdog); err == nil {
+			err = stream.ReceiveMessage(&codec.Empty{})
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func sendRows(stream *rpc.Stream, reader *Reader, watchdog *time.Timer) error {
+	var batch rowBatch
+	batchBytes := 0
+	for key, value := range reader.scanAll() {
+		if batchBytes >= snapshotBatchBytes {
+			if err := stream.SendMessage(&batch); err != nil {
+				return err
+			}
+			watchdog.Reset(snapshotStallTimeout)
+			batch.Rows, batchBytes = batch.Rows[:0], 0
+		}
+		batch.Rows = append(batch.Rows, rawRow{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		batchBytes += len(key) + len(value)
+	}
+	if len(batch.Rows) > 0 {
+		reader.recordError(stream.SendMessage(&batch))
+	}
+	if reader.err != nil {
+		return reader.err
+	}
+	return stream.SendMessage(&rowBatch{})
+}

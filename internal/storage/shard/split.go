@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+// initialPosition is the applied position of a new shard. Its log starts after it, so that a
+// replica added later always begins with a snapshot.
+var initialPosition = Position{Term: 1, Index: 1}
+
+// FindMedianKey returns the key that divides the shard's rows in half, or the empty key if the
+// shard has fewer than two keys.
+func (l *Leader) FindMedianKey() (Key, error) {
+	expectedCount := max(l.GetStatus().Counters.Rows/2, 1)
+	median, rowCount, err := l.skipRows(expectedCount)
+	if err == nil && rowCount < expectedCount { // the counter is far too high
+		median, _, err = l.skipRows(max(rowCount/2, 1))
+	}
+	return median, err
+}
+
+// skipRows returns the key after the first limit rows, or the last key, and the rows that it passed.
+// It never returns the first key.
+func (l *Leader) skipRows(limit int64) (key Key, rowCount int64, err error) {
+	machine := l.replica.machine
+	err = l.Read(func(reader *Reader) {
+		isFirst := true
+		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable, Key: reader.descriptor.Start}) {
+			if !isFirst {
+				key = row.Key
+			}
+			if rowCount >= limit {
+				return
+			}
+			isFirst = false
+			rowCount += machine.Measure(reader, row.Key, value).Rows
+		}
+	})
+	return key, rowCount, err
+}
+
+// HasMoreRows reports whether the shard has more than limit rows, or cannot be read. Its counters
+// are only an estimate after a split, because writes continue while Split counts.
+func (l *Leader) HasMoreRows(limit int64) bool {
+	machine := l.replica.machine
+	err := l.Read(func(reader *Reader) {
+		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable}) {
+			if limit -= machine.Measure(reader, row.Key, value).Rows; limit < 0 {
+				return
+			}
+		}
+	})
+	return err != nil || limit < 0
+}
+
+// Split moves the keys from key onward to a new shard on the same nodes. No row is rewritten.
+func (l *Leader) Split(ctx context.Context, key Key) error {
+	machine := l.replica.machine
+	split := &splitRequest{Right: core.NewShortID[ID]()}
+	// Counting here, outside the log, keeps the split from stalling the shard.
+	err := l.Read(func(reader *Reader) {
+		split.Generation = reader.descriptor.Generation
+		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable, Key: key}) {
+			split.RightCounters.Add(machine.Measure(reader, row.Key, value))
+		}
+	})
+	if err == nil {
+		_, err = NewCommand[splitRequest, codec.Empty](machine.Kind, codeSplit).Call(ctx, l.replica.store.config.Router, Header{Key: key}, split)
+	}
+	return err
+}
+
+// applySplit creates the right half, which inherits the floors. The generation check keeps a
+// repeated request from creating the same shard ID twice.
+func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, error) {
+	left := a.state
+	if key == left.Descriptor.Start || split.Generation != left.Descriptor.Generation {
+		return codec.Empty{}, fmt.Errorf("%w: cannot split shard %s at key %q and generation %d", core.ErrPrecondition, left.Descriptor.ID, key, split.Generation)
+	}
+	if err := a.acquireRangeLock(); err != nil {
+		return codec.Empty{}, err
+	}
+	left.Descriptor.Generation++
+	right := *left
+	right.Descriptor.ID, right.Descriptor.Start, right.Counters = split.Right, key, split.RightCounters
+	right.Applied, right.Truncated, right.Descriptor.Origin = initialPosition, initialPosition, Position{}
+	left.Descriptor.End, left.Next = key, split.Right
+	left.Counters.Subtract(right.Counters)
+	a.saveState(&right)
+	a.created = &right
+	return codec.Empty{}, nil
+}
+
+// startRightHalf starts the replica that the last applied entry created.
+func (r *replica) startRightHalf(created *state) error {
+	// If the split may precede this start of the node, then so may votes of the right half that
+	// an old disk has forgotten.
+	var inherited recovery
+	if r.recovery.phase != awaitingReports && r.state.Applied.Index > r.recovery.required.Index {
+		inherited.phase = recovered
+	}
+	right, err := r.store.startReplica(*created, inherited)
+	if err == nil && r.leadership != nil {
+		r.logger.Info("split", "key", fmt.Sprintf("%q", created.Descriptor.Start), "right", right.id)
+		right.postFunction(right.campaignEagerly)
+	}
+	return err
+}

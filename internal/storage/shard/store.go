@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
+
+// Config configures a Store. A zero duration or size selects its default.
+type Config struct {
+	DB *pebble.DB
+	// FS is the file system of DB. SnapshotDirectory holds incoming snapshots, and Open empties it.
+	FS                vfs.FS
+	SnapshotDirectory string
+	Router            *Router
+	Members           core.Membership
+	Machines          []*Machine
+	// Tasks run on the leaders of all kinds of shard.
+	Tasks  []Task
+	Clock  core.WallClock
+	Logger *slog.Logger
+	// OnFatal is called after a storage error has stopped the Store.
+	OnFatal func(error)
+
+	// TickInterval is the heartbeat interval (100 ms). An election starts after 6 to 12 ticks.
+	TickInterval time.Duration
+	// ResultRetention is how long the result of a command without an expiry is kept (2 minutes).
+	ResultRetention time.Duration
+	// MaxLogBytes bounds the log that a replica keeps for a lagging peer (32 MiB).
+	MaxLogBytes int
+}
+
+// Store runs the shard replicas of one node.
+type Store struct {
+	config        Config
+	endpoint      *rpc.Endpoint
+	shards        *Map
+	machines      [kindCount]*Machine
+	writer        logWriter
+	limiter       keyLimiter
+	compactor     compactor
+	snapshotSlots *semaphore.Weighted
+	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
+	rangeLock  *semaphore.Weighted
+	isDraining atomic.Bool
+	// activated signals that a replica has started, or is no longer idle.
+	activated chan struct{}
+
+	// group has the goroutines and RPC handlers that may use config.DB.
+	group *core.Group
+
+	mu        sync.RWMutex
+	replicas  map[ID]*replica
+	lostNodes []core.NodeID
+}
+
+// Open starts the stored replicas, all recovering, and serves the shard RPCs.
+func Open(config Config) (*Store, error) {
+	config.TickInterval = cmp.Or(config.TickInterval, 100*time.Millisecond)
+	config.ResultRetention = cmp.Or(config.ResultRetention, 2*time.Minute)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 32<<20)
+	s := &Store{
+		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
+		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),
+		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[ID]span{}},
+		limiter: keyLimiter{semaphores: map[Key]keySemaphore{}},
+	}
+	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
+	for _, machine := range config.Machines {
+		machine.registerBuiltins()
+		s.machines[machine.Kind] = machine
+	}
+	s.group.Go(s.writer.runWriteLoop)
+	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory), config.FS.MkdirAll(config.SnapshotDirectory, 0o700), s.startStoredReplicas())
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.group.Go(s.runTicker)
+	s.group.Go(s.runCompactions)
+	// Only now may the node report that it has no replica of some shard.
+	s.registerHandlers()
+	return s, nil
+}
+
+func (s *Store) startStoredReplicas() error {
+	if err := s.lockRanges(s.group.Context()); err != nil {
+		return err
+	}
+	defer s.unlockRanges()
+	return database.Scan(s.config.DB, []byte{statePrefix}, []byte{statePrefix + 1}, func(_, value []byte) error {
+		var stored state
+		err := codec.Decode(value, &stored)
+		if err == nil {
+			_, err = s.startReplica(stored, recovery{})
+		}
+		return err
+	})
+}
+
+func (s *Store) registerHandlers() {
+	messageMethod.Handle(s.endpoint, s.serveMessage)
+	executeMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveRequest))
+	reportMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveReport))
+	snapshotMethod.Handle(s.endpoint, func(ctx context.Context, header *snapshotHeader, stream *rpc.Stream) error {
+		if !s.group.Enter() {
+			return core.ErrStopped
+		}
+		defer s.group.Leave()
+		return s.serveSnapshot(ctx, header, stream)
+	})
+}
+
+// Drain hands the leadership of all shards to other nodes, and keeps this one from campaigning. It
+// returns when the node leads no shard that has another voter, or when ctx ends.
+func (s *Store) Drain(ctx context.Context) {
+	s.isDraining.Store(true)
+	for _, r := range s.listReplicas() {
+		r.enqueueWake()
+	}
+	isLeading := func(status Status) bool { return status.IsLeader && status.Descriptor.CountVoters() > 1 }
+	for slices.ContainsFunc(s.ListStatuses(), isLeading) {
+		if !core.Sleep(ctx, s.config.TickInterval/4) {
+			return
+		}
+	}
+}
+
+// Close stops all replicas. When it returns, the Store no longer uses Config.DB.
+func (s *Store) Close() {
+	s.group.Close()
+}
+
+// stopOnError stops the Store if err is not nil, and returns err.
+func (s *Store) stopOnError(err error) error {
+	if err != nil {
+		s.group.Cancel()
+		s.config.OnFatal(err)
+	}
+	return err
+}
+
+func (s *Store) lockRanges(ctx context.Context) error { return s.rangeLock.Acquire(ctx, 1) }
+func (s *Store) unlockRanges()                        { s.rangeLock.Release(1) }
+
+func (s *Store) findReplica(id ID) *replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.replicas[id]
+}
+
+func (s *Store) listReplicas() []*replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Collect(maps.Values(s.replicas))
+}
+
+// listOverlapping returns the local replicas of other shards that overlap descriptor.
+func (s *Store) listOverlapping(descriptor *Descriptor) []*replica {
+	return slices.DeleteFunc(s.listReplicas(), func(r *replica) bool {
+		return r.id == descriptor.ID || !descriptor.overlaps(&r.view.Load().state.Descriptor)
+	})
+}

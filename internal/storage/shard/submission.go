@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+const (
+	// maxProposalBytes ends an entry once its commands reach this size.
+	maxProposalBytes = 512 << 10
+	// maxReadRounds limits the ReadIndex rounds in flight. Later reads queue and share a round.
+	maxReadRounds = 2
+)
+
+// submission is a batch of commands for the log or, without operations, a read barrier.
+type submission struct {
+	operations []operation
+	results    []result
+	// done receives false if the replica does not lead. The commands may then still apply.
+	done chan bool
+}
+
+// readRound is one ReadIndex request and the barriers that were queued before it.
+type readRound struct {
+	sequence uint64
+	// index is zero until a quorum has confirmed the leadership.
+	index    uint64
+	barriers []*submission
+}
+
+// leadership is the work in progress of a leader in one term.
+type leadership struct {
+	term uint64
+	// lastIndex is the index of the last entry proposed. Raft accepts no proposal from followers.
+	lastIndex uint64
+	proposed  map[uint64][]*submission
+	// changeIndex is the index of the last membership change proposed.
+	changeIndex uint64
+	// resizeIndex is the index of the last split or merge proposed.
+	resizeIndex uint64
+
+	queuedReads  []*submission
+	readRounds   []readRound
+	readSequence uint64
+
+	// cancelTasks is nil until the leader has applied an entry of its term.
+	cancelTasks context.CancelFunc
+}
+
+// runSubmission hands submitted to the replica's goroutine and reports whether it succeeded.
+func (r *replica) runSubmission(ctx context.Context, submitted *submission) bool {
+	submitted.done = make(chan bool, 1)
+	if !r.updateInbox(func(queued *inbox) { queued.submissions = append(queued.submissions, submitted) }) {
+		return false
+	}
+	select {
+	case ok := <-submitted.done:
+		return ok
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func finishSubmissions(submissions []*submission, ok bool) {
+	for _, submitted := range submissions {
+		submitted.done <- ok
+	}
+}
+
+// acceptSubmissions proposes the queued commands in as few entries as possible.
+func (r *replica) acceptSubmissions(submissions []*submission) {
+	if r.leadership == nil {
+		finishSubmissions(submissions, false)
+		return
+	}
+	var batch []*submission
+	batchBytes := 0
+	for _, submitted := range submissions {
+		r.markActive()
+		switch {
+		case len(submitted.operations) == 0:
+			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)
+		case submitted.operations[0].changesDescriptor():
+			r.proposeBatch([]*submission{submitted})
+			r.leadership.resizeIndex = r.leadership.lastIndex
+		default:
+			batch = append(batch, submitted)
+			for index := range submitted.operations {
+				batchBytes += submitted.operations[index].Msgsize()
+			}
+		}
+		if batchBytes >= maxProposalBytes {
+			r.proposeBatch(batch)
+			batch, batchBytes = nil, 0
+		}
+	}
+	if len(batch) > 0 {
+		r.proposeBatch(batch)
+	}
+	r.startReadRound()
+}
+
+func (r *replica) proposeBatch(batch []*submission) {
+	// A leader whose clock is behind would otherwise date new files so that retention deletes them.
+	proposed := proposal{Time: max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())}
+	for _, submitted := range batch {
+		proposed.Operations = append(proposed.Operations, submitted.operations...)
+	}
+	// With one voter, an acknowledged link would be on one host. Control must admit the second.
+	isReplicated := r.machine.Kind == Control || r.state.Descriptor.CountVoters() > 1
+	r.trackProposal(batch, isReplicated && r.raft.Propose(codec.Encode(&proposed)) == nil)
+}
+
+// trackProposal records that batch waits for the entry just proposed, or fails it.
+func (r *replica) trackProposal(batch []*submission, isProposed bool) {
+	if !isProposed {
+		finishSubmissions(batch, false)
+		return
+	}
+	r.leadership.lastIndex++
+	r.leadership.proposed[r.leadership.lastIndex] = batch
+}
+
+// takeSubmissions distributes the results of the entry at position and returns its submissions.
+func (r *replica) takeSubmissions(position Position, results []result) []*submission {
+	if r.leadership == nil || r.leadership.term != position.Term {
+		return nil
+	}
+	batch := r.leadership.proposed[position.Index]
+	delete(r.leadership.proposed, position.Index)
+	for _, submitted := range batch {
+		count := len(submitted.operations)
+		submitted.results, results = results[:count], results[count:]
+	}
+	return batch
+}
+
+func (r *replica) startReadRound() {
+	l := r.leadership
+	if len(l.queuedReads) == 0 || len(l.readRounds) >= maxReadRounds {
+		return
+	}
+	l.readSequence++
+	l.readRounds = append(l.readRounds, readRound{sequence: l.readSequence, barriers: l.queuedReads})
+	l.queuedReads = nil
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.readSequence))
+}
+
+// releaseReads passes the barriers whose index is confirmed and applied.
+func (r *replica) releaseReads(confirmed []raft.ReadState) {
+	l := r.leadership
+	for _, readState := range confirmed {
+		sequence := binary.BigEndian.Uint64(readState.RequestCtx)
+		if index := slices.IndexFunc(l.readRounds, func(round readRound) bool { return round.sequence == sequence }); index >= 0 {
+			l.readRounds[index].index = readState.Index
+		}
+	}
+	l.readRounds = slices.DeleteFunc(l.readRounds, func(round readRound) bool {
+		isApplied := round.index != 0 && r.state.Applied.compare(Position{Term: l.term, Index: round.index}) >= 0
+		if isApplied {
+			finishSubmissions(round.barriers, true)
+		}
+		return isApplied
+	})
+	r.startReadRound()
+}
+
+// endLeadership fails the submissions in progress and stops the leader's tasks.
+func (r *replica) endLeadership() {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	r.leadership = nil
+	for _, batch := range l.proposed {
+		finishSubmissions(batch, false)
+	}
+	for _, round := range l.readRounds {
+		finishSubmissions(round.barriers, false)
+	}
+	finishSubmissions(l.queuedReads, false)
+	if l.cancelTasks != nil {
+		l.cancelTasks()
+	}
+}

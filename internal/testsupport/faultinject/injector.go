@@ -1,0 +1,143 @@
+// Package faultinject wraps a node's transport, file system and clock with faults that a test
+// controls over a Unix socket. Only a binary built with the tag "faultinject" links it.
+package faultinject
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/rpc"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// EnvironmentVariable holds the JSON encoding of a Config.
+const EnvironmentVariable = "DEDUPVOL_FAULTS"
+
+// Config is read once, when the process starts.
+type Config struct {
+	Socket   string
+	Settings Settings
+	// ScrubInterval and Balance override tunables that have no flag. Zero selects the default.
+	ScrubInterval time.Duration
+	Balance       balance.Thresholds
+}
+
+// Settings selects the active faults. The zero value is a healthy node.
+type Settings struct {
+	// BlockedDestinations lists the peer addresses to which nothing is sent.
+	BlockedDestinations []string
+	// BlockedSources lists the peer addresses that receive requests, but whose responses are lost.
+	BlockedSources []string
+	ClockOffset    time.Duration
+	// DiskCapacity, if nonzero, limits the total size of the files in the data directory.
+	DiskCapacity int64
+	// FullDirectory, if not empty, has no space for its files, whatever the disk usage reports.
+	FullDirectory string
+	// FailsSyncs makes every sync of a file return EIO.
+	FailsSyncs bool
+	// StallsSyncs blocks every sync of a file.
+	StallsSyncs bool
+	Breakpoint  Breakpoint
+}
+
+// Counters prove that a fault took effect. They start at zero in each process.
+type Counters struct {
+	BlockedFrameCount     int
+	RefusedWriteCount     int
+	StalledSyncCount      int
+	ShiftedClockReadCount int
+	BreakpointHitCount    int
+	// BreakpointPeer is the destination of the last call that reached the breakpoint.
+	BreakpointPeer string
+}
+
+// Report is the state that a test needs to aim a fault and to confirm it.
+type Report struct {
+	Counters
+	Node   core.NodeID
+	Shards []shard.Status
+	Usage  blob.Usage
+}
+
+// Injector is the net/rpc service that controls the faults of one process.
+type Injector struct {
+	settings atomic.Pointer[Settings]
+	node     *node.Node
+
+	mu       sync.Mutex
+	counters Counters
+}
+
+// OpenNode is node.Open with the faults of the Config in EnvironmentVariable.
+func OpenNode(nodeConfig node.Config) (*node.Node, error) {
+	var config Config
+	err := json.Unmarshal([]byte(os.Getenv(EnvironmentVariable)), &config)
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", EnvironmentVariable, err)
+	}
+	injector, clock := &Injector{}, nodeConfig.Clock
+	injector.settings.Store(&config.Settings)
+	nodeConfig.Transport = &faultyTransport{nodeConfig.Transport, injector}
+	nodeConfig.FS = &faultyFS{FS: nodeConfig.FS, injector: injector, directory: nodeConfig.Directory}
+	nodeConfig.Clock = func() time.Time {
+		offset := injector.settings.Load().ClockOffset
+		if offset != 0 {
+			injector.updateCounters(func(counters *Counters) { counters.ShiftedClockReadCount++ })
+		}
+		return clock().Add(offset)
+	}
+	nodeConfig.Blob.ScrubInterval, nodeConfig.Balance = config.ScrubInterval, config.Balance
+	if injector.node, err = node.Open(nodeConfig); err != nil {
+		return nil, err
+	}
+	server := rpc.NewServer()
+	listener, err := net.Listen("unix", config.Socket)
+	if err := errors.Join(err, server.Register(injector)); err != nil {
+		return nil, errors.Join(err, injector.node.Close())
+	}
+	go server.Accept(listener)
+	return injector.node, nil
+}
+
+// SetSettings replaces the active faults.
+func (i *Injector) SetSettings(settings Settings, _ *struct{}) error {
+	i.settings.Store(&settings)
+	return nil
+}
+
+// GetReport describes the node.
+func (i *Injector) GetReport(_ struct{}, report *Report) error {
+	*report = Report{Node: i.node.ID(), Shards: i.node.Shards.ListStatuses(), Usage: i.node.Blobs.GetUsage()}
+	i.updateCounters(func(counters *Counters) { report.Counters = *counters })
+	return nil
+}
+
+func (i *Injector) updateCounters(update func(*Counters)) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	update(&i.counters)
+}
+
+// waitWhile blocks while isActive holds and ctx has not ended. It calls count if it blocks at all.
+func (i *Injector) waitWhile(ctx context.Context, isActive func(*Settings) bool, count func(*Counters)) error {
+	if isActive(i.settings.Load()) {
+		i.updateCounters(count)
+	}
+	for isActive(i.settings.Load()) {
+		if !core.Sleep(ctx, 20*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+// Package simulation runs a cluster of whole nodes on a simulated network, disks and clock, injects
+// faults under load, and checks the promises of docs/architecture.md.
+//
+// It needs the runtime of package scheduler, under which a seed determines everything. Only one
+// goroutine runs at a time, and those of this package give way only when they block, so they share
+// state without locks. See docs/simulation.md.
+package simulation
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
+	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
+)
+
+type simulation struct {
+	*scenario
+	network  *rpctest.Network
+	hosts    []*host
+	recorder history.Recorder
+	logger   *slog.Logger
+	start    time.Time
+	// trace hashes every request and message in the order of delivery.
+	trace hash.Hash32
+
+	// victim is the one host whose disk and clock may be damaged in the current round.
+	victim *host
+	// drained is the host that the operator has begun to drain in the current round, if any.
+	drained *host
+	// joinedHostCount is the number of hosts at the start of the current round.
+	joinedHostCount int
+	// steps receives a host at each of its calls and fsyncs, while a fault waits for one.
+	steps                 chan *host
+	hostCount, writeCount int
+}
+
+// Run simulates one seed, prints the verdict as the last line and exits the program.
+func Run(seed uint64, logLevel slog.Level) {
+	digest := sha256.Sum256(fmt.Append(nil, seed))
+	cryptorand.Reader = rand.NewChaCha8(digest)
+	preemptionPercent := []uint32{0, 1, 10}[digest[0]%3]
+	scheduler.RunBubble(rand.NewPCG(seed, 0).Uint64(), preemptionPercent, func() {
+		s := &simulation{
+			scenario: drawScenario(), network: rpctest.NewNetwork(seed), trace: crc32.NewIEEE(), start: time.Now(), steps: make(chan *host),
+			logger: slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
+		}
+		s.createCluster()
+		for range s.roundCount {
+			s.runRound()
+		}
+		s.checkEverythingIsReclaimed()
+		fmt.Printf("passed: %d operations in %s, trace %08x%08x\n",
+			len(s.recorder.ListOperations()), time.Since(s.start).Round(time.Second), s.trace.Sum32(), rand.Uint32())
+		os.Exit(0)
+	})
+}
+
+// logHandler keeps the log level from changing the run.
+type logHandler struct{ slog.Handler }
+
+func (h logHandler) Handle(ctx context.Context, record slog.Record) (err error) {
+	scheduler.RunUnobserved(func() { err = h.Handler.Handle(ctx, record) })
+	return err
+}
+
+func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return logHandler{h.Handler.WithAttrs(attributes)}
+}
+
+func (s *simulation) reportViolation(format string, args ...any) {
+	fmt.Printf("violation: %s (at %s)\n", fmt.Sprintf(format, args...), time.Since(s.start))
+	os.Exit(1)
+}
+
+// recordMark reports that the run has reached something that the simulation is meant to cover.
+func recordMark(name string) { fmt.Println("mark:", name) }
+
+func (s *simulation) createCluster() {
+	s.network.SetFaults(s.healthyNetwork)
+	for range s.initialHostCount {
+		s.addHost()
+	}
+	token := node.NewRootToken()
+	s.waitUntil("the cluster is created", func() error {
+		return s.hosts[0].callNode(func(ctx context.Context, n *node.Node) error { return n.Init(ctx, token) })
+	})
+	s.waitUntil("the cluster is ready", s.checkReadiness)
+}
+
+// runRound runs clients under faults, and then requires that the cluster repairs itself.
+func (s *simulation) runRound() {
+	s.victim, s.joinedHostCount = choose(s.hosts...), len(s.hosts)
+	s.logger.Info("round starts", "victim", s.victim.name)
+	s.victim.saveImage()
+	ctx, cancel := context.WithTimeout(context.Background(), s.roundDuration)
+	defer cancel()
+	var activities sync.WaitGroup
+	for range s.clientCount {
+		activities.Go(func() { s.runClient(ctx) })
+	}
+	activities.Go(func() { s.monitorInvariants(ctx) })
+	activities.Go(func() { s.injectFaults(ctx) })
+	activities.Wait()
+
+	s.logger.Info("faults have ended")
+	s.waitForConvergence()
+	if s.drained != nil {
+		s.removeDrainedHost()
+		s.waitForConvergence()
+	}
+	for _, path := range s.paths {
+		s.waitUntil("every path is readable", func() error { return s.getFile(path) })
+	}
+	if err := history.CheckLinearizability(s.recorder.ListOperations()); err != nil {
+		s.reportViolation("%v", err)
+	}
+}
+
+func choose[T any](options ...T) T { return options[rand.IntN(len(options))] }
+
+func drawBool(probability float64) bool { return rand.Float64() < probability }
+
+// drawDuration is log-uniform, so that every order of magnitude is equally likely.
+func drawDuration(low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), rand.Float64()))
+}
