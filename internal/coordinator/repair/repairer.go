@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -133,6 +134,7 @@ func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next pl
 	}
 	r.Progress.CopiedBytes.Add(stored.Size)
 	// The copy may have taken long, or found a source damaged, so verify again.
+	coverage.Mark("repair copied a blob")
 	remaining := stored
 	remaining.Replicas = append(slices.Clone(next.keep), added)
 	verified := FindPresent(ctx, r.config.Content, r.config.Members, remaining, len(remaining.Replicas))

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // Get opens the bytes of path that selectRange chooses.
@@ -50,6 +51,7 @@ func (v *Volume) useContent(ctx context.Context, path core.Path, use func(core.F
 		if file.Ref == previous {
 			return fmt.Errorf("%w: no intact replica of path %q (SHA-256 %s) is reachable", core.ErrCorrupt, path, file.Fingerprint)
 		}
+		coverage.Mark("read resolved its path again")
 		previous = file.Ref
 	}
 	return fmt.Errorf("%w: path %q changed %d times during the operation", core.ErrUnavailable, path, maxAttempts)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -35,6 +36,7 @@ func (s *save) ensureRedundancy(ctx context.Context, present []core.Location) er
 		// The client's bytes replace the damaged or unreachable replicas.
 		err := s.sealUpload(ctx)
 		if err == nil {
+			coverage.Mark("duplicate upload healed its content")
 			err = s.index.SetReplicas(ctx, s.content, s.sealed, s.sealedEpoch)
 		}
 		if !errors.Is(err, core.ErrPrecondition) {
@@ -67,6 +69,7 @@ func (s *save) awaitRepair(ctx context.Context, present []core.Location) (err er
 		return fmt.Errorf("%w of %s", ErrUnconfirmed, s.content.Fingerprint)
 	}
 	probed := s.content.Replicas
+	coverage.Mark("link waited for a repair")
 	s.content.Replicas, err = repair.AwaitReplicas(ctx, s.config.Router, s.content.Fingerprint)
 	if !errors.Is(err, core.ErrContentMissing) {
 		return err

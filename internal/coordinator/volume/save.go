@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
@@ -123,6 +124,7 @@ func (s *save) commitUpload(ctx context.Context) error {
 	if s.content.Replicas = entry.Replicas; slices.Equal(entry.Replicas, s.sealed) {
 		return nil
 	}
+	coverage.Mark("upload lost to a concurrent one")
 	return s.ensureRedundancy(ctx, s.probeReplicas(ctx, s.content))
 }
 

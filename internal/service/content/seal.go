@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -126,6 +127,7 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 			if <-sourceReady; sourceErr != nil {
 				return sealedBlob{}, fmt.Errorf("%w: %w", errNoSource, sourceErr)
 			}
+			coverage.Mark("seal replaced a failed host")
 			replacement, err := s.openSession(ctx, node, u.size)
 			if err != nil {
 				return sealedBlob{}, err

@@ -10,6 +10,7 @@ import (
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -60,6 +61,7 @@ func (r Resolver) Handle(machine *shard.Machine, isNamed func(reader *shard.Read
 	r.command.Handle(machine, func(tx *shard.Transaction, key shard.Key, asked *question) (answer, error) {
 		isPresent := isNamed(&tx.Reader, key, asked.ID)
 		if !isPresent {
+			coverage.Mark("pending item fenced")
 			tx.Fence(asked.Epoch)
 		}
 		return answer{isPresent}, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -68,6 +69,7 @@ func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.E
 		relistReplicas(tx, key, entry.Replicas, nil)
 		tx.Delete(shard.Row{Table: entryTable, Key: key})
 		tx.Delete(makeUnreferencedRow(key, &entry))
+		coverage.Mark("entry reclaimed")
 		tx.Counters().Subtract(entry.measureCounters())
 	}
 	return codec.Empty{}, nil
@@ -78,6 +80,7 @@ func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.E
 func applySetReplicas(tx *shard.Transaction, key shard.Key, request *setReplicasRequest) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	if !exists || !slices.Equal(entry.Replicas, request.Expected) {
+		coverage.Mark("replica list changed under a repair")
 		return codec.Empty{}, fmt.Errorf("%w: the replicas of %s have changed", core.ErrPrecondition, DecodeKey(key))
 	}
 	relistReplicas(tx, key, entry.Replicas, request.Replicas)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -56,6 +57,7 @@ func (c *claimTable) applyAddRef(tx *shard.Transaction, key shard.Key, request *
 		tx.Counters().Add(entry.measureCounters())
 		tx.AfterCommit(func() { c.endClaim(key) })
 	case entry.RefCount == 0:
+		coverage.Mark("unreferenced entry linked again")
 		tx.Delete(makeUnreferencedRow(key, &entry))
 	}
 	value := &refValue{Path: request.Path, Epoch: tx.Epoch()}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // compactSegments merges the due segments with the most garbage into one, and returns how many it
@@ -65,6 +67,7 @@ func (s *Store) moveRecords(ctx context.Context, sources []uint64, limiter *rate
 		return err
 	}
 	return s.updateRecords(slices.Collect(maps.Keys(offsets)), func(t *transaction, key Key, current record) {
+		coverage.Mark("compaction moved a blob")
 		moved := current
 		moved.Segment, moved.Offset = output, offsets[key]
 		t.replaceRecord(key, &current, &moved)

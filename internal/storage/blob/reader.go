@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // Reader reads the blocks of one blob. Its open file pins the bytes against deletion and
@@ -156,6 +157,7 @@ func (s *Store) markCorrupt(key Key, cause error) error {
 	return errors.Join(cause, s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
 		if marked := current; !current.Corrupt {
 			s.config.Logger.Error("blob is corrupt", "blob", key, "error", cause)
+			coverage.Mark("corrupt blob found")
 			marked.Corrupt = true
 			t.replaceRecord(key, &current, &marked)
 		}

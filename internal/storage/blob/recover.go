@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
@@ -154,6 +155,7 @@ func (s *Store) replaySegment(segment uint64) error {
 				return nil
 			}
 			if sha256.Sum256(tail[headerSize:end]) == h.key.Fingerprint {
+				coverage.Mark("segment record replayed")
 				t.insertLogRecord(segment, offset, h)
 			}
 			tail, offset = tail[end:], offset+end

@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // removeSuperseded destroys r, unless a snapshot or a merge has replaced it meanwhile.
@@ -32,6 +34,7 @@ func (s *Store) destroyReplica(r *replica, successor Descriptor) error {
 		return fmt.Errorf("remove the replica of shard %s: %w", r.id, err)
 	}
 	s.mu.Lock()
+	coverage.Mark("shard replica removed")
 	delete(s.replicas, r.id)
 	s.mu.Unlock()
 	r.logger.Info("removed replica")

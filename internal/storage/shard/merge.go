@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // A merge needs no common replicas, because only nearly empty shards are merged and their rows
@@ -138,6 +139,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	left.Floor = max(left.Floor, right.Floor)
 	left.ResultFloor = max(left.ResultFloor, right.ResultFloor)
 	left.ExpiryFloor = max(left.ExpiryFloor, right.ExpiryFloor)
+	coverage.Mark("shards merged")
 	left.Counters.Add(right.Counters)
 	return merged, nil
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // Raft assumes that a replica remembers its votes and its log. A restored disk breaks that, and
@@ -85,6 +86,7 @@ func (r *replica) admitMessage(received *message) bool {
 		if received.Commit > r.getVerifiedIndex(received.Term) {
 			// The leader counts on entries that this replica has lost. Raft never lowers a
 			// follower's match index within a term, so end the term.
+			coverage.Mark("rolled-back replica ended a term")
 			r.adoptTerm(received.Term + 1)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // expiryPeriod is the width of a partition of expiringResultTable, in milliseconds.
@@ -24,9 +25,12 @@ func (a *application) applyOnce(command *operation) result {
 	var recorded result
 	switch {
 	case a.Get(row, &recorded):
+		coverage.Mark("repeated command got its recorded result")
 	case row.Partition < prunedBelow:
+		coverage.Mark("command refused after its result was pruned")
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age", core.ErrOutcomeUnknown))
 	case command.Epoch < a.state.Floor:
+		coverage.Mark("command refused below the floor")
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))
 	default:
 		recorded = a.runCommand(command)

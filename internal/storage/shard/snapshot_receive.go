@@ -15,6 +15,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
@@ -111,6 +112,7 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	// A replica that this node has no record of may still have existed on a newer disk.
 	var inherited recovery
 	if previous != nil && previous.state.Self == incoming.Self {
+		coverage.Mark("snapshot replaced a lagging replica")
 		inherited = previous.recovery
 	}
 	_, err = s.startReplica(*incoming, inherited)

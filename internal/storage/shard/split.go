@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // initialPosition is the applied position of a new shard. Its log starts after it, so that a
@@ -91,6 +92,7 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	left.Descriptor.End, left.Next = key, split.Right
 	left.Counters.Subtract(right.Counters)
 	a.saveState(&right)
+	coverage.Mark("shard split")
 	a.created = &right
 	return codec.Empty{}, nil
 }

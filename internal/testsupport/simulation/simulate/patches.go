@@ -1,14 +1,16 @@
 package main
 
 import (
-	_ "embed"
+	"embed"
 	"fmt"
+	"io/fs"
 	"path"
-	"regexp"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/overlay"
 )
+
+const packageDirectory = "internal/testsupport/simulation/simulate"
 
 // mutationVariable is the environment variable that names a worker's mutation.
 const mutationVariable = "DEDUPVOL_MUTATION"
@@ -22,12 +24,10 @@ func skipIf(isSkipped bool, function func() error) error { if isSkipped { return
 var (
 	//go:embed patches/runtime.patch
 	runtimePatch string
-	//go:embed patches/marks.patch
-	marksPatch string
-	//go:embed patches/mutations.patch
-	mutationsPatch string
-
-	markPattern = regexp.MustCompile(`mark: ([^"\n]+)`)
+	// Each section of these files breaks the product in one way, which some seed must catch.
+	// MUTATED is true only in the runs of that section.
+	//go:embed patches/mutations/*.patch
+	mutationFiles embed.FS
 )
 
 type mutation struct {
@@ -37,7 +37,13 @@ type mutation struct {
 
 // listMutations makes each mutation conditional, so that one build serves them all.
 func listMutations() (parsed []mutation) {
-	for _, section := range strings.Split(mutationsPatch, "\n=== ")[1:] {
+	var patches strings.Builder
+	paths, _ := fs.Glob(mutationFiles, "patches/mutations/*") // embedded files cannot fail to be read
+	for _, path := range paths {
+		patch, _ := mutationFiles.ReadFile(path)
+		patches.Write(patch)
+	}
+	for _, section := range strings.Split(patches.String(), "\n=== ")[1:] {
 		name, patch, _ := strings.Cut(section, "\n")
 		hunks := overlay.ParsePatch(strings.ReplaceAll(patch, "MUTATED", fmt.Sprintf("(activeMutation == %q)", name)))
 		for _, hunk := range hunks {
@@ -50,16 +56,8 @@ func listMutations() (parsed []mutation) {
 	return parsed
 }
 
-// listMarks returns the names of the marks in a patch or in a worker's output.
-func listMarks(text string) (names []string) {
-	for _, match := range markPattern.FindAllStringSubmatch(text, -1) {
-		names = append(names, match[1])
-	}
-	return names
-}
-
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch + marksPatch)
+	hunks := overlay.ParsePatch(runtimePatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)
@@ -69,5 +67,9 @@ func listHunks(withMutations bool) []overlay.Hunk {
 }
 
 func buildPatchedProgram(outputPath string, withMutations bool) error {
-	return overlay.BuildProgram("github.com/wutong-build/dedupvol/internal/testsupport/simulation/simulate", listHunks(withMutations), outputPath)
+	marks, err := embedDeclaredMarks()
+	if err != nil {
+		return err
+	}
+	return overlay.BuildProgram("./"+packageDirectory, append(listHunks(withMutations), marks), outputPath)
 }

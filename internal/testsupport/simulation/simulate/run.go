@@ -83,18 +83,18 @@ func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
 	workers.Wait()
 }
 
-// minSeedsForCoverage is the number of seeds from which every mark of marks.patch must be reached.
+// minSeedsForCoverage is the number of seeds from which every coverage.Mark must be reached.
 const minSeedsForCoverage = 200
 
 func runSeeds() (err error) {
 	markCounts, failureCount := map[string]int{}, 0
-	for _, name := range listMarks(marksPatch) {
+	for _, name := range declaredMarks {
 		markCounts[name] = 0
 	}
 	var cpuTime time.Duration
 	visitSeeds("", func(seed uint64, r result) bool {
 		cpuTime += r.cpuTime
-		for _, name := range listMarks(r.output) {
+		for _, name := range listMarks(reachedMarkPattern, r.output) {
 			markCounts[name]++
 		}
 		if !r.hasPassed {
