@@ -37,6 +37,13 @@ func (f Fingerprint) String() string { return hex.EncodeToString(f[:]) }
 // IsZero reports whether f is the zero value.
 func (f Fingerprint) IsZero() bool { return f == Fingerprint{} }
 
+// MD5 is the MD5 of a file's bytes, which S3 clients compare with their own. It never identifies
+// content, and always comes from bytes that a node has read. The zero value means "not known".
+type MD5 [16]byte
+
+// IsZero reports whether m is the zero value.
+func (m MD5) IsZero() bool { return m == MD5{} }
+
 // Location names one replica: a blob on a node.
 type Location struct {
 	Node NodeID
@@ -48,4 +55,5 @@ type Content struct {
 	Fingerprint Fingerprint
 	Size        int64
 	Replicas    []Location
+	MD5         MD5
 }

@@ -38,6 +38,8 @@ type File struct {
 	Ref        RefID
 	Modified   Timestamp
 	Attributes Attributes
+	// MD5 is set if it was known when the file was saved.
+	MD5 MD5
 }
 
 // Precondition restricts an operation to some states of its path. The zero value always holds.

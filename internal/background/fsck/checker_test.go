@@ -96,7 +96,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 
 		"ref without link": {func(f *fixture) error {
 			f.ref.ID[0]++
-			_, err := f.index.AddRef(f.Context(), f.ref)
+			_, err := f.index.AddRef(f.Context(), f.ref, core.MD5{})
 			return err
 		}, []fsck.Problem{fsck.OrphanedRefs, fsck.PendingRefs}},
 

@@ -63,6 +63,9 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 		return SaveResult{}, err
 	}
 	stored.Fingerprint, stored.Size = fingerprint, upload.Size()
+	if stored.MD5.IsZero() && request.GetMD5 != nil {
+		stored.MD5 = request.GetMD5()
+	}
 	return (&save{Volume: v, target: &request.Target, content: stored, upload: upload}).runAttempts(ctx)
 }
 

@@ -40,6 +40,9 @@ type PutRequest struct {
 	MaySkipBody bool
 	// AmendAttributes, if not nil, runs after Body was read, to add values from trailers.
 	AmendAttributes func(*core.Attributes)
+	// GetMD5, if not nil, returns the MD5 of the bytes that Body has yielded. Put calls it after Body
+	// was read, unless the index has the MD5 already.
+	GetMD5 func() core.MD5
 }
 
 // LinkRequest saves stored content by its hash.

@@ -99,12 +99,12 @@ func (s *save) addRef(ctx context.Context) error {
 	expected := s.content
 	probed := make(chan []core.Location, 1)
 	go func() { probed <- s.probeReplicas(ctx, expected) }()
-	entry, err := s.index.AddRef(ctx, s.ref)
+	entry, err := s.index.AddRef(ctx, s.ref, s.content.MD5)
 	present := <-probed
 	if err != nil {
 		return err
 	}
-	s.content.Replicas = entry.Replicas
+	s.content = entry.ToContent(s.content.Fingerprint)
 	if !slices.Equal(entry.Replicas, expected.Replicas) {
 		present = s.probeReplicas(ctx, s.content)
 	}
@@ -117,7 +117,7 @@ func (s *save) commitUpload(ctx context.Context) error {
 		return err
 	}
 	s.renewRef(s.sealedEpoch)
-	entry, err := s.index.Commit(ctx, s.ref, s.content.Size, s.sealed)
+	entry, err := s.index.Commit(ctx, s.ref, core.Content{Size: s.content.Size, Replicas: s.sealed, MD5: s.content.MD5})
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (s *save) sealUpload(ctx context.Context) (err error) {
 
 func (s *save) linkPath(ctx context.Context) (core.File, error) {
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.ref.Epoch)
-	file := core.File{Fingerprint: s.content.Fingerprint, Size: s.content.Size, Ref: s.ref.ID, Attributes: s.target.Attributes}
+	file := core.File{Fingerprint: s.content.Fingerprint, Size: s.content.Size, Ref: s.ref.ID, Attributes: s.target.Attributes, MD5: s.content.MD5}
 	linked, err := s.namespace.Link(ctx, header, file, s.target.Precondition)
 	isRepeat := err == nil && linked.Ref != s.ref.ID
 	if isRejected := errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrFenced); (isRepeat || isRejected) && file.Size > 0 {

@@ -27,15 +27,15 @@ func (c *Client) Lookup(ctx context.Context, fingerprint core.Fingerprint) (Entr
 
 // AddRef adds ref, as pending, to the entry of its content, or returns core.ErrContentMissing. A
 // ref ID is good for one call of AddRef or Commit.
-func (c *Client) AddRef(ctx context.Context, ref Ref) (Entry, error) {
-	return c.Commit(ctx, ref, 0, nil)
+func (c *Client) AddRef(ctx context.Context, ref Ref, md5 core.MD5) (Entry, error) {
+	return c.Commit(ctx, ref, core.Content{MD5: md5})
 }
 
 // Commit is AddRef that first creates an absent entry with the given size and replicas. The epoch
 // of ref must not exceed that of any of the replicas (safety rule 10).
-func (c *Client) Commit(ctx context.Context, ref Ref, size int64, replicas []core.Location) (Entry, error) {
+func (c *Client) Commit(ctx context.Context, ref Ref, sealed core.Content) (Entry, error) {
 	header := shard.Header{Key: EncodeKey(ref.Fingerprint), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
-	return addRefCommand.Call(ctx, c.router, header, &addRefRequest{Ref: ref.ID, Path: ref.Path, Size: size, Replicas: replicas})
+	return addRefCommand.Call(ctx, c.router, header, &addRefRequest{Ref: ref.ID, Path: ref.Path, Size: sealed.Size, Replicas: sealed.Replicas, MD5: sealed.MD5})
 }
 
 // SetReplicas replaces the replica list of current, or returns core.ErrPrecondition if that is no

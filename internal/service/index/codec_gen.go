@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
@@ -25,6 +25,11 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.ReleaseEpoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ReleaseEpoch")
+		return
+	}
+	o, err = z.MD5.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MD5")
 		return
 	}
 	return
@@ -84,6 +89,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MD5.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -102,7 +115,7 @@ func (z *Entry) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.ReleaseEpoch.Msgsize()
+	s += msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.MD5.Msgsize()
 	return
 }
 
@@ -188,8 +201,8 @@ func (z *SharedContent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *addRefRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -208,6 +221,11 @@ func (z *addRefRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Replicas", za0001)
 			return
 		}
+	}
+	o, err = z.MD5.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MD5")
+		return
 	}
 	return
 }
@@ -266,6 +284,14 @@ func (z *addRefRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MD5.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -284,6 +310,7 @@ func (z *addRefRequest) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
+	s += z.MD5.Msgsize()
 	return
 }
 

@@ -29,7 +29,7 @@ func (e *Entry) CountRequiredReplicas(hostCount int) int {
 
 // ToContent returns the entry as the data plane sees it.
 func (e *Entry) ToContent(fingerprint core.Fingerprint) core.Content {
-	return core.Content{Fingerprint: fingerprint, Size: e.Size, Replicas: e.Replicas}
+	return core.Content{Fingerprint: fingerprint, Size: e.Size, Replicas: e.Replicas, MD5: e.MD5}
 }
 
 // EncodeKey returns the shard key of fingerprint.

@@ -66,6 +66,7 @@ type Entry struct {
 	RefCount int64
 	// ReleaseEpoch is when RefCount last fell to zero.
 	ReleaseEpoch core.Epoch
+	MD5          core.MD5
 }
 
 // SharedContent describes an entry with many refs.
@@ -94,6 +95,7 @@ type addRefRequest struct {
 	// Size and Replicas, if there are any, create the entry if it is absent.
 	Size     int64
 	Replicas []core.Location
+	MD5      core.MD5
 }
 
 type setReplicasRequest struct {

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -60,6 +62,7 @@ func (c *claimTable) applyAddRef(tx *shard.Transaction, key shard.Key, request *
 		coverage.Mark("unreferenced entry linked again")
 		tx.Delete(makeUnreferencedRow(key, &entry))
 	}
+	entry.MD5 = cmp.Or(entry.MD5, request.MD5)
 	value := &refValue{Path: request.Path, Epoch: tx.Epoch()}
 	tx.Set(shard.Row{Table: refTable, Key: key, ID: request.Ref}, value)
 	tx.Set(makePendingRow(key, request.Ref, value.Epoch), value)

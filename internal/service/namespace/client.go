@@ -22,7 +22,7 @@ func (c Client) Link(ctx context.Context, header shard.Header, file core.File, p
 	linked, err := linkCommand.Call(ctx, c.router, header, &linkRequest{File: file, Precondition: precondition})
 	return core.File{
 		Path: core.Path(header.Key), Attributes: file.Attributes,
-		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified,
+		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
 	}, err
 }
 

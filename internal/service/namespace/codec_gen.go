@@ -71,8 +71,8 @@ func (z *linkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -87,6 +87,11 @@ func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Modified.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Modified")
+		return
+	}
+	o, err = z.MD5.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MD5")
 		return
 	}
 	return
@@ -133,6 +138,14 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MD5.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -147,7 +160,7 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *linkResult) Msgsize() (s int) {
-	s = 1 + z.Ref.Msgsize() + z.Fingerprint.Msgsize() + msgp.Int64Size + z.Modified.Msgsize()
+	s = 1 + z.Ref.Msgsize() + z.Fingerprint.Msgsize() + msgp.Int64Size + z.Modified.Msgsize() + z.MD5.Msgsize()
 	return
 }
 

@@ -46,6 +46,7 @@ type linkResult struct {
 	Fingerprint core.Fingerprint
 	Size        int64
 	Modified    core.Timestamp
+	MD5         core.MD5
 }
 
 // listRequest lists from the operation's key to the end of the prefix or of the shard.

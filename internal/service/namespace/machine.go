@@ -46,7 +46,7 @@ func applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (link
 		tx.Set(makeExpiryRow(file), &file.Ref)
 	}
 	tx.Counters().Add(measureLink(file))
-	return linkResult{Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified}, nil
+	return linkResult{Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified, MD5: file.MD5}, nil
 }
 
 func applyUnlink(tx *shard.Transaction, key shard.Key, precondition *core.Precondition) (codec.Empty, error) {
