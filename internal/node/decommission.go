@@ -23,6 +23,14 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if member, ok := n.Mirror.GetMember(id); ok && !member.NeedsReplacement() {
 		return fmt.Errorf("%w: node %s is active; run `dedupvol node drain %[2]s` first", core.ErrPrecondition, id)
 	}
+	if err := n.checkUnreferenced(ctx, id); err != nil {
+		return err
+	}
+	return n.Control.SetRole(ctx, id, core.Removed)
+}
+
+// checkUnreferenced fails with core.ErrPrecondition if a shard or an index entry lists a replica on id.
+func (n *Node) checkUnreferenced(ctx context.Context, id core.NodeID) error {
 	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
 		for _, descriptor := range n.Router.Map().List(kind) {
 			if _, ok := descriptor.FindReplica(id); ok {
@@ -38,5 +46,5 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 			return fmt.Errorf("%w: node %s still holds a needed copy of content %x; retry when it has moved", core.ErrPrecondition, id, blobs[0].Key)
 		}
 	}
-	return n.Control.SetRole(ctx, id, core.Removed)
+	return nil
 }

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/background/retention"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// listLeaderTasks returns the tasks that start on the leader of every shard.
+func (n *Node) listLeaderTasks() []shard.Task {
+	return []shard.Task{
+		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
+		retention.NewTask(n.Mirror, n.Volume),
+	}
+}
+
+// measureUsage describes the blob store and the background work for the node's heartbeats.
+func (n *Node) measureUsage() control.Usage {
+	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
+	return control.Usage{
+		ContentBytes:       usage.ContentBytes,
+		BlobCount:          usage.BlobCount,
+		PendingCount:       usage.PendingCount,
+		CorruptCount:       usage.CorruptCount,
+		CapacityBytes:      usage.CapacityBytes,
+		FreeBytes:          usage.FreeBytes,
+		RepairQueuedCount:  repairs.QueuedCount.Load(),
+		RepairCopiedBytes:  repairs.CopiedBytes.Load(),
+		HasDegradedContent: repairs.DegradedShardCount.Load() > 0,
+	}
+}
