@@ -84,7 +84,7 @@ type ErrorBody struct {
 func WriteError(w http.ResponseWriter, err error) {
 	class := PrepareError(w, err)
 	if class.Status == http.StatusUnauthorized {
-		w.Header().Set("WWW-Authenticate", `Bearer realm="dedupvol"`)
+		w.Header().Add("WWW-Authenticate", `Bearer realm="dedupvol"`)
 	}
 	WriteJSON(w, class.Status, ErrorBody{Code: class.Code, Message: err.Error()})
 }

@@ -72,7 +72,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		g.metrics.inFlight.Dec()
 		duration := time.Since(start)
-		record.finishRequest(isAborted)
+		if isAborted {
+			record.recordStatus(http.StatusInternalServerError)
+		}
 		g.metrics.observeRequest(frontEnd, record, duration)
 		g.observeTraffic(frontEnd, record, duration)
 		if record.err != nil {

@@ -50,7 +50,7 @@ func (r *recorder) RecordError(err error)       { r.err = err }
 func (r *recorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *recorder) WriteHeader(status int) {
-	r.status = status
+	r.recordStatus(status)
 	r.ResponseWriter.WriteHeader(status)
 }
 
@@ -64,12 +64,11 @@ func (r *recorder) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// finishRequest corrects the status, so that a 5xx in the metrics is always the server's failure.
-func (r *recorder) finishRequest(isAborted bool) {
-	if isAborted {
-		r.status = http.StatusInternalServerError
-	}
-	if r.status >= http.StatusInternalServerError && r.request.Context().Err() != nil {
+// recordStatus keeps a 5xx only if it is the server's failure. It must run before the response is
+// sent, because a client that has received one may disconnect while the handler still runs.
+func (r *recorder) recordStatus(status int) {
+	r.status = status
+	if status >= http.StatusInternalServerError && r.request.Context().Err() != nil {
 		r.status = statusClientClosed
 	}
 }

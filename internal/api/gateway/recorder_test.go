@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -50,4 +51,24 @@ func TestSlowReaderIsServedUntilItStalls(t *testing.T) {
 		require.WithinDuration(t, start.Add(pageCount*readInterval+api.BodyStallTimeout), time.Now(), time.Second)
 		require.Contains(t, log.String(), "i/o timeout")
 	})
+}
+
+func TestFailureCountsAsClientClosedOnlyIfClientDisconnectedFirst(t *testing.T) {
+	for expected, isDisconnectedFirst := range map[string]bool{`status="499"`: true, `status="503"`: false} {
+		ctx, disconnect := context.WithCancel(t.Context())
+		handler := New(Config{
+			Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+			S3: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if isDisconnectedFirst {
+					disconnect()
+				}
+				w.WriteHeader(http.StatusServiceUnavailable)
+				disconnect()
+			}),
+		})
+		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/b/k", nil))
+		metrics := httptest.NewRecorder()
+		handler.ServeHTTP(metrics, httptest.NewRequest(http.MethodGet, "/-/metrics", nil))
+		require.Contains(t, metrics.Body.String(), expected)
+	}
 }

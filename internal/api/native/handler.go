@@ -3,6 +3,7 @@
 package native
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -19,6 +20,11 @@ func NewHandler(volume api.Volume, tokens auth.TokenSource, budget *api.BodyBudg
 		token, err := api.Authenticate(r, tokens)
 		if err == nil {
 			err = handler{volume: volume, token: token, budget: budget}.routeRequest(w, r)
+		}
+		if errors.Is(err, core.ErrUnauthenticated) {
+			// wget sends its password only after this challenge. The routes that the status page calls
+			// omit it, because a browser would answer with a login dialog.
+			w.Header().Set("WWW-Authenticate", `Basic realm="dedupvol"`)
 		}
 		if err != nil {
 			api.WriteError(w, err)

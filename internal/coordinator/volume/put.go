@@ -31,15 +31,15 @@ func (r *PutRequest) isDigestFirst() bool { return r.MaySkipBody && !r.Fingerpri
 
 // uploadClaimed saves the body of request and keeps claim alive meanwhile, if it has a fingerprint.
 func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim index.Claim) (result SaveResult, err error) {
-	if err := v.beginTransfer(); err != nil {
-		return SaveResult{}, err
-	}
-	defer v.endTransfer()
 	if !claim.Fingerprint.IsZero() {
 		renewer := v.startRenewer(ctx, claim, request.Body)
 		defer func() { renewer.stopRenewals(ctx, err != nil) }()
 		request.Body = renewer
 	}
+	if err := v.beginTransfer(); err != nil {
+		return SaveResult{}, err
+	}
+	defer v.endTransfer()
 	stage := v.config.Content.Stage
 	if request.isDigestFirst() {
 		stage = v.config.Content.StageNew

@@ -81,7 +81,7 @@ func (o replicaOperation[Result]) runOnReplicas(ctx context.Context, f *fetcher)
 	defer cancel()
 	refreshErr := f.refreshReplicas(ctx, start.Add(refreshTimeout), replicas)
 	// Deleted content fails the refresh, yet a replica that was only slow may still pin it.
-	if !isMissing(err) || f.replicas.Load() != replicas {
+	if !blob.IsLost(err) || f.replicas.Load() != replicas {
 		result, err = o.tryReplicas(ctx, f, *f.replicas.Load(), progressTimeout-refreshDelay)
 	}
 	if err != nil && refreshErr != nil {
@@ -103,7 +103,7 @@ func (o replicaOperation[Result]) tryReplicas(ctx context.Context, f *fetcher, r
 		attempt: func(ctx context.Context, node core.NodeID) (result Result, err error) {
 			for _, replica := range replicas { // a node may hold a corrupt blob and its replacement
 				if replica.Node == node {
-					if result, err = o.attempt(ctx, node, blob.Key{Fingerprint: f.layout.Fingerprint, ID: replica.Blob}); !isMissing(err) {
+					if result, err = o.attempt(ctx, node, blob.Key{Fingerprint: f.layout.Fingerprint, ID: replica.Blob}); !blob.IsLost(err) {
 						break
 					}
 				}

@@ -106,7 +106,7 @@ func (e *hedgeError) Unwrap() []error {
 	switch {
 	case e.contextErr != nil:
 		return []error{core.ErrUnavailable, e.contextErr}
-	case e.matchesAll(isMissing):
+	case e.matchesAll(blob.IsLost):
 		return []error{core.ErrContentMissing}
 	case e.matchesAll(isNoSpace):
 		return []error{core.ErrNoSpace}
@@ -127,5 +127,4 @@ func (e *hedgeError) Error() string {
 	return strings.Join(parts, "; ")
 }
 
-func isMissing(err error) bool { return blob.IsLost(err) || errors.Is(err, core.ErrWrongNode) }
 func isNoSpace(err error) bool { return errors.Is(err, core.ErrNoSpace) }

@@ -14,9 +14,9 @@ type Presence uint8
 
 // The values of Presence.
 const (
-	Unknown Presence = iota // no answer
+	Unknown Presence = iota // no answer, also if another node has taken the host's address
 	Present
-	Missing // absent or corrupt, or the node's address now belongs to another node
+	Missing // absent or corrupt
 )
 
 type keysRequest struct{ Keys []blob.Key }

@@ -2,7 +2,6 @@ package content
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -149,8 +148,6 @@ func (s *Service) sendProbes(node core.NodeID, batch []probeWaiter) {
 		if err == nil && len(response.Presence) == len(request.Keys) {
 			position, _ := slices.BinarySearchFunc(request.Keys, waiter.key, blob.Key.Compare)
 			answer.presence = response.Presence[position]
-		} else if errors.Is(err, core.ErrWrongNode) {
-			answer.presence = Missing
 		}
 		select {
 		case waiter.answers <- answer:

@@ -34,7 +34,7 @@ func TestProbeWaits(t *testing.T) {
 		c.network.Detach(c.nodes[1].address)
 		requireProbe(2, 0, Missing, Unknown)
 		c.updateMembers(func(_ int, member *core.Member) { member.Address = c.nodes[0].address })
-		requireProbe(2, 0, Missing, Missing)
+		requireProbe(2, 0, Missing, Unknown)
 	})
 }
 

@@ -163,3 +163,18 @@ func TestIsolatedReaderFailsWithinReadTimeout(t *testing.T) {
 		require.Less(t, time.Since(start), 15*time.Second)
 	})
 }
+
+func TestSwappedAddressesDoNotMakeContentMissing(t *testing.T) {
+	runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
+		c.preferSecondNode()
+		content := c.saveData(data)
+		c.updateMembers(func(index int, member *core.Member) {
+			if index < 2 {
+				member.Address = c.nodes[1-index].address
+			}
+		})
+		err := c.nodes[2].verifyRead(content)
+		require.ErrorIs(t, err, core.ErrUnavailable)
+		require.NotErrorIs(t, err, core.ErrContentMissing)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 // Replicate creates one verified, durable, pending copy of content on a host that has none of keep.
@@ -41,7 +42,7 @@ func (s *Service) copySmallBlob(ctx context.Context, source pullSource, selectNo
 		selectNode:    selectNode,
 		attempt: func(ctx context.Context, node core.NodeID) (outcome[sealedBlob], error) {
 			sealed, err := s.putBlob(ctx, node, source.Content.Fingerprint, putRequest{Source: source})
-			if isMissing(err) {
+			if blob.IsLost(err) {
 				return outcome[sealedBlob]{err: err}, nil // final: another target would find the same
 			}
 			return outcome[sealedBlob]{result: sealed}, err

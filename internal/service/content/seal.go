@@ -33,7 +33,7 @@ func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) 
 		sealBlobs = u.sealMemory
 	}
 	sealed, err := sealBlobs(ctx)
-	if isMissing(err) { // the blob that a replacement host was to pull is gone
+	if blob.IsLost(err) { // the blob that a replacement host was to pull is gone
 		err = newUnavailableError(err)
 	}
 	if err != nil {
@@ -78,8 +78,7 @@ func (s *Service) putBlob(ctx context.Context, node core.NodeID, fingerprint cor
 	return sealedBlob{location: core.Location{Node: node, Blob: response.ID}, epoch: response.Epoch}, nil
 }
 
-// classifyWriteError turns the failures of a target host into core.ErrUnavailable. In particular
-// core.ErrWrongNode from a target, unlike from a replica, says nothing about the content.
+// classifyWriteError turns the failures of a target host into core.ErrUnavailable.
 func classifyWriteError(err error) error {
 	if isNoSpace(err) || blob.IsLost(err) || errors.Is(err, core.ErrUnavailable) {
 		return err
