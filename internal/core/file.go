@@ -40,6 +40,17 @@ type File struct {
 	Attributes Attributes
 	// MD5 is set if it was known when the file was saved.
 	MD5 MD5
+	// IsTemporary excludes the file from the logical bytes. The namespace sets it on hidden files that
+	// expire, such as multipart parts, whose bytes count once they become part of a file or an image.
+	IsTemporary bool
+}
+
+// GetLogicalSize returns the file's share of the logical bytes.
+func (f *File) GetLogicalSize() int64 {
+	if f.IsTemporary {
+		return 0
+	}
+	return f.Size
 }
 
 // Precondition restricts an operation to some states of its path. The zero value always holds.

@@ -19,9 +19,11 @@ func NewClient(router *shard.Router) Client { return Client{router: router} }
 // an earlier command, the result has the Ref and content of that command.
 func (c Client) Link(ctx context.Context, header shard.Header, file core.File, precondition core.Precondition) (core.File, error) {
 	file.Path = ""
+	// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
+	file.IsTemporary = isTemporary(core.Path(header.Key), &file.Attributes)
 	linked, err := linkCommand.Call(ctx, c.router, header, &linkRequest{File: file, Precondition: precondition})
 	return core.File{
-		Path: core.Path(header.Key), Attributes: file.Attributes,
+		Path: core.Path(header.Key), Attributes: file.Attributes, IsTemporary: file.IsTemporary,
 		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
 	}, err
 }

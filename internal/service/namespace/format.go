@@ -31,6 +31,8 @@ var (
 	statQuery     = shard.NewQuery[codec.Empty, core.File](shard.Namespace, 3)
 	listQuery     = shard.NewQuery[listRequest, listResponse](shard.Namespace, 4)
 
+	markTemporaryCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
+
 	// RefResolver decides whether the link at a path names a ref.
 	RefResolver = fence.NewResolver(shard.Namespace, 5, 6)
 )

@@ -13,7 +13,7 @@ import (
 // of a ref to release, and its core.Fingerprint as the payload.
 func NewMachine() *shard.Machine {
 	machine := &shard.Machine{
-		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: []shard.Task{expireLinks},
+		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: []shard.Task{expireLinks, markTemporaryLinks},
 		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},
@@ -21,6 +21,7 @@ func NewMachine() *shard.Machine {
 	linkCommand.Handle(machine, applyLink)
 	unlinkCommand.Handle(machine, applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)
+	markTemporaryCommand.Handle(machine, applyMarkTemporary)
 	statQuery.Handle(machine, serveStat)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
@@ -96,9 +97,10 @@ func decodeLink(reader *shard.Reader, key shard.Key, value []byte) (file core.Fi
 	return file
 }
 
-// measureLink counts visible files as Items, and the sizes of all links as Bytes.
+// measureLink counts visible files as Items, and the logical bytes as Bytes. It depends only on the stored
+// link, so a removal subtracts what was added, whichever version wrote the link.
 func measureLink(file *core.File) shard.Counters {
-	counters := shard.Counters{Rows: 1, Bytes: file.Size}
+	counters := shard.Counters{Rows: 1, Bytes: file.GetLogicalSize()}
 	if !file.Path.IsHidden() {
 		counters.Items = 1
 	}
