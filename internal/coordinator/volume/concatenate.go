@@ -22,6 +22,7 @@ const (
 // Concatenate saves the bytes of parts as one file.
 func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.File) (SaveResult, error) {
 	if len(parts) == 1 {
+		target.omitsMD5 = parts[0].MD5.IsZero()
 		return v.Link(ctx, LinkRequest{Target: target, Fingerprint: parts[0].Fingerprint, Size: parts[0].Size})
 	}
 	if err := v.validateTarget(&target); err != nil {
@@ -51,7 +52,10 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 		return v.openContent(ctx, part.Fingerprint, Range{Length: part.Size})
 	}}
 	defer body.closePart()
-	result, err := v.uploadClaimed(ctx, &PutRequest{Target: target, Body: body, Size: size}, claim)
+	request := PutRequest{Target: target, Body: body, Size: size}
+	hasher := request.AttachMD5Hasher()
+	defer hasher.Release()
+	result, err := v.uploadClaimed(ctx, &request, claim)
 	if err == nil {
 		v.recordAlias(ctx, aliasPath, result.File.Fingerprint)
 	}

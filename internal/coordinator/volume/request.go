@@ -23,6 +23,9 @@ type Target struct {
 	Attributes   core.Attributes
 	Precondition core.Precondition
 	Idempotency  Idempotency
+	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise
+	// tell a token without the link grant that the content was stored before.
+	omitsMD5 bool
 }
 
 // PutRequest saves a body.

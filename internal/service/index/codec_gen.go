@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
@@ -32,6 +32,10 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MD5")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.MD5Progress.Offset)
+	o = msgp.AppendBytes(o, z.MD5Progress.State)
 	return
 }
 
@@ -97,6 +101,40 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MD5Progress")
+			return
+		}
+		for zb0003 > 0 {
+			z.MD5Progress.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MD5Progress", "Offset")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.MD5Progress.State, bts, err = msgp.ReadBytesBytes(bts, z.MD5Progress.State)
+			if err != nil {
+				err = msgp.WrapError(err, "MD5Progress", "State")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -115,7 +153,60 @@ func (z *Entry) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.MD5.Msgsize()
+	s += msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.MD5.Msgsize() + 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.MD5Progress.State)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MD5Progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendBytes(o, z.State)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MD5Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.State, bts, err = msgp.ReadBytesBytes(bts, z.State)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MD5Progress) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.State)
 	return
 }
 
@@ -541,6 +632,92 @@ func (z *ranking) Msgsize() (s int) {
 		s += z.Contents[za0001].Msgsize()
 	}
 	s += z.End.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *recordMD5Request) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.MD5.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MD5")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Progress.Offset)
+	o = msgp.AppendBytes(o, z.Progress.State)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recordMD5Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.MD5.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		for zb0002 > 0 {
+			z.Progress.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "Offset")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Progress.State, bts, err = msgp.ReadBytesBytes(bts, z.Progress.State)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "State")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recordMD5Request) Msgsize() (s int) {
+	s = 1 + z.MD5.Msgsize() + 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Progress.State)
 	return
 }
 

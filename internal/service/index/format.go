@@ -16,7 +16,7 @@ import (
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Entry refValue addRefRequest setReplicasRequest claimRequest claimResponse renewRequest
-//msgp:vartuple SharedContent ranking
+//msgp:vartuple SharedContent ranking MD5Progress recordMD5Request
 
 // The key of every table is the 32 bytes of a fingerprint.
 const (
@@ -49,6 +49,7 @@ var (
 	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
 	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
 	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
+	recordMD5Command     = shard.NewCommand[recordMD5Request, codec.Empty](shard.Index, 30)
 	lookupQuery          = shard.NewQuery[codec.Empty, Entry](shard.Index, 8)
 	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
@@ -66,7 +67,15 @@ type Entry struct {
 	RefCount int64
 	// ReleaseEpoch is when RefCount last fell to zero.
 	ReleaseEpoch core.Epoch
-	MD5          core.MD5
+	// MD5 is zero until a save or a reader has computed it. MD5Progress matters only until then.
+	MD5         core.MD5
+	MD5Progress MD5Progress
+}
+
+// MD5Progress is the marshaled state of a crypto/md5 hash after the first Offset bytes of a content.
+type MD5Progress struct {
+	Offset int64
+	State  []byte
 }
 
 // SharedContent describes an entry with many refs.
@@ -101,6 +110,12 @@ type addRefRequest struct {
 type setReplicasRequest struct {
 	Expected []core.Location
 	Replicas []core.Location
+}
+
+// recordMD5Request has one of its fields set.
+type recordMD5Request struct {
+	MD5      core.MD5
+	Progress MD5Progress
 }
 
 // claimRequest has the fields of Claim.

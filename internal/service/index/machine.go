@@ -26,6 +26,7 @@ func NewMachine() *shard.Machine {
 	setReplicasCommand.Handle(machine, applySetReplicas)
 	requestRepairCommand.Handle(machine, applyRequestRepair)
 	finishRepairCommand.Handle(machine, applyFinishRepair)
+	recordMD5Command.Handle(machine, applyRecordMD5)
 	fenceCommand.Handle(machine, func(tx *shard.Transaction, _ shard.Key, epoch *core.Epoch) (shard.Key, error) {
 		tx.Fence(*epoch)
 		return tx.Descriptor().End, nil
