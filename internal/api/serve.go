@@ -12,12 +12,17 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// DefaultContentType is the type of a file that was saved without one.
+const DefaultContentType = "application/octet-stream"
+
 // ServeFile answers a GET or HEAD of path, with conditional headers and ranges. If it returns an
 // error, nothing was sent and the caller responds. A failure in the body aborts the connection.
 //
 // Every Attributes.Metadata entry becomes a header. Then amendHeader, if not nil, may change the
 // headers; it sees Content-Range if the response is partial.
-func ServeFile(w http.ResponseWriter, r *http.Request, source Volume, path core.Path, amendHeader func(http.Header, core.File)) error {
+func ServeFile(
+	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path, amendHeader func(http.Header, core.File),
+) error {
 	read := fileRead{header: r.Header}
 	body, err := read.openBody(r, source, path)
 	if body != nil {
@@ -61,7 +66,7 @@ type fileRead struct {
 }
 
 // openBody returns a nil reader for HEAD.
-func (f *fileRead) openBody(r *http.Request, source Volume, path core.Path) (io.ReadCloser, error) {
+func (f *fileRead) openBody(r *http.Request, source FileSource, path core.Path) (io.ReadCloser, error) {
 	if r.Method == http.MethodHead {
 		file, err := source.Stat(r.Context(), path)
 		if err == nil {
@@ -100,7 +105,7 @@ func (f *fileRead) setHeaders(header http.Header) {
 	}
 	etag := FormatETag(f.file.Fingerprint)
 	values := [len(fileHeaderNames)]string{ // One allocation holds all values.
-		cmp.Or(f.file.Attributes.ContentType, "application/octet-stream"),
+		cmp.Or(f.file.Attributes.ContentType, DefaultContentType),
 		strconv.FormatInt(f.selected.Length, 10),
 		etag,
 		etag[1 : len(etag)-1],

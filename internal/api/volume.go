@@ -13,6 +13,7 @@ import (
 // linearizable, and a successful save is durable on two hosts. Errors have the classes of package
 // core. An operation that makes no progress fails by itself within 15 s. Callers authorize.
 type Volume interface {
+	FileSource
 	// Put saves a body.
 	Put(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error)
 	// Link saves stored content by hash. A miss is core.ErrContentMissing.
@@ -28,14 +29,22 @@ type Volume interface {
 	Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error)
 	// CheckContent returns nil if a host confirms a replica, and core.ErrContentMissing if all are lost.
 	CheckContent(ctx context.Context, fingerprint core.Fingerprint) error
+	// ResolveMD5 returns file, or the file that has replaced it, and the MD5 of its content. If no save
+	// supplied the MD5, the first call in the cluster reads the content, and concurrent calls wait for
+	// it. The next call resumes one that was canceled.
+	ResolveMD5(ctx context.Context, file core.File) (core.File, core.MD5, error)
+	// Delete removes a path, or returns core.ErrNotFound.
+	Delete(ctx context.Context, request volume.DeleteRequest) error
+	// List returns one page, which is full unless it is the last.
+	List(ctx context.Context, request core.ListRequest) (core.Listing, error)
+}
+
+// FileSource is the part of Volume that reads one path.
+type FileSource interface {
 	// Stat returns the file at path, or core.ErrNotFound.
 	Stat(ctx context.Context, path core.Path) (core.File, error)
 	// Get opens the bytes of path that selectRange chooses, or all for nil. selectRange runs again
 	// if path changes meanwhile. The reader yields only verified bytes and implements io.WriterTo.
 	// If it fails after the response headers were sent, the caller must abort the connection.
 	Get(ctx context.Context, path core.Path, selectRange volume.RangeSelector) (core.File, io.ReadCloser, error)
-	// Delete removes a path, or returns core.ErrNotFound.
-	Delete(ctx context.Context, request volume.DeleteRequest) error
-	// List returns one page, which is full unless it is the last.
-	List(ctx context.Context, request core.ListRequest) (core.Listing, error)
 }

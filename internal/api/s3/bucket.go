@@ -23,6 +23,10 @@ const (
 
 var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]+((\.|-+)[a-z0-9]+)*$`)
 
+// unreachableBuckets can start a path, but no S3 request: the gateway routes all but the first to
+// other front ends.
+var unreachableBuckets = []string{"", "-", "v1", "v2"}
+
 // saveMarker saves an empty file, which costs one namespace command and no content.
 func (c *call) saveMarker(target volume.Target) (core.File, error) {
 	result, err := c.Volume.Link(c.ctx, volume.LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
@@ -141,6 +145,8 @@ func (c *call) findBuckets() (map[string]core.Timestamp, error) {
 	for _, marker := range markers.Files {
 		creationTimes[strings.TrimSuffix(string(marker.Path[len(bucketMarkerPrefix):]), "/")] = marker.Modified
 	}
-	delete(creationTimes, "") // Paths that start with "/" are in no bucket.
+	for _, name := range unreachableBuckets {
+		delete(creationTimes, name)
+	}
 	return creationTimes, err
 }

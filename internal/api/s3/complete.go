@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -16,15 +15,15 @@ import (
 
 const (
 	// committedUploadLifetime is how long a completion can be retried.
-	committedUploadLifetime = time.Hour
-	keepaliveInterval       = 5 * time.Second
+	committedUploadLifetime     = time.Hour
+	completionKeepaliveInterval = 5 * time.Second
 )
 
 type completeResult struct {
 	Location     string
 	Bucket, Key  xmlText
 	ETag         string
-	Checksums    []checksumElement
+	Checksums    []namedElement
 	ChecksumType string `xml:",omitempty"`
 }
 
@@ -33,7 +32,7 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	stopKeepalive := c.startKeepalive()
+	stopKeepalive := startKeepalive(completionKeepaliveInterval, c.sendSpace)
 	defer stopKeepalive() // A panic must not leave a goroutine that writes the response.
 	committed, err := c.runCompletion(list)
 	switch hasSentStatus := stopKeepalive(); {
@@ -49,32 +48,20 @@ func (c *call) completeUpload() error {
 	state := committed.Attributes.Metadata
 	result := completeResult{Location: c.request.URL.EscapedPath(), Bucket: xmlText(c.bucket), Key: xmlText(c.key), ETag: state[uploadETagKey]}
 	if value := state[uploadChecksumKey]; value != "" {
-		result.Checksums, result.ChecksumType = []checksumElement{newChecksumElement(committed.getAlgorithm(), value)}, getChecksumType(value)
+		result.Checksums, result.ChecksumType = []namedElement{newChecksumElement(committed.getAlgorithm(), value)}, getChecksumType(value)
 	}
 	c.encodeXML(resultDocument{"CompleteMultipartUploadResult", result})
 	return nil
 }
 
-// startKeepalive sends status 200 and then a space at every keepaliveInterval, as S3 does, so that
-// the client's read does not time out. The caller must not use c.writer until it has called stop.
-func (c *call) startKeepalive() (stop func() (hasSentStatus bool)) {
-	stopped := make(chan bool)
-	go func() {
-		for hasSentStatus := false; ; hasSentStatus = true {
-			select {
-			case stopped <- hasSentStatus:
-				return
-			case <-time.After(keepaliveInterval):
-			}
-			if !hasSentStatus {
-				c.startXML(http.StatusOK)
-			}
-			// A failed connection cancels c.ctx.
-			_, _ = io.WriteString(c.writer, " ")
-			_ = http.NewResponseController(c.writer).Flush()
-		}
-	}()
-	return sync.OnceValue(func() bool { return <-stopped })
+// sendSpace keeps a completion alive as S3 does: with status 200, and then spaces before the result.
+func (c *call) sendSpace(isFirst bool) {
+	if isFirst {
+		c.startXML(http.StatusOK)
+	}
+	// A failed connection cancels c.ctx.
+	_, _ = io.WriteString(c.writer, " ")
+	_ = http.NewResponseController(c.writer).Flush()
 }
 
 // runCompletion concatenates the parts at a hidden path, commits the marker, links the object and

@@ -23,7 +23,7 @@ const (
 type fileSummary struct {
 	ETag         string
 	LastModified string
-	Checksums    []checksumElement
+	Checksums    []namedElement
 }
 
 func summarizeFile(file core.File) fileSummary {
@@ -132,6 +132,8 @@ func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (vol
 			setMetadata(attributes, algorithm.metadataKey, encodeChecksum(partHash.Sum(nil)))
 		}
 	}
+	hasher := request.AttachMD5Hasher()
+	defer hasher.Release()
 	return c.Volume.Put(c.ctx, request)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
@@ -45,6 +46,7 @@ var (
 	noSuchUpload           = errorCode{http.StatusNotFound, "NoSuchUpload"}
 	notImplemented         = errorCode{http.StatusNotImplemented, "NotImplemented"}
 	preconditionFailed     = errorCode{http.StatusPreconditionFailed, "PreconditionFailed"}
+	requestTimeout         = errorCode{http.StatusBadRequest, "RequestTimeout"}
 	requestTimeTooSkewed   = errorCode{http.StatusForbidden, "RequestTimeTooSkewed"}
 	serviceUnavailable     = errorCode{http.StatusServiceUnavailable, "ServiceUnavailable"}
 	signatureMismatch      = errorCode{http.StatusForbidden, "SignatureDoesNotMatch"}
@@ -85,6 +87,9 @@ func classifyError(err error) errorCode {
 	if specific, ok := errors.AsType[*protocolError](err); ok {
 		return specific.code
 	}
+	if errors.Is(err, api.ErrIncompleteBody) && errors.Is(err, os.ErrDeadlineExceeded) {
+		return requestTimeout // SDKs retry this code, but not incompleteBody.
+	}
 	if code, ok := codesByClass[api.ClassifyError(err).Code]; ok {
 		return code
 	}
@@ -109,6 +114,10 @@ func (c *call) writeError(err error) {
 	status, body := c.prepareError(err)
 	encoded, _ := xml.Marshal(body) // A struct of strings always encodes.
 	c.writer.Header().Set("Content-Type", "application/xml")
+	if body.Code == requestTimeout.name && c.request.ProtoMajor == 1 {
+		// Otherwise net/http waits for the rest of the body before it sends the response.
+		c.writer.Header().Set("Connection", "close")
+	}
 	if mustDrain := c.respondEarly(status, xml.Header+string(encoded)); mustDrain {
 		_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(refusedBodyTimeout))
 		_, _ = io.Copy(io.Discard, c.request.Body)

@@ -152,10 +152,14 @@ func (f *fixture) newRequest(method, url, body string, headers ...string) *http.
 // sendSigned sends a request that no SDK would build.
 func (f *fixture) sendSigned(method, resource, body string, headers ...string) (status int, responseBody string) {
 	f.Helper()
+	return f.sendRequest(f.newSignedRequest(method, resource, body, headers...))
+}
+
+func (f *fixture) newSignedRequest(method, resource, body string, headers ...string) *http.Request {
 	request := f.newRequest(method, f.server.URL+resource, body, append([]string{"X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD"}, headers...)...)
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	require.NoError(f, signer.SignHTTP(f.Context(), f.getCredentials(), request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "any-region", time.Now()))
-	return f.sendRequest(request)
+	return request
 }
 
 func (f *fixture) sendRequest(request *http.Request) (status int, responseBody string) {

@@ -2,11 +2,15 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -20,19 +24,8 @@ func (c *call) getObject() error {
 	if number := c.query.Get("partNumber"); number != "" && number != "1" {
 		return invalidPartNumber.errorf("partNumber is %.20q, but every stored object has one part", number)
 	}
-	if err := c.resolveETags(); err != nil {
-		return err
-	}
-	computed, err := c.resolveMissingMD5()
-	if err != nil {
-		return err
-	}
-	err = api.ServeFile(c.writer, c.request, c.Volume, c.path, func(header http.Header, file core.File) {
-		c.amendObjectHeader(header, file)
-		if file.Fingerprint == computed.fingerprint {
-			header[md5Key] = []string{computed.value}
-		}
-	})
+	source := &objectSource{call: c, isPartRequest: c.query.Get("partNumber") != "" && c.request.Header["Range"] == nil}
+	err := api.ServeFile(c.writer, c.request, source, c.path, source.amendHeader)
 	// A response to HEAD has no error code, so it need not distinguish a missing bucket.
 	if errors.Is(err, core.ErrNotFound) && c.request.Method == http.MethodGet {
 		return cmp.Or(c.checkBucketExists(), err)
@@ -40,30 +33,76 @@ func (c *call) getObject() error {
 	return err
 }
 
-func (c *call) amendObjectHeader(header http.Header, file core.File) {
+// objectSource is an api.FileSource that translates a request to the terms of api.ServeFile once its
+// file is known, so that no condition costs a second lookup of the path.
+type objectSource struct {
+	*call
+	isPartRequest bool
+	// md5, if nonzero, is returned in md5Key.
+	md5 core.MD5
+}
+
+func (s *objectSource) Stat(ctx context.Context, path core.Path) (core.File, error) {
+	file, err := s.Volume.Stat(ctx, path)
+	if err != nil {
+		return file, err
+	}
+	s.translateRequest(file)
+	file, s.md5, err = s.resolveMD5(file)
+	s.translateRequest(file) // The path may have changed.
+	return file, err
+}
+
+func (s *objectSource) Get(
+	ctx context.Context, path core.Path, selectRange volume.RangeSelector,
+) (core.File, io.ReadCloser, error) {
+	return s.Volume.Get(ctx, path, func(file core.File) (volume.Range, error) {
+		s.translateRequest(file)
+		return selectRange(file)
+	})
+}
+
+func (s *objectSource) translateRequest(file core.File) {
+	replaceETags(s.request.Header, file)
+	switch {
+	case s.isPartRequest && file.Size > 0:
+		// Clients that download by part take the size of the object from Content-Range.
+		s.request.Header.Set("Range", "bytes=0-")
+	case s.isPartRequest:
+		s.request.Header.Del("Range") // No range of an empty file is satisfiable.
+	}
+}
+
+func (s *objectSource) amendHeader(header http.Header, file core.File) {
+	header["Etag"][0] = formatETag(file)
 	for key, value := range file.Attributes.Metadata {
 		switch {
-		case key == etagKey:
-			header.Set("Etag", formatETag(file))
 		case strings.HasPrefix(key, "x-amz-meta-"):
 			// botocore takes the letter case of a metadata name from the response.
 			header.Del(key)
 			header[key] = []string{value}
 		case strings.HasPrefix(key, "x-amz-checksum-"):
-			// Clients compare a checksum with the bytes received, so a 206 or a 304 must have none.
-			isRequested := strings.EqualFold(c.request.Header.Get(checksumModeHeader), "ENABLED")
-			if isRequested && header["Content-Range"] == nil && api.CheckReadConditions(c.request.Header, &file) == nil {
+			// Clients compare a checksum with the bytes received, so part of a file or a 304 must have none.
+			isWhole := header.Get("Content-Length") == strconv.FormatInt(file.Size, 10)
+			if s.isChecksumRequested() && isWhole && api.CheckReadConditions(s.request.Header, &file) == nil {
 				header.Set(checksumTypeHeader, getChecksumType(value))
 			} else {
 				header.Del(key)
 			}
 		}
 	}
-	for parameter, values := range c.query {
+	if !s.md5.IsZero() {
+		header[md5Key] = []string{encodeChecksum(s.md5[:])}
+	}
+	for parameter, values := range s.query {
 		if name, ok := strings.CutPrefix(parameter, "response-"); ok {
 			header.Set(name, values[0])
 		}
 	}
+}
+
+func (c *call) isChecksumRequested() bool {
+	return strings.EqualFold(c.request.Header.Get(checksumModeHeader), "ENABLED")
 }
 
 // getObjectTagging reports that an object has no tags. awscli asks before a multipart copy.

@@ -58,6 +58,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
 	defer c.memory.Release()
 	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
+	c.continueEmptyBody()
 	if err := c.serveRequest(); err != nil {
 		c.writeError(err)
 	}
@@ -66,6 +67,8 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // serveRequest returns an error only if no response was sent, as do the operations.
 func (c *call) serveRequest() (err error) {
 	if rawQuery := c.request.URL.RawQuery; rawQuery != "" {
+		// A semicolon is data in S3, but url.ParseQuery refuses it as a former separator.
+		rawQuery = strings.ReplaceAll(rawQuery, ";", "%3B")
 		if c.query, err = url.ParseQuery(rawQuery); err != nil {
 			return invalidArgument.errorf("query string: %v", err)
 		}

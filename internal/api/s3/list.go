@@ -1,10 +1,16 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/base64"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -13,7 +19,7 @@ const storageClass = "STANDARD"
 
 var listObjectsParameters = []string{
 	"prefix", "delimiter", "encoding-type", "max-keys", "marker",
-	"list-type", "continuation-token", "start-after", "fetch-owner",
+	"list-type", "continuation-token", "start-after", "fetch-owner", "metadata",
 }
 
 // listPage holds the response elements that listings of objects and of uploads share.
@@ -31,6 +37,28 @@ type objectEntry struct {
 	Key                              xmlText
 	LastModified, ETag, StorageClass string
 	Size                             int64
+	UserMetadata                     *listedMetadata
+}
+
+// listedMetadata is MinIO's extension for "metadata=true", by which "mc mirror -a" compares attributes.
+type listedMetadata struct{ Entries []namedElement }
+
+// elementNamePattern matches the header names that are also names of XML elements.
+var elementNamePattern = regexp.MustCompile(`^[a-z][a-z0-9._-]*$`)
+
+// listMetadata uses MinIO's letter case: canonical for user metadata, and lower for content headers.
+func listMetadata(attributes core.Attributes) *listedMetadata {
+	entries := []namedElement{newElement("content-type", cmp.Or(attributes.ContentType, api.DefaultContentType))}
+	for _, key := range slices.Sorted(maps.Keys(attributes.Metadata)) {
+		switch name := http.CanonicalHeaderKey(key); {
+		case !elementNamePattern.MatchString(key):
+		case strings.HasPrefix(name, userMetadataPrefix):
+			entries = append(entries, newElement(name, attributes.Metadata[key]))
+		case slices.Contains(storedHeaders, name):
+			entries = append(entries, newElement(key, attributes.Metadata[key]))
+		}
+	}
+	return &listedMetadata{entries}
 }
 
 type listObjectsResult struct {
@@ -135,9 +163,14 @@ func (c *call) listObjects() error {
 		result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix{page.encodeKey(getKey(prefix))})
 	}
 	for _, file := range listing.Files {
-		result.Contents = append(result.Contents, objectEntry{
-			Key: page.encodeKey(getKey(file.Path)), LastModified: formatTime(file.Modified), ETag: formatETag(file), StorageClass: storageClass, Size: file.Size,
-		})
+		entry := objectEntry{
+			Key: page.encodeKey(getKey(file.Path)), LastModified: formatTime(file.Modified),
+			ETag: formatETag(file), StorageClass: storageClass, Size: file.Size,
+		}
+		if c.query.Get("metadata") == "true" {
+			entry.UserMetadata = listMetadata(file.Attributes)
+		}
+		result.Contents = append(result.Contents, entry)
 	}
 	if isVersion2 {
 		result.KeyCount, result.StartAfter = &keyCount, page.encodeKey(c.query.Get("start-after"))

@@ -57,3 +57,21 @@ func TestMinioPayloadModes(t *testing.T) {
 		}
 	})
 }
+
+func TestMinioListsMetadata(t *testing.T) {
+	f := newFixture(t)
+	input := newPutInput("key", []byte("content"))
+	input.ContentType, input.CacheControl = new("text/plain"), new("no-cache")
+	input.Metadata = map[string]string{"mc-attrs": "<mode>&33188", "not&xml": "omitted"}
+	_, err := f.client.PutObject(t.Context(), input)
+	require.NoError(t, err)
+	var listed []minio.StringMap
+	options := minio.ListObjectsOptions{WithMetadata: true}
+	for object := range f.newMinioClient(false).ListObjects(t.Context(), bucket, options) {
+		require.NoError(t, object.Err)
+		listed = append(listed, object.UserMetadata)
+	}
+	require.Equal(t, []minio.StringMap{{
+		"content-type": "text/plain", "cache-control": "no-cache", "X-Amz-Meta-Mc-Attrs": "<mode>&33188",
+	}}, listed)
+}

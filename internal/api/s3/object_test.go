@@ -61,7 +61,7 @@ func TestChecksumAlgorithms(t *testing.T) {
 				require.NoError(f, err, "%s of %d bytes", algorithm, size)
 				output := f.requireObject("key", data) // The SDK verifies the returned checksum.
 				require.NotNil(f, []*string{output.ChecksumCRC32, output.ChecksumCRC32C, output.ChecksumCRC64NVME, output.ChecksumSHA1, output.ChecksumSHA256}[seed])
-				require.Equal(f, fmt.Sprintf(`"%x"`, sha256.Sum256(data)), *output.ETag)
+				require.Equal(f, formatMD5ETag(data), *output.ETag)
 				require.Nil(f, output.ContentEncoding)
 			}
 		}
@@ -172,23 +172,29 @@ func TestMetadataRangesAndCopies(t *testing.T) {
 	require.NotNil(t, output.ChecksumCRC32)
 }
 
-func TestConditionsAcceptBothETagForms(t *testing.T) {
+func TestConditionsAcceptEveryETagForm(t *testing.T) {
 	f := newFixture(t)
-	data := []byte("content")
-	for etag, contentMD5 := range map[string]*string{fmt.Sprintf(`"%x"`, md5.Sum(data)): new(encodeMD5(data)), fmt.Sprintf(`"%x"`, sha256.Sum256(data)): nil} {
-		for _, ifMatch := range []*string{nil, &etag} {
-			input := newPutInput("key", data)
-			input.ContentMD5, input.IfMatch = contentMD5, ifMatch
-			output, err := f.client.PutObject(t.Context(), input)
-			require.NoError(t, err)
-			require.Equal(t, etag, *output.ETag)
-		}
-		require.Equal(t, etag, *f.requireObject("key", data).ETag)
+	hashed, unhashed := []byte("saved with an MD5"), []byte("saved without an MD5")
+	putHashed := func() { f.putObject("key", hashed) }
+	putUnhashed := func() { f.putWithoutMD5("key", unhashed) }
+	for etag, putFile := range map[string]func(){
+		formatMD5ETag(hashed):                          putHashed,
+		fmt.Sprintf(`"%x"`, sha256.Sum256(hashed)):     putHashed,
+		fmt.Sprintf(`"%x-1"`, sha256.Sum256(hashed)):   putHashed,
+		fmt.Sprintf(`"%x"`, sha256.Sum256(unhashed)):   putUnhashed,
+		fmt.Sprintf(`"%x-1"`, sha256.Sum256(unhashed)): putUnhashed,
+	} {
 		requireStatus := func(expected int, method, resource string, headers ...string) {
 			t.Helper()
 			status, body := f.sendSigned(method, resource, "", headers...)
 			require.Equal(t, expected, status, body)
 		}
+		putFile()
+		requireStatus(http.StatusOK, http.MethodPut, "/artifacts/key", "If-Match", etag)
+		f.putObject("key", []byte("other"))
+		requireStatus(http.StatusPreconditionFailed, http.MethodPut, "/artifacts/key", "If-Match", etag)
+		putFile()
+		requireStatus(http.StatusNotModified, http.MethodHead, "/artifacts/key", "If-None-Match", etag)
 		requireStatus(http.StatusOK, http.MethodGet, "/artifacts/key", "If-Match", etag)
 		requireStatus(http.StatusNotModified, http.MethodGet, "/artifacts/key", "If-None-Match", etag)
 		requireStatus(http.StatusPartialContent, http.MethodGet, "/artifacts/key", "If-Range", etag, "Range", "bytes=1-2")

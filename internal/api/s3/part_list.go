@@ -21,7 +21,7 @@ type partList struct {
 type listedPart struct {
 	PartNumber int
 	ETag       string
-	Checksums  []checksumElement `xml:",any"`
+	Checksums  []namedElement `xml:",any"`
 }
 
 func (p listedPart) getChecksum(algorithm *checksumAlgorithm) string {
@@ -70,7 +70,7 @@ func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
 	for index, part := range list.Parts {
 		storedIndex, exists := slices.BinarySearchFunc(stored.Files, open.getPartPath(part.PartNumber),
 			func(file core.File, path core.Path) int { return cmp.Compare(file.Path, path) })
-		if !exists || formatETag(stored.Files[storedIndex]) != part.ETag {
+		if !exists || !hasETag(stored.Files[storedIndex], part.ETag) {
 			return nil, invalidPart.errorf("the upload has no part %d with the ETag %.80s", part.PartNumber, part.ETag)
 		}
 		file := stored.Files[storedIndex]
@@ -85,7 +85,8 @@ func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
 	return files, nil
 }
 
-// combineETags returns the multipart ETag of S3, or false unless every part has an MD5.
+// combineETags returns the multipart ETag of S3, or false unless every part had Content-MD5.
+// A client that sends that header may expect this form. Others get the MD5 of the whole object.
 func combineETags(parts []core.File) (string, bool) {
 	combined := md5.New()
 	for _, part := range parts {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
-	"hash"
 	"io"
 	"net/http"
 	"strconv"
@@ -46,7 +45,13 @@ type checksum struct {
 	// expected is nil for a trailer until the body has ended.
 	expected []byte
 	// hash is nil if expected is payload.fingerprint.
-	hash hash.Hash
+	hash digester
+}
+
+// digester is the part of hash.Hash that a checksum uses.
+type digester interface {
+	io.Writer
+	Sum(prefix []byte) []byte
 }
 
 // openPayload interprets the payload mode and Content-MD5. It does not read source, the request body.
@@ -146,6 +151,17 @@ func (p *payload) addChecksum(algorithm *checksumAlgorithm, text string) error {
 	return nil
 }
 
+// attachMD5Hasher returns a reader of p that writes to hasher, which also verifies any Content-MD5.
+func (p *payload) attachMD5Hasher(hasher digester) io.Reader {
+	for index, declared := range p.checksums {
+		if declared.algorithm == md5Algorithm {
+			p.checksums[index].hash = hasher
+			return p
+		}
+	}
+	return io.TeeReader(p, hasher)
+}
+
 func (p *payload) Read(buffer []byte) (count int, err error) {
 	if p.err != nil {
 		return 0, p.err
@@ -153,7 +169,7 @@ func (p *payload) Read(buffer []byte) (count int, err error) {
 	count, p.err = p.source.Read(buffer)
 	for _, declared := range p.checksums {
 		if declared.hash != nil {
-			declared.hash.Write(buffer[:count])
+			_, _ = declared.hash.Write(buffer[:count]) // A hash never fails.
 		}
 	}
 	if errors.Is(p.err, io.EOF) {

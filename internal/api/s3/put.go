@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -46,11 +47,12 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	if err != nil {
 		return core.File{}, nil, err
 	}
-	request := volume.PutRequest{Target: target, Body: body, Size: body.size, Fingerprint: body.fingerprint}
-	// A client that computes a trailer fails unless it has sent the whole body, and Content-MD5
-	// must be verified because it becomes the ETag. A presigned URL does not delegate the link grant.
-	request.MaySkipBody = c.token.HasGrant(auth.Link) && !c.hasUnsignedHash && body.size >= minSkippedBodySize &&
-		body.chunks == nil && c.request.Header["Content-Md5"] == nil
+	hasher := volume.NewMD5Hasher()
+	defer hasher.Release()
+	request := volume.PutRequest{
+		Target: target, Body: body.attachMD5Hasher(hasher), Size: body.size, Fingerprint: body.fingerprint,
+		MaySkipBody: c.maySkipBody(body), GetMD5: hasher.GetMD5,
+	}
 	if len(body.checksums) > 0 {
 		request.AmendAttributes = body.storeChecksums
 	}
@@ -59,6 +61,22 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 		err = badDigest.errorf("%v", err)
 	}
 	return result.File, body, err
+}
+
+func (c *call) maySkipBody(body *payload) bool {
+	// A presigned URL does not delegate the link grant.
+	if !c.token.HasGrant(auth.Link) || c.hasUnsignedHash || body.size < minSkippedBodySize {
+		return false
+	}
+	// A client that computes a trailer fails unless it has sent the whole body, and Content-MD5
+	// must be verified because it becomes the ETag.
+	return body.chunks == nil && c.request.Header["Content-Md5"] == nil && !hashesWhileSending(c.request.UserAgent())
+}
+
+// hashesWhileSending reports whether a client compares the ETag with the MD5 of the bytes that it has
+// sent, and so would report a skipped body as corrupt. s3cmd does, and sends no User-Agent.
+func hashesWhileSending(userAgent string) bool {
+	return userAgent == "" || strings.Contains(userAgent, "aws-sdk-java") || strings.Contains(userAgent, "aws-sdk-dotnet")
 }
 
 // acknowledgeBody responds to a successful saveBody, and discards the body if it was skipped.

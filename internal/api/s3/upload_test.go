@@ -70,13 +70,14 @@ func TestMultipartFingerprintIsIndependentOfParts(t *testing.T) {
 			upload.ChecksumCRC32 = nil
 			require.NoError(f, f.completeUpload(upload))
 			output := f.requireObject("key", data) // The SDK verifies a full-object checksum.
-			require.Equal(f, fmt.Sprintf(`"%x"`, sha256.Sum256(data)), *output.ETag)
+			require.Equal(f, formatMD5ETag(data), *output.ETag)
+			file, err := f.cluster.Nodes[1].Volume.Stat(f.Context(), "artifacts/key")
+			require.NoError(f, err)
+			require.Equal(f, fmt.Sprintf("%x", sha256.Sum256(data)), file.Fingerprint.String())
+			require.Zero(f, file.Attributes.Expires)
 			require.Equal(f, checksumType, output.ChecksumType)
 			require.Equal(f, map[string]string{"build": "7"}, output.Metadata)
 		}
-		file, err := f.cluster.Nodes[1].Volume.Stat(f.Context(), "artifacts/key")
-		require.NoError(f, err)
-		require.Zero(f, file.Attributes.Expires)
 		require.Empty(f, f.listHiddenFiles("data/"))
 	})
 }

@@ -90,17 +90,21 @@ func (t xmlText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error 
 	}{escaped.String()}, start)
 }
 
-// checksumElement is an element such as <ChecksumCRC32>.
-type checksumElement struct {
+// namedElement is an element whose name varies, such as <ChecksumCRC32>.
+type namedElement struct {
 	XMLName xml.Name
 	Value   string `xml:",chardata"`
 }
 
-func newChecksumElement(algorithm *checksumAlgorithm, value string) checksumElement {
-	return checksumElement{XMLName: xml.Name{Local: "Checksum" + algorithm.name}, Value: value}
+func newElement(name, value string) namedElement {
+	return namedElement{XMLName: xml.Name{Local: name}, Value: value}
 }
 
-func listChecksums(attributes core.Attributes) (elements []checksumElement) {
+func newChecksumElement(algorithm *checksumAlgorithm, value string) namedElement {
+	return newElement("Checksum"+algorithm.name, value)
+}
+
+func listChecksums(attributes core.Attributes) (elements []namedElement) {
 	for _, algorithm := range checksumAlgorithms {
 		if value, ok := attributes.Metadata[algorithm.metadataKey]; ok {
 			elements = append(elements, newChecksumElement(algorithm, value))
