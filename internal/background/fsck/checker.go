@@ -117,13 +117,13 @@ func (a *audit) checkBacklog(ctx context.Context) error {
 		}
 		a.report.recordProblem(PendingRefs, int64(len(refs)), "path %q", refs[0].Path)
 	}
-	for releases, err := range shard.ScanOutbox[core.Fingerprint](ctx, a.config.Router, shard.Namespace) {
+	for releases, err := range namespace.Releases.ScanShards(ctx, a.config.Router) {
 		if err != nil {
 			return err
 		}
 		a.report.recordProblem(OutboxRows, int64(len(releases)), "release for path %q", releases[0].Key)
 	}
-	for deletions, err := range shard.ScanOutbox[core.NodeID](ctx, a.config.Router, shard.Index) {
+	for deletions, err := range index.Deletions.ScanShards(ctx, a.config.Router) {
 		if err != nil {
 			return err
 		}

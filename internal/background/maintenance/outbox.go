@@ -3,41 +3,64 @@ package maintenance
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// deliverReleases performs the namespace's outbox rows.
-func (s *Service) deliverReleases(ctx context.Context, rows []shard.OutboxRow) []bool {
+// deliveryTimeout outlasts an election at an index shard.
+const deliveryTimeout = 3 * time.Second
+
+// deliverReleases is the shard.Delivery of namespace.Releases.
+func (s *Service) deliverReleases(ctx context.Context, rows []shard.Record[core.Fingerprint]) []bool {
 	refs := make([]index.Ref, len(rows))
 	for position, row := range rows {
-		refs[position].ID = row.ID
-		if err := codec.Decode(row.Payload, &refs[position].Fingerprint); err != nil {
-			s.logFailure(ctx, "release refs", err)
-			return nil
+		refs[position] = index.Ref{Fingerprint: row.Value, ID: row.ID}
+	}
+	return s.deliverRefs(ctx, refs, s.index.ReleaseRefs)
+}
+
+// deliverRefs passes refs to send, except those of failing index shards, and reports which are done.
+func (s *Service) deliverRefs(ctx context.Context, refs []index.Ref, send func(context.Context, []index.Ref) []bool) []bool {
+	findShard := func(ref *index.Ref) shard.Descriptor {
+		descriptor, _ := s.config.Router.Map().Lookup(shard.Index, index.EncodeKey(ref.Fingerprint))
+		return descriptor
+	}
+	selected, positions := make([]index.Ref, 0, len(refs)), make([]int, 0, len(refs))
+	for position := range refs {
+		if !s.failingShards.isFailing(findShard(&refs[position]).ID) {
+			selected, positions = append(selected, refs[position]), append(positions, position)
 		}
 	}
-	return s.index.ReleaseRefs(ctx, refs)
+	sendCtx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	isDone := make([]bool, len(refs))
+	for rank, isSent := range send(sendCtx, selected) {
+		isDone[positions[rank]] = isSent
+		if isSent {
+			continue
+		}
+		failed := findShard(&selected[rank])
+		s.failingShards.recordFailure(ctx, failed.ID, func() bool {
+			_, err := s.config.Router.Describe(ctx, shard.Index, failed.Start)
+			return err == nil
+		})
+	}
+	return isDone
 }
 
 // deliverDeletions performs the index's outbox rows, by blob ID (safety rule 6). The rows for a node
 // that is down wait until it returns or is removed.
-func (s *Service) deliverDeletions(ctx context.Context, rows []shard.OutboxRow) []bool {
+func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
 	if s.config.IsReclaimSuspended() {
 		return nil
 	}
 	positionsByNode := map[core.NodeID][]int{}
 	for position, row := range rows {
-		var node core.NodeID
-		if err := codec.Decode(row.Payload, &node); err != nil {
-			s.logFailure(ctx, "delete blobs", err)
-			return nil
-		}
-		positionsByNode[node] = append(positionsByNode[node], position)
+		positionsByNode[row.Value] = append(positionsByNode[row.Value], position)
 	}
 	isDone := make([]bool, len(rows))
 	var deletions sync.WaitGroup
@@ -57,32 +80,21 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.OutboxRow) 
 	return isDone
 }
 
-// deleteBlobs reports whether the blobs are gone from node. After a failure it skips node until that
-// completes an empty deletion, so that the node's timeouts do not delay the rows for other nodes.
+// deleteBlobs reports whether the blobs are gone from node.
 func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob.Key) bool {
 	if member, _ := s.config.Members.GetMember(node); member.Role == core.Removed {
 		return true
 	}
-	if _, isFailing := s.failingNodes.Load(node); isFailing || !s.isAlive(node) {
+	if s.failingNodes.isFailing(node) || !s.isAlive(node) {
 		return false
 	}
 	if s.config.Content.Delete(ctx, node, keys) == nil {
 		return true
 	}
-	if _, isFailing := s.failingNodes.LoadOrStore(node, nil); !isFailing {
-		go s.waitForDeletions(ctx, node)
-	}
+	s.failingNodes.recordFailure(ctx, node, func() bool {
+		return !s.isAlive(node) || s.config.Content.Delete(ctx, node, nil) == nil
+	})
 	return false
-}
-
-// waitForDeletions removes node from failingNodes once it accepts deletions or is no longer alive.
-func (s *Service) waitForDeletions(ctx context.Context, node core.NodeID) {
-	defer s.failingNodes.Delete(node)
-	for core.Sleep(ctx, retryInterval) && s.isAlive(node) {
-		if s.config.Content.Delete(ctx, node, nil) == nil {
-			return
-		}
-	}
 }
 
 func (s *Service) isAlive(node core.NodeID) bool {

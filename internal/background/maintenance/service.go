@@ -57,8 +57,9 @@ type Service struct {
 	repairer *repair.Repairer
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
-	// failingNodes has the core.NodeID of each node whose last deletion failed.
-	failingNodes sync.Map
+	// These hold the receivers of outbox rows whose last delivery failed.
+	failingNodes  circuitBreaker[core.NodeID]
+	failingShards circuitBreaker[shard.ID]
 }
 
 // New returns a Service. Pass NewMachines to the shard store, then call Run.
@@ -70,9 +71,8 @@ func New(config Config) *Service {
 
 // NewMachines returns the namespace and index machines with the tasks of their leaders.
 func (s *Service) NewMachines() []*shard.Machine {
-	namespaceMachine, indexMachine := namespace.NewMachine(), index.NewMachine()
-	namespaceMachine.Deliver, indexMachine.Deliver = s.deliverReleases, s.deliverDeletions
-	indexMachine.Tasks = append(indexMachine.Tasks,
+	namespaceMachine := namespace.NewMachine(namespace.Releases.NewTask(s.deliverReleases))
+	indexMachine := index.NewMachine(index.Deletions.NewTask(s.deliverDeletions),
 		index.NewPendingRefTask(s.getResolveEpoch, s.resolvePendingRefs), index.NewReclaimTask(s.getReclaimEpoch), s.auditRefs)
 	s.repairer = repair.New(repair.Config{
 		Router: s.config.Router, Content: s.config.Content, Members: s.config.Members, Logger: s.config.Logger,

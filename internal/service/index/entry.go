@@ -100,7 +100,7 @@ func relistReplicas(tx *shard.Transaction, key shard.Key, before, after []core.L
 	for _, location := range before {
 		if !slices.Contains(after, location) {
 			tx.Delete(makeRow(location))
-			tx.Enqueue(key, location.Blob, &location.Node)
+			Deletions.Enqueue(tx, key, location.Blob, &location.Node)
 		}
 	}
 	for _, location := range after {

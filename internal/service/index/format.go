@@ -56,6 +56,9 @@ var (
 	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
 	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
+	// Deletions holds the node of each unlisted blob, by fingerprint and blob ID, until it is deleted.
+	Deletions = shard.NewOutbox[core.NodeID](shard.Index, shard.OutboxTable)
+
 	// BlobResolver decides whether the entry of a fingerprint lists a blob.
 	BlobResolver = fence.NewResolver(shard.Index, 12, 13)
 )

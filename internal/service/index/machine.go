@@ -7,11 +7,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// NewMachine returns the index state machine. The caller adds the tasks that process its queues,
-// and sets Deliver: an outbox row has the ID of a blob to delete, and its core.NodeID as the payload.
-func NewMachine() *shard.Machine {
+// NewMachine returns the index state machine. tasks process its queues, and deliver Deletions.
+func NewMachine(tasks ...shard.Task) *shard.Machine {
 	machine := &shard.Machine{
-		Kind: shard.Index, PrimaryTable: entryTable,
+		Kind: shard.Index, PrimaryTable: entryTable, Tasks: tasks,
 		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry
 			reader.Decode(value, &entry)

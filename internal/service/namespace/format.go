@@ -33,6 +33,9 @@ var (
 
 	markTemporaryCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
 
+	// Releases holds the refs of removed links, by path and ref ID, until the index has released them.
+	Releases = shard.NewOutbox[core.Fingerprint](shard.Namespace, shard.OutboxTable)
+
 	// RefResolver decides whether the link at a path names a ref.
 	RefResolver = fence.NewResolver(shard.Namespace, 5, 6)
 )

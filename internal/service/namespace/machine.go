@@ -9,16 +9,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// NewMachine returns the namespace state machine. The caller sets Deliver: an outbox row has the ID
-// of a ref to release, and its core.Fingerprint as the payload.
-func NewMachine() *shard.Machine {
+// NewMachine returns the namespace state machine. One of tasks must deliver Releases.
+func NewMachine(tasks ...shard.Task) *shard.Machine {
 	machine := &shard.Machine{
-		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: []shard.Task{expireLinks, markTemporaryLinks},
+		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: append(tasks, expireLinks, markTemporaryLinks),
 		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},
 	}
 	linkCommand.Handle(machine, applyLink)
+	linkCommand.WaitForOutbox(machine)
 	unlinkCommand.Handle(machine, applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)
 	markTemporaryCommand.Handle(machine, applyMarkTemporary)
@@ -66,7 +66,7 @@ func applyUnlink(tx *shard.Transaction, key shard.Key, precondition *core.Precon
 // releaseLink undoes everything that came with the link of file, apart from its row.
 func releaseLink(tx *shard.Transaction, file *core.File) {
 	if file.Size > 0 {
-		tx.Enqueue(shard.Key(file.Path), file.Ref, &file.Fingerprint)
+		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, &file.Fingerprint)
 	}
 	if file.Attributes.Expires != 0 {
 		tx.Delete(makeExpiryRow(file))

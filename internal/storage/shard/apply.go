@@ -125,10 +125,10 @@ func (a *application) commitEntries() (err error) {
 	}
 	if a.created != nil {
 		r.peakRowCount = 0
-		r.outbox.setRowCount(0)
+		r.backlog.rowCount.Store(0)
 		return r.startRightHalf(a.created)
 	}
-	r.outbox.setRowCount(r.outbox.rowCount + a.outboxDelta)
+	r.backlog.addRows(a.outboxDelta)
 	r.compactIfShrunk()
 	return nil
 }

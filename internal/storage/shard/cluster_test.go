@@ -23,18 +23,23 @@ import (
 // The test machine keeps one counter for each key.
 type counter = core.Epoch
 
-const counterTable Table = 1
+const (
+	counterTable Table = 1
+	// The outbox rows of undeliverableKey are never done.
+	undeliverableKey Key = "undeliverable"
+)
 
 var (
 	incrementCommand = NewCommand[codec.Empty, counter](Namespace, 1)
 	enqueueCommand   = NewCommand[core.RefID, codec.Empty](Namespace, 2)
 	counterQuery     = NewQuery[codec.Empty, counter](Namespace, 3)
 	deleteCommand    = NewCommand[codec.Empty, counter](Namespace, 4)
+	testOutbox       = NewOutbox[core.RefID](Namespace, OutboxTable)
 )
 
-func newCounterMachine(deliver func(context.Context, []OutboxRow) []bool) *Machine {
+func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 	machine := &Machine{
-		Kind: Namespace, PrimaryTable: counterTable, Deliver: deliver,
+		Kind: Namespace, PrimaryTable: counterTable, Tasks: []Task{testOutbox.NewTask(deliver)},
 		Measure: func(*Reader, Key, []byte) Counters { return Counters{Rows: 1} },
 	}
 	incrementCommand.Handle(machine, func(tx *Transaction, key Key, _ *codec.Empty) (value counter, _ error) {
@@ -52,7 +57,7 @@ func newCounterMachine(deliver func(context.Context, []OutboxRow) []bool) *Machi
 		return 0, nil
 	})
 	enqueueCommand.Handle(machine, func(tx *Transaction, key Key, id *core.RefID) (codec.Empty, error) {
-		tx.Enqueue(key, *id, id)
+		testOutbox.Enqueue(tx, key, *id, id)
 		tx.Fence(tx.Epoch())
 		return codec.Empty{}, nil
 	})
@@ -157,12 +162,12 @@ func (c *testCluster) publishDescriptor(ctx context.Context, leader *Leader) {
 	}
 }
 
-func (c *testCluster) deliverSecondAttempts(_ context.Context, rows []OutboxRow) (isDone []bool) {
+func (c *testCluster) deliverSecondAttempts(_ context.Context, rows []Record[core.RefID]) (isDone []bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, row := range rows {
 		c.delivered[row.ID]++
-		isDone = append(isDone, c.delivered[row.ID] > 1)
+		isDone = append(isDone, c.delivered[row.ID] > 1 && row.Key != undeliverableKey)
 	}
 	return isDone
 }

@@ -230,6 +230,8 @@ type forceRequest struct {
 
 type outboxAcknowledgement struct {
 	ID [16]byte
+	// Table is zero in format 1, which has only OutboxTable.
+	Table uint8
 }
 
 // scanRequest bounds a scan by Pebble keys.

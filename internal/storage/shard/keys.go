@@ -15,7 +15,6 @@ const (
 
 // The tables that every shard has.
 const (
-	outboxTable = 48 | WithID
 	// resultTable is partitioned by the command's epoch.
 	resultTable = 49 | Partitioned | WithID
 	// expiringResultTable is partitioned by the period in which the command expires.

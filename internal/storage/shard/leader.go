@@ -19,9 +19,6 @@ func (r *replica) startTasks() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.leadership.cancelTasks = cancel
 	tasks := slices.Concat([]Task{pruneResults, completeMerge}, r.machine.Tasks, r.store.config.Tasks)
-	if r.machine.Deliver != nil {
-		tasks = append(tasks, deliverOutbox)
-	}
 	for _, task := range tasks {
 		r.store.group.Go(func() { task(ctx, &Leader{r}) })
 	}

@@ -18,9 +18,7 @@ type Machine struct {
 	// Counters. Measure is nil for a kind that never splits.
 	PrimaryTable Table
 	Measure      func(reader *Reader, key Key, value []byte) Counters
-	// Deliver performs outbox rows and reports which ones are done. It may see a row again.
-	Deliver func(ctx context.Context, rows []OutboxRow) (isDone []bool)
-	Tasks   []Task
+	Tasks        []Task
 
 	handlers [256]handler
 }

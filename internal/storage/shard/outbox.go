@@ -1,72 +1,86 @@
 package shard
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"sync/atomic"
-	"time"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
-const (
-	// maxOutboxRows exceeds what a shard can enqueue between two passes over its outbox.
-	maxOutboxRows = 32 << 10
-	// maxOutboxWait keeps commands available while the receivers of the outbox are not.
-	maxOutboxWait = attemptTimeout / 2
-)
+// maxOutboxWait keeps commands available while the receivers of an outbox are slow.
+const maxOutboxWait = attemptTimeout / 2
 
-// OutboxRow is an action on another shard or node that a command has committed to.
-type OutboxRow struct {
-	Key     Key
-	ID      [16]byte
-	Payload []byte
+// OutboxTable is the table of a machine's first Outbox.
+const OutboxTable = 48 | WithID
+
+// Outbox is a table of actions on other shards or nodes that commands have committed to. The leader
+// performs each of them at least once.
+type Outbox[Payload any] struct {
+	kind  Kind
+	table Table
 }
 
-// Enqueue adds a row to the shard's outbox. Machine.Deliver receives it at least once.
-func (t *Transaction) Enqueue(key Key, id [16]byte, payload codec.Message) {
-	t.Set(Row{Table: outboxTable, Key: key, ID: id}, payload)
-	t.outboxDelta++
+// Delivery performs rows of an Outbox and reports which ones are done.
+type Delivery[Payload any] func(ctx context.Context, rows []Record[Payload]) (isDone []bool)
+
+// NewOutbox declares an outbox in table, which must be WithID.
+func NewOutbox[Payload any, _ codec.Pointer[Payload]](kind Kind, table Table) Outbox[Payload] {
+	return Outbox[Payload]{kind: kind, table: table}
 }
 
-// WaitForOutbox makes the command wait while the outbox is full, so that clients cannot add rows
-// faster than they are delivered. Call it after Handle.
-func (c Command[Request, Response]) WaitForOutbox(machine *Machine) {
-	machine.handlers[c.code].waitsForOutbox = true
+// Enqueue adds a row.
+func (o Outbox[Payload]) Enqueue(tx *Transaction, key Key, id [16]byte, payload *Payload) {
+	tx.Set(Row{Table: o.table, Key: key, ID: id}, codec.AsMessage(payload))
+	tx.outboxDelta++
 }
 
-// outboxGauge counts a replica's outbox rows, except those from before its start or its last split.
-type outboxGauge struct {
-	// rowCount belongs to the replica's goroutine.
-	rowCount int
-	// hasRoom is set while the outbox is full, and closed when it no longer is.
-	hasRoom atomic.Pointer[chan struct{}]
+// ScanShards yields the undelivered rows of all shards.
+func (o Outbox[Payload]) ScanShards(ctx context.Context, router *Router) iter.Seq2[[]Record[Payload], error] {
+	return scanShards[Payload](ctx, router, o.kind, (&Descriptor{Kind: o.kind}).getSpan(o.table, 0))
 }
 
-func (g *outboxGauge) setRowCount(rowCount int) {
-	switch wasFull, isFull := g.rowCount > maxOutboxRows, rowCount > maxOutboxRows; {
-	case isFull && !wasFull:
-		g.hasRoom.Store(new(make(chan struct{})))
-	case wasFull && !isFull:
-		close(*g.hasRoom.Swap(nil))
+// NewTask returns the Task that passes the rows to deliver, and removes those that are done.
+func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
+	return func(ctx context.Context, leader *Leader) {
+		var undeliveredCount atomic.Int64
+		var stalledCount int64
+		setStalledCount := func(count int64) {
+			leader.replica.backlog.stalledCount.Add(count - stalledCount)
+			stalledCount = count
+		}
+		defer setStalledCount(0)
+		Queue[Record[Payload]]{
+			Table: o.table,
+			Decode: func(reader *Reader, row Row, value []byte) Record[Payload] {
+				record := Record[Payload]{Row: row}
+				reader.Decode(value, codec.AsMessage(&record.Value))
+				return record
+			},
+			Process: func(ctx context.Context, rows []Record[Payload]) {
+				deliveredCount := o.acknowledgeRows(ctx, leader.Router(), rows, deliver(ctx, rows))
+				undeliveredCount.Add(int64(len(rows) - deliveredCount))
+			},
+			FinishPass: func() { setStalledCount(undeliveredCount.Swap(0)) },
+		}.Run(ctx, leader)
 	}
-	g.rowCount = max(rowCount, 0)
 }
 
-func (g *outboxGauge) waitForRoom(ctx context.Context) {
-	if hasRoom := g.hasRoom.Load(); hasRoom != nil {
-		select {
-		case <-*hasRoom:
-		case <-time.After(maxOutboxWait):
-		case <-ctx.Done():
+// acknowledgeRows removes the rows that are done, and returns their number.
+func (o Outbox[Payload]) acknowledgeRows(ctx context.Context, router *Router, rows []Record[Payload], isDone []bool) int {
+	calls := make([]Call[outboxAcknowledgement, codec.Empty], 0, len(isDone))
+	for index := range isDone {
+		if isDone[index] {
+			calls = append(calls, Call[outboxAcknowledgement, codec.Empty]{
+				Header:  Header{Key: rows[index].Key},
+				Request: outboxAcknowledgement{ID: rows[index].ID, Table: uint8(o.table)},
+			})
 		}
 	}
-}
-
-// ScanOutbox yields the undelivered rows of all shards of kind.
-func ScanOutbox[Payload any, P codec.Pointer[Payload]](ctx context.Context, router *Router, kind Kind) iter.Seq2[[]Record[Payload], error] {
-	return ScanTable[Payload, P](ctx, router, kind, outboxTable)
+	newAcknowledgeCommand(o.kind).CallBatch(ctx, router, calls)
+	return len(calls)
 }
 
 func newAcknowledgeCommand(kind Kind) Command[outboxAcknowledgement, codec.Empty] {
@@ -74,29 +88,34 @@ func newAcknowledgeCommand(kind Kind) Command[outboxAcknowledgement, codec.Empty
 }
 
 func applyAcknowledge(tx *Transaction, key Key, acknowledgement *outboxAcknowledgement) (codec.Empty, error) {
-	tx.Delete(Row{Table: outboxTable, Key: key, ID: acknowledgement.ID})
+	tx.Delete(Row{Table: cmp.Or(Table(acknowledgement.Table), OutboxTable), Key: key, ID: acknowledgement.ID})
 	tx.outboxDelta--
 	return codec.Empty{}, nil
 }
 
-// deliverOutbox is the Task that passes outbox rows to Machine.Deliver and removes the done ones.
-func deliverOutbox(ctx context.Context, leader *Leader) {
-	machine, router := leader.replica.machine, leader.replica.store.config.Router
-	Queue[OutboxRow]{
-		Table: outboxTable,
-		Decode: func(_ *Reader, row Row, value []byte) OutboxRow {
-			return OutboxRow{Key: row.Key, ID: row.ID, Payload: bytes.Clone(value)}
-		},
-		Process: func(ctx context.Context, rows []OutboxRow) {
-			var calls []Call[outboxAcknowledgement, codec.Empty]
-			for index, isDone := range machine.Deliver(ctx, rows) {
-				if isDone {
-					calls = append(calls, Call[outboxAcknowledgement, codec.Empty]{
-						Header: Header{Key: rows[index].Key}, Request: outboxAcknowledgement{ID: rows[index].ID},
-					})
-				}
-			}
-			newAcknowledgeCommand(machine.Kind).CallBatch(ctx, router, calls)
-		},
-	}.Run(ctx, leader)
+// WaitForOutbox makes the command wait while the outboxes are full, so that clients cannot add rows
+// faster than they are delivered. Call it after Handle.
+func (c Command[Request, Response]) WaitForOutbox(machine *Machine) {
+	machine.handlers[c.code].waitsForOutbox = true
+}
+
+// outboxBacklog counts the rows of a replica's outboxes.
+type outboxBacklog struct {
+	// rowCount omits the rows from before the replica's start or its last split.
+	rowCount atomic.Int64
+	// stalledCount is the number of rows that the last passes could not deliver. They cause no
+	// backpressure, or one unavailable receiver would delay the commands for all others.
+	stalledCount atomic.Int64
+}
+
+func (b *outboxBacklog) addRows(delta int64) { b.rowCount.Store(max(b.rowCount.Load()+delta, 0)) }
+
+func (r *replica) waitForOutboxCapacity(ctx context.Context) {
+	const pollInterval = maxOutboxWait / 100
+	for range maxOutboxWait / pollInterval {
+		isFull := r.backlog.rowCount.Load()-r.backlog.stalledCount.Load() > r.store.config.MaxOutboxRows
+		if !isFull || !core.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
 }

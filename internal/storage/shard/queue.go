@@ -28,6 +28,8 @@ type Queue[Item any] struct {
 	Process func(ctx context.Context, items []Item)
 	// IsSerial prevents concurrent calls of Process, for work that paces itself.
 	IsSerial bool
+	// FinishPass, if not nil, is called by Run after each pass.
+	FinishPass func()
 }
 
 // Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
@@ -35,7 +37,11 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 	interval := min(leader.replica.store.endpoint.Epochs().Interval(), maxQueueInterval)
 	for core.Sleep(ctx, interval) {
 		changed := leader.Changed()
-		if isEmpty := q.RunPass(ctx, leader); isEmpty {
+		isEmpty := q.RunPass(ctx, leader)
+		if q.FinishPass != nil {
+			q.FinishPass()
+		}
+		if isEmpty {
 			select {
 			case <-changed:
 			case <-ctx.Done():

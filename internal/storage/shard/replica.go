@@ -28,11 +28,11 @@ type replica struct {
 	stopped chan struct{}
 
 	// frozen is closed once a view with state.IsFrozen is published.
-	frozen chan struct{}
-	view   atomic.Pointer[view]
-	isIdle atomic.Bool
-	load   loadSampler
-	outbox outboxGauge
+	frozen  chan struct{}
+	view    atomic.Pointer[view]
+	isIdle  atomic.Bool
+	load    loadSampler
+	backlog outboxBacklog
 
 	mu       sync.Mutex
 	inbox    inbox

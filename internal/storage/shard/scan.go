@@ -36,18 +36,18 @@ func serveScan(_ context.Context, reader *Reader, firstKey Key, scan *scanReques
 
 // ScanTable yields a table of all shards of kind in pages, each read linearizably. It ends after
 // an error.
-func ScanTable[Value any, P codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table) iter.Seq2[[]Record[Value], error] {
+func ScanTable[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
-	return scanShards[Value, P](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
+	return scanShards[Value](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
 }
 
 // ScanPartition is ScanTable for one partition.
-func ScanPartition[Value any, P codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table, partition uint64) iter.Seq2[[]Record[Value], error] {
+func ScanPartition[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table, partition uint64) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
-	return scanShards[Value, P](ctx, router, kind, all.getSpan(table, partition))
+	return scanShards[Value](ctx, router, kind, all.getSpan(table, partition))
 }
 
-func scanShards[Value any, P codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, bounds span) iter.Seq2[[]Record[Value], error] {
+func scanShards[Value any](ctx context.Context, router *Router, kind Kind, bounds span) iter.Seq2[[]Record[Value], error] {
 	return func(yield func([]Record[Value], error) bool) {
 		header, scan := Header{}, scanRequest{Lower: bounds.lower, Upper: bounds.upper}
 		for {
@@ -55,7 +55,7 @@ func scanShards[Value any, P codec.Pointer[Value]](ctx context.Context, router *
 			records := make([]Record[Value], len(page.Rows))
 			for index := 0; index < len(records) && err == nil; index++ {
 				records[index].Row = parseRow(page.Rows[index].Key)
-				err = codec.Decode(page.Rows[index].Value, P(&records[index].Value))
+				err = codec.Decode(page.Rows[index].Value, codec.AsMessage(&records[index].Value))
 			}
 			switch {
 			case err != nil:

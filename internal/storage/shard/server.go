@@ -51,7 +51,7 @@ func (r *replica) executeOperations(ctx context.Context, operations []operation)
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.apply != nil || first.changesDescriptor():
 		if registered.waitsForOutbox {
-			r.outbox.waitForRoom(ctx)
+			r.waitForOutboxCapacity(ctx)
 		}
 		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
 			return submitted.results, nil

@@ -43,6 +43,8 @@ type Config struct {
 	ResultRetention time.Duration
 	// MaxLogBytes bounds the log that a replica keeps for a lagging peer (32 MiB).
 	MaxLogBytes int
+	// MaxOutboxRows is the backlog of a shard above which its commands wait (32,768).
+	MaxOutboxRows int64
 }
 
 // Store runs the shard replicas of one node.
@@ -74,6 +76,7 @@ func Open(config Config) (*Store, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, 100*time.Millisecond)
 	config.ResultRetention = cmp.Or(config.ResultRetention, 2*time.Minute)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 32<<20)
+	config.MaxOutboxRows = cmp.Or(config.MaxOutboxRows, 32<<10)
 	s := &Store{
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
 		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),

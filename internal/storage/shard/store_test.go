@@ -195,7 +195,7 @@ func TestFollowerCatchesUpUnderContinuousLoad(t *testing.T) {
 
 func TestCommandWaitsWhileTheOutboxIsFull(t *testing.T) {
 	runCluster(t, 2, 2, func(c *testCluster) {
-		calls := make([]Call[core.RefID, codec.Empty], maxOutboxRows+1)
+		calls := make([]Call[core.RefID, codec.Empty], c.stores[1].config.MaxOutboxRows+1)
 		for index := range calls {
 			calls[index].Key, calls[index].Request = "a", core.NewID[core.RefID]()
 		}
@@ -221,5 +221,20 @@ func TestShardBecomesIdleDespiteJitter(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.True(c, c.stores[1].listReplicas()[0].isIdle.Load())
 		}
+	})
+}
+
+func TestUndeliverableRowsCauseNoBackpressure(t *testing.T) {
+	runCluster(t, 2, 2, func(c *testCluster) {
+		calls := make([]Call[core.RefID, codec.Empty], c.stores[1].config.MaxOutboxRows+1)
+		for index := range calls {
+			calls[index].Key, calls[index].Request = undeliverableKey, core.NewID[core.RefID]()
+		}
+		enqueueCommand.CallBatch(c.Context(), c.router, calls)
+		time.Sleep(2 * maxQueueInterval)
+		start := time.Now()
+		_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "b"}, new(core.NewID[core.RefID]()))
+		require.NoError(c, err)
+		require.Zero(c, time.Since(start))
 	})
 }

@@ -19,7 +19,7 @@ type Transaction struct {
 	valueBuffer []byte
 	afterCommit []func()
 	// outboxDelta is the number of outbox rows added, minus those acknowledged.
-	outboxDelta int
+	outboxDelta int64
 }
 
 func newTransaction(db *pebble.DB, state *state) *Transaction {
