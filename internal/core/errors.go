@@ -34,7 +34,8 @@ var (
 	// ErrKeyExpired means that an idempotency key is outside its validity period. This attempt
 	// changed nothing; the outcome of earlier attempts is no longer known.
 	ErrKeyExpired = errors.New("idempotency key expired")
-	// ErrWrongNode means that another node of the cluster now has the address that was called.
+	// ErrWrongNode means that another node of the cluster now has the address that was called. It
+	// says nothing about the intended node, which may run elsewhere or return with its disk.
 	ErrWrongNode = errors.New("address belongs to another node")
 
 	errUnclassified = errors.New("internal error")

@@ -25,15 +25,16 @@ type Role uint8
 const (
 	Active   Role = iota
 	Draining      // serves its replicas while they move away, and takes no new ones
-	Removed       // gone for good: removed by the operator, or succeeded by an empty disk
+	Removed       // holds nothing that is needed, or was declared lost by the operator
+	Retiring      // the operator's removal has begun: like Draining, but only Removed can follow
 )
 
-func (r Role) String() string { return [...]string{"active", "draining", "removed"}[r] }
+func (r Role) String() string { return [...]string{"active", "draining", "removed", "retiring"}[r] }
 
 // Member is the control shard's record of one node.
 type Member struct {
 	ID NodeID
-	// Address is the advertised host and port of the peer listener.
+	// Address is the advertised host and port of the peer listener, or empty once a new node has taken it.
 	Address string
 	// Endpoint is the URL of the client listener.
 	Endpoint string
@@ -45,6 +46,11 @@ type Member struct {
 	// CapacityBytes and FreeBytes are coarse, so that the record seldom changes.
 	CapacityBytes int64
 	FreeBytes     int64
+	// BootID identifies the running kernel, which all containers of a machine share. It may be empty.
+	BootID string
+	// DefaultHost is the node's host name if the operator chose no Host. A Membership then reports
+	// one Host for all such members with the same BootID.
+	DefaultHost string
 }
 
 // AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.
@@ -52,6 +58,10 @@ func (m *Member) AcceptsReplicas() bool { return m.Role == Active && m.Liveness 
 
 // NeedsReplacement reports whether the replicas on m must be recreated elsewhere.
 func (m *Member) NeedsReplacement() bool { return m.Role != Active || m.Liveness == Dead }
+
+// IsDisplaced reports whether a new node has taken the address of m. The disk of m may have been
+// emptied, or be intact elsewhere, so m is dead but not removed.
+func (m *Member) IsDisplaced() bool { return m.Address == "" && m.Role != Removed }
 
 // CountHosts returns the number of distinct hosts of the members that match, and stops at limit.
 func CountHosts(members iter.Seq[Member], limit int, matches func(Member) bool) int {

@@ -37,6 +37,10 @@ type Config struct {
 	Zone          string
 	JoinAddresses []string
 
+	// BootID and DefaultHost are those of core.Member. DefaultHost is empty or equals Host.
+	BootID      string
+	DefaultHost string
+
 	EpochInterval   time.Duration
 	DeadTimeout     time.Duration
 	HeartbeatFanout int

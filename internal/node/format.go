@@ -1,15 +1,25 @@
 package node
 
-import "github.com/wutong-build/dedupvol/internal/core"
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
 
 // This file declares everything that the package stores or sends.
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple identity declareLostRequest declareLostResponse
+//msgp:vartuple identity declareLostRequest declareLostResponse processLocation
 
 type identity struct {
 	Node    core.NodeID
 	Cluster core.ClusterID
+}
+
+// processLocation describes the running process of a node.
+type processLocation struct {
+	Incarnation rpc.Incarnation
+	Host        string
+	Address     string
 }
 
 type declareLostRequest struct {

@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -33,7 +32,7 @@ func TestDrainAndRemoveMember(t *testing.T) {
 		require.ErrorContains(t, staying.DrainMember(t.Context(), staying.ID()), "add a host first")
 
 		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), leaving.ID()) })
-		require.ErrorContains(t, leaving.WaitForExpulsion(t.Context()), "was removed")
+		require.ErrorContains(t, leaving.WaitForEviction(t.Context()), "was removed")
 		cluster.StopNode(0)
 		require.ErrorContains(t, cluster.StartNode(0), "was removed")
 		requireFiles(t, staying, "a")
@@ -90,22 +89,6 @@ func TestRemoveIsRefusedForTheOnlyCopies(t *testing.T) {
 		cluster.StopNode(1)
 		time.Sleep(5 * time.Minute)
 		require.ErrorContains(t, cluster.Nodes[2].RemoveMember(t.Context(), holder), "needed copy")
-	})
-}
-
-func TestEmptyNodeCompletesRecoveryWithoutControl(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 3)
-		saveFiles(t, cluster.Nodes[0], "a")
-		for index := range cluster.Nodes {
-			cluster.StopNode(index)
-		}
-		cluster.Disks[0] = vfs.NewCrashableMem()
-		for index := range cluster.Nodes {
-			require.NoError(t, cluster.StartNode(index))
-		}
-		cluster.WaitUntilReady()
-		requireFiles(t, cluster.Nodes[0], "a")
 	})
 }
 
@@ -175,7 +158,7 @@ func TestForcedRecovery(t *testing.T) {
 		saveFiles(t, survivor, "b")
 
 		require.NoError(t, cluster.StartNode(lostIndex))
-		require.ErrorContains(t, cluster.Nodes[lostIndex].WaitForExpulsion(t.Context()), "declared lost")
+		require.ErrorContains(t, cluster.Nodes[lostIndex].WaitForEviction(t.Context()), "declared lost")
 		cluster.StopNode(lostIndex)
 
 		require.NoError(t, survivor.ResumeReclamation(t.Context()))

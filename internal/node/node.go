@@ -13,10 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
-	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
@@ -57,7 +55,7 @@ type Node struct {
 // until it can join a cluster, or until Init.
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config, group: core.NewGroup(), joinLock: semaphore.NewWeighted(1)}
-	for _, open := range []func() error{n.openDatabase, n.openControl, n.openServices} {
+	for _, open := range []func() error{n.openDatabase, n.checkNotSuperseded, n.openControl, n.openServices} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -65,6 +63,7 @@ func Open(config Config) (*Node, error) {
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
+	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
 	n.startLoop(n.advanceEpochs)
 	n.startLoop(n.wakeOrphanedShards)
@@ -99,7 +98,10 @@ func (n *Node) openControl() error {
 	n.Router = shard.NewRouter(n.Endpoint, shards)
 	n.Control = control.NewService(control.Config{
 		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses, DeadTimeout: c.DeadTimeout, Logger: c.Logger,
-		Self:         core.Member{ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint, Host: c.Host, Zone: c.Zone},
+		Self: core.Member{
+			ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint,
+			Host: c.Host, Zone: c.Zone, BootID: c.BootID, DefaultHost: c.DefaultHost,
+		},
 		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode, HeartbeatFanout: c.HeartbeatFanout,
 	})
 	return n.Mirror.CheckAdmission(stored.Node)
@@ -129,8 +131,10 @@ func (n *Node) openServices() (err error) {
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
-	c.Shard.Machines = append(n.Maintenance.NewMachines(), n.Control.NewMachine())
-	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, []shard.Task{balance.NewTask(n.Mirror, n.Control, c.Balance), retention.NewTask(n.Mirror, n.Volume)})
+	controlMachine := n.Control.NewMachine()
+	controlMachine.Tasks = append(controlMachine.Tasks, n.removeDisplacedMembers)
+	c.Shard.Machines = append(n.Maintenance.NewMachines(), controlMachine)
+	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
 	if n.Shards, err = shard.Open(c.Shard); err != nil {
 		return err
 	}
@@ -153,13 +157,7 @@ func (n *Node) addCloser(closeLayer func()) {
 func (n *Node) startLoop(loop func(context.Context)) { n.group.Go(func() { loop(n.group.Context()) }) }
 
 func (n *Node) describeNode() (control.Usage, []shard.Status) {
-	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
-	return control.Usage{
-		ContentBytes: usage.ContentBytes, BlobCount: usage.BlobCount, PendingCount: usage.PendingCount,
-		CorruptCount: usage.CorruptCount, CapacityBytes: usage.CapacityBytes, FreeBytes: usage.FreeBytes,
-		RepairQueuedCount: repairs.QueuedCount.Load(), RepairCopiedBytes: repairs.CopiedBytes.Load(),
-		HasDegradedContent: repairs.DegradedShardCount.Load() > 0,
-	}, n.Shards.ListStatuses()
+	return n.measureUsage(), n.Shards.ListStatuses()
 }
 
 // ID returns the node's ID, which belongs to its data directory.

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -131,12 +132,15 @@ func TestEmptiedAndRestoredDisksRejoin(t *testing.T) {
 				require.NoError(t, cluster.StartNode(0))
 				cluster.WaitUntilReady()
 				require.Equal(t, isEmptied, cluster.Nodes[0].ID() != originalID)
-				require.Len(t, cluster.Nodes[1].Control.CollectSurvey(t.Context()).Reports, nodeCount)
+				members, _ := cluster.Nodes[1].Mirror.ListMembers()
+				isDead := func(member core.Member) bool { return member.Liveness == core.Dead }
+				require.Len(t, slices.DeleteFunc(slices.Clone(members), isDead), nodeCount)
 				saveFiles(t, cluster.Nodes[0], fmt.Sprint("step-", step+1))
 				requireFiles(t, cluster.Nodes[0], fmt.Sprint("step-", step))
 			}
 			waitForConvergence(t, cluster, cluster.Nodes[0])
 			requireFiles(t, cluster.Nodes[1], "step-0")
+			require.Len(t, cluster.Nodes[1].Control.CollectSurvey(t.Context()).Reports, nodeCount)
 		})
 	}
 }

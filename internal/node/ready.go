@@ -23,7 +23,7 @@ const (
 // Shards count only until the first success: one that fails later affects all nodes alike, and must
 // not take them all out of a load balancer.
 func (n *Node) CheckReady(ctx context.Context) error {
-	if n.isDraining.Load() {
+	if n.isDraining.Load() || n.Endpoint.Incarnations().IsSuperseded() {
 		return core.ErrStopped
 	}
 	if err := n.Control.CheckMembership(); err != nil {
@@ -87,7 +87,7 @@ func (n *Node) probeShard(ctx context.Context, known *shard.Descriptor, required
 	}
 	descriptor.Replicas = slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(replica shard.Replica) bool {
 		member, _ := n.Mirror.GetMember(replica.Node)
-		return member.Role == core.Removed
+		return member.Role == core.Removed || member.IsDisplaced()
 	})
 	if voterCount := descriptor.CountVoters(); voterCount < requiredVoters {
 		return fmt.Errorf("%w: %s shard %s has %d of %d voters", core.ErrUnavailable, descriptor.Kind, descriptor.ID, voterCount, requiredVoters)
@@ -113,22 +113,6 @@ func (n *Node) wakeOrphanedShards(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-		}
-	}
-}
-
-// WaitForExpulsion returns the reason once the operator has removed this node or declared it lost,
-// or nil when ctx ends. The owner then closes the node.
-func (n *Node) WaitForExpulsion(ctx context.Context) error {
-	for {
-		_, changed := n.Mirror.ListMembers()
-		if err := n.Mirror.CheckAdmission(n.ID()); err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
 		}
 	}
 }

@@ -24,9 +24,8 @@ var declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("
 // reclamation. It returns the number of shards that had lost their quorum, and can be repeated.
 func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error) {
 	for _, id := range lost {
-		member, _ := n.Mirror.GetMember(id)
-		if reached, err := n.Control.Identify(ctx, member.Address); id == n.ID() || (err == nil && reached.Node == id) {
-			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead", core.ErrPrecondition, id, member.Address)
+		if running, err := n.locateProcess(ctx, &id); err == nil {
+			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead", core.ErrPrecondition, id, running.Address)
 		}
 	}
 	survivors, err := n.suspendReclamation(ctx, lost)

@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	tasks.Go(func() error { return peers.Serve(peerListener, local.Endpoint) })
 	tasks.Go(func() error { return serveClients(httpServer, clientListener) })
-	tasks.Go(func() error { return local.WaitForExpulsion(stopping) })
+	tasks.Go(func() error { return local.WaitForEviction(stopping) })
 	logger.Info("started", "node", local.ID(), "host", config.Node.Host, "url", config.Node.Endpoint, "peer_address", config.Node.Address)
 
 	<-stopping.Done()

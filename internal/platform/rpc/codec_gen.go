@@ -7,10 +7,99 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Incarnation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Incarnation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Incarnation(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Incarnation) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Process) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Process) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Process) Msgsize() (s int) {
+	s = 1 + z.Node.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *requestHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, z.Version)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
@@ -33,6 +122,7 @@ func (z *requestHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Method)
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	return
 }
 
@@ -93,6 +183,18 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -107,15 +209,15 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Cluster.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Method)
+	s = 1 + msgp.Uint8Size + z.Cluster.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Method) + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -125,6 +227,26 @@ func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Failure")
 		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.From.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From", "Node")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.From.Incarnation))
+	if z.Successor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Successor.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor", "Node")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z.Successor.Incarnation))
 	}
 	return
 }
@@ -154,6 +276,93 @@ func (z *responseHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.From.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From", "Node")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", "Incarnation")
+					return
+				}
+				z.From.Incarnation = Incarnation(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Successor = nil
+		} else {
+			if z.Successor == nil {
+				z.Successor = new(Process)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Successor.Node.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Successor", "Node")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Successor", "Incarnation")
+						return
+					}
+					z.Successor.Incarnation = Incarnation(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -168,6 +377,11 @@ func (z *responseHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *responseHeader) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + z.Failure.Msgsize()
+	s = 1 + z.Epoch.Msgsize() + z.Failure.Msgsize() + 1 + z.From.Node.Msgsize() + msgp.Uint64Size
+	if z.Successor == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Successor.Node.Msgsize() + msgp.Uint64Size
+	}
 	return
 }

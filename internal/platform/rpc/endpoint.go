@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,13 +11,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
+var errSenderSuperseded = fmt.Errorf("%w: a later process of this node has started", ErrNotSent)
+
 // Endpoint is one node's attachment to its peers. It implements Handler.
 type Endpoint struct {
-	self      core.NodeID
-	cluster   atomic.Uint64
-	transport Transport
-	members   core.Membership
-	epochs    *core.EpochClock
+	self         core.NodeID
+	cluster      atomic.Uint64
+	transport    Transport
+	members      core.Membership
+	epochs       *core.EpochClock
+	incarnations *Incarnations
 	// handlers maps a method name to its callHandler, messageHandler or streamHandler, and a
 	// Method to its typed handler, for local calls.
 	handlers sync.Map
@@ -24,13 +28,15 @@ type Endpoint struct {
 
 type (
 	callHandler    func(ctx context.Context, body []byte) (codec.Message, error)
-	messageHandler func(from core.NodeID, body []byte)
+	messageHandler func(from Process, body []byte)
 	streamHandler  func(ctx context.Context, body []byte, stream *Stream) error
 )
 
 // NewEndpoint returns the endpoint of node self. It resolves node IDs to addresses in members.
 func NewEndpoint(self core.NodeID, transport Transport, members core.Membership, epochs *core.EpochClock) *Endpoint {
-	return &Endpoint{self: self, transport: transport, members: members, epochs: epochs}
+	return &Endpoint{
+		self: self, transport: transport, members: members, epochs: epochs, incarnations: newIncarnations(self),
+	}
 }
 
 // Self returns the ID of the local node.
@@ -38,6 +44,9 @@ func (e *Endpoint) Self() core.NodeID { return e.self }
 
 // Epochs returns the local node's epoch clock.
 func (e *Endpoint) Epochs() *core.EpochClock { return e.epochs }
+
+// Incarnations returns the incarnations that the local process knows.
+func (e *Endpoint) Incarnations() *Incarnations { return e.incarnations }
 
 // SetCluster records the cluster that the node belongs to. Until then the endpoint serves only
 // calls by address.
@@ -83,29 +92,39 @@ func (e *Endpoint) registerHandler(method string, handler any) {
 }
 
 func (e *Endpoint) resolveAddress(node core.NodeID) (string, error) {
+	if e.incarnations.IsSuperseded() {
+		return "", errSenderSuperseded
+	}
 	member, ok := e.members.GetMember(node)
-	if !ok {
+	if !ok || member.Address == "" {
 		return "", fmt.Errorf("%w: node %s has no known address", ErrNotSent, node)
 	}
 	return member.Address, nil
 }
 
 // acceptRequest checks the header of request and returns its handler, sender and body.
-func acceptRequest[H any](e *Endpoint, request []byte) (handler H, from core.NodeID, body []byte, err error) {
+func acceptRequest[H any](e *Endpoint, request []byte) (handler H, from Process, body []byte, err error) {
 	var header requestHeader
 	if body, err = header.UnmarshalMsg(request); err != nil {
-		return handler, 0, nil, fmt.Errorf("%w: request header: %w", core.ErrInvalid, err)
+		return handler, from, nil, fmt.Errorf("%w: request header: %w", core.ErrInvalid, err)
 	}
 	if err := e.checkHeader(&header); err != nil {
-		return handler, 0, nil, err
+		return handler, from, nil, err
+	}
+	from = Process{Node: header.From, Incarnation: header.Incarnation}
+	if !e.incarnations.Observe(from) {
+		return handler, from, nil, e.incarnations.newSupersededError(from.Node)
+	}
+	if e.incarnations.IsSuperseded() {
+		return handler, from, nil, e.incarnations.newSupersededError(e.self)
 	}
 	e.epochs.Observe(header.Epoch)
 	registered, _ := e.handlers.Load(header.Method)
 	handler, ok := registered.(H)
 	if !ok {
-		return handler, 0, nil, fmt.Errorf("%w: node %s does not serve method %q", core.ErrUnavailable, e.self, header.Method)
+		return handler, from, nil, fmt.Errorf("%w: node %s does not serve method %q", core.ErrUnavailable, e.self, header.Method)
 	}
-	return handler, header.From, body, nil
+	return handler, from, body, nil
 }
 
 func (e *Endpoint) checkHeader(header *requestHeader) error {
@@ -125,15 +144,20 @@ func (e *Endpoint) checkHeader(header *requestHeader) error {
 func (e *Endpoint) encodeRequest(to core.NodeID, method string, body codec.Message) []byte {
 	header := requestHeader{
 		Version: ProtocolVersion, Cluster: e.Cluster(), From: e.self, To: to, Epoch: e.epochs.Now(), Method: method,
+		Incarnation: e.incarnations.GetOwn().Incarnation,
 	}
 	return encodeFrame(&header, body)
 }
 
 func (e *Endpoint) encodeResponse(body codec.Message, err error) []byte {
+	header := responseHeader{Epoch: e.epochs.Now(), Failure: core.NewFailure(err), From: e.incarnations.GetOwn()}
 	if err != nil {
 		body = &codec.Empty{}
 	}
-	return encodeFrame(&responseHeader{Epoch: e.epochs.Now(), Failure: core.NewFailure(err)}, body)
+	if refusal, ok := errors.AsType[*supersededError](err); ok {
+		header.Successor = &refusal.successor
+	}
+	return encodeFrame(&header, body)
 }
 
 func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
@@ -141,6 +165,13 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 	body, err := header.UnmarshalMsg(frame)
 	if err != nil {
 		return fmt.Errorf("decode response header: %w", err)
+	}
+	if header.Successor != nil {
+		e.incarnations.Observe(*header.Successor)
+	}
+	if !e.incarnations.Observe(header.From) {
+		// The request may have taken effect, so this error has no class, like that of a lost response.
+		return fmt.Errorf("the response is from a superseded process of node %s", header.From.Node)
 	}
 	e.epochs.Observe(header.Epoch)
 	if err := header.Failure.Err(); err != nil {

@@ -2,10 +2,19 @@ package rpc
 
 import "github.com/wutong-build/dedupvol/internal/core"
 
-//msgp:vartuple requestHeader responseHeader
+//msgp:vartuple Process requestHeader responseHeader
 
 // ProtocolVersion is the version of the peer format. A node refuses any other.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
+
+// Incarnation orders the processes that have run under one node ID.
+type Incarnation uint64
+
+// Process identifies one start of a node. A node ID does not, because a data directory can be copied.
+type Process struct {
+	Node        core.NodeID
+	Incarnation Incarnation
+}
 
 type requestHeader struct {
 	Version uint8
@@ -15,9 +24,14 @@ type requestHeader struct {
 	To     core.NodeID
 	Epoch  core.Epoch
 	Method string
+	// Incarnation is that of the sender.
+	Incarnation Incarnation
 }
 
 type responseHeader struct {
 	Epoch   core.Epoch
 	Failure core.Failure
+	From    Process
+	// Successor is set if the request was refused because of that later process.
+	Successor *Process
 }

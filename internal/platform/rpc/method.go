@@ -47,6 +47,9 @@ func (m Method[Request, Response]) Call(ctx context.Context, endpoint *Endpoint,
 // CallAddress invokes the method on whichever node listens at address. It works before either
 // side has joined a cluster.
 func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *Endpoint, address string, request *Request) (*Response, error) {
+	if endpoint.incarnations.IsSuperseded() {
+		return nil, errSenderSuperseded
+	}
 	return m.callRemote(ctx, endpoint, 0, address, request)
 }
 
@@ -71,8 +74,8 @@ func NewOneWay[Message any, _ codec.Pointer[Message]](name string) OneWay[Messag
 }
 
 // Handle serves the message on endpoint. The handler must not block.
-func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from core.NodeID, message *Message)) {
-	endpoint.registerHandler(o.name, messageHandler(func(from core.NodeID, body []byte) {
+func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from Process, message *Message)) {
+	endpoint.registerHandler(o.name, messageHandler(func(from Process, body []byte) {
 		if message := new(Message); codec.Decode(body, codec.AsMessage(message)) == nil {
 			handler(from, message)
 		}

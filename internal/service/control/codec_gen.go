@@ -605,8 +605,8 @@ func (z *Survey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -616,6 +616,11 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.RepairQueuedCount)
 	o = msgp.AppendInt64(o, z.RepairCopiedBytes)
 	o = msgp.AppendBool(o, z.HasDegradedContent)
+	o = msgp.AppendBool(o, z.HasMisplacedContent)
+	o = msgp.AppendBool(o, z.HasLostContent)
+	o = msgp.AppendBool(o, z.HasFailingRepairs)
+	o = msgp.AppendBool(o, z.HasFailingCleanup)
+	o = msgp.AppendInt64(o, z.ReclaimableBytes)
 	return
 }
 
@@ -700,6 +705,46 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasMisplacedContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMisplacedContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLostContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFailingRepairs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFailingRepairs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFailingCleanup, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFailingCleanup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReclaimableBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReclaimableBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -714,7 +759,64 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *addressHint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Process.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Process")
+		return
+	}
+	o = msgp.AppendString(o, z.Address)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *addressHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Process.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Process")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *addressHint) Msgsize() (s int) {
+	s = 1 + z.Process.Msgsize() + msgp.StringPrefixSize + len(z.Address)
 	return
 }
 
@@ -1503,8 +1605,8 @@ func (z *subtreeUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Sender.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sender")
@@ -1535,6 +1637,17 @@ func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsForRelay)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hints)))
+	for za0001 := range z.Hints {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Hints[za0001].Process.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hints", za0001, "Process")
+			return
+		}
+		o = msgp.AppendString(o, z.Hints[za0001].Address)
+	}
 	return
 }
 
@@ -1640,6 +1753,53 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hints")
+			return
+		}
+		if cap(z.Hints) >= int(zb0003) {
+			z.Hints = (z.Hints)[:zb0003]
+		} else {
+			z.Hints = make([]addressHint, zb0003)
+		}
+		for za0001 := range z.Hints {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hints", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Hints[za0001].Process.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints", za0001, "Process")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Hints[za0001].Address, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints", za0001, "Address")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1660,15 +1820,18 @@ func (z *syncRequest) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
-	s += msgp.DurationSize + z.Subtree.Msgsize() + z.Leader.Msgsize() + msgp.BoolSize
+	s += msgp.DurationSize + z.Subtree.Msgsize() + z.Leader.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Hints {
+		s += 1 + z.Hints[za0001].Process.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Address)
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Responder.Node.MarshalMsg(o)
@@ -1694,6 +1857,17 @@ func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.NeedsSubtree)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hints)))
+	for za0001 := range z.Hints {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Hints[za0001].Process.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hints", za0001, "Process")
+			return
+		}
+		o = msgp.AppendString(o, z.Hints[za0001].Address)
+	}
 	return
 }
 
@@ -1780,6 +1954,53 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hints")
+			return
+		}
+		if cap(z.Hints) >= int(zb0003) {
+			z.Hints = (z.Hints)[:zb0003]
+		} else {
+			z.Hints = make([]addressHint, zb0003)
+		}
+		for za0001 := range z.Hints {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hints", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Hints[za0001].Process.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints", za0001, "Process")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Hints[za0001].Address, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints", za0001, "Address")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1794,6 +2015,9 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncResponse) Msgsize() (s int) {
-	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize() + msgp.BoolSize + z.Leader.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize() + msgp.BoolSize + z.Leader.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Hints {
+		s += 1 + z.Hints[za0001].Process.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Address)
+	}
 	return
 }

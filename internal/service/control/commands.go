@@ -57,6 +57,11 @@ func (s *Service) SetRole(ctx context.Context, node core.NodeID, role core.Role)
 	return submitCommand(ctx, s, setRoleCommand, &roleChange{Node: node, Role: role})
 }
 
+// RemoveDisplaced removes node, unless it is no longer displaced. Its disk may still return.
+func (s *Service) RemoveDisplaced(ctx context.Context, node core.NodeID) error {
+	return submitCommand(ctx, s, removeDisplacedCommand, &node)
+}
+
 // RecordLoss removes nodes for good and suspends reclamation on all others.
 func (s *Service) RecordLoss(ctx context.Context, nodes []core.NodeID) error {
 	return submitCommand(ctx, s, declareLostCommand, &nodeList{Nodes: nodes})

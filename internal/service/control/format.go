@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -13,14 +14,14 @@ import (
 
 //msgp:vartuple record DirectoryEntry RetentionRule cursor changes memberList nodeList roleChange
 //msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
-//msgp:vartuple subtreeUpdate subtreeRequest
+//msgp:vartuple subtreeUpdate subtreeRequest addressHint
 
 // departure is the reason why a member has the role core.Removed.
 type departure uint8
 
 const (
-	// succeeded means that another data directory took the member's address. It may return.
-	succeeded departure = iota + 1
+	// replaced means that the member was displaced, and that its replicas were replaced. It may return.
+	replaced departure = iota + 1
 	removedByOperator
 	declaredLost
 )
@@ -90,6 +91,12 @@ type Identity struct {
 	Address string
 }
 
+// addressHint is the peer address that a process has given for itself.
+type addressHint struct {
+	Process rpc.Process
+	Address string
+}
+
 type syncRequest struct {
 	Sender core.Member
 	Cursor cursor
@@ -102,6 +109,8 @@ type syncRequest struct {
 	Leader core.NodeID
 	// IsForRelay means that the receiver need not lead the control shard.
 	IsForRelay bool
+	// Hints is empty in a heartbeat and in its response.
+	Hints []addressHint
 }
 
 // subtreeUpdate holds the changes among the sender's descendants since its previous heartbeat.
@@ -128,6 +137,7 @@ type syncResponse struct {
 	Leader core.NodeID
 	// NeedsSubtree asks for a complete subtreeUpdate.
 	NeedsSubtree bool
+	Hints        []addressHint
 }
 
 // Report is a node's description of itself.
@@ -155,6 +165,13 @@ type Usage struct {
 	RepairQueuedCount  int64
 	RepairCopiedBytes  int64
 	HasDegradedContent bool
+
+	HasMisplacedContent bool
+	HasLostContent      bool
+	HasFailingRepairs   bool
+	HasFailingCleanup   bool
+	// ReclaimableBytes is the size of the content without refs in the index shards that the node leads.
+	ReclaimableBytes int64
 }
 
 // ReplicaReport describes one shard replica.

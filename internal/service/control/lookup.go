@@ -15,13 +15,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// addressHint is an address that a member gave for itself and that its record lacks. It lets the
-// control shard regain the quorum that it needs to record the new address.
-type addressHint struct {
-	address    string
-	receivedAt time.Time
-}
-
 func compareMemberID(member core.Member, id core.NodeID) int { return cmp.Compare(member.ID, id) }
 
 func (v *view) findMember(id core.NodeID) (core.Member, bool) {
@@ -38,7 +31,7 @@ func (m *Mirror) GetMember(id core.NodeID) (core.Member, bool) {
 	if !ok {
 		core.Notify(m.refreshRequested)
 	} else if hint, hasHint := m.addressHints.Load(id); hasHint {
-		member.Address = hint.(addressHint).address
+		member.Address = hint.(storedHint).Address
 	}
 	return member, ok
 }
@@ -49,26 +42,10 @@ func (m *Mirror) ListMembers() ([]core.Member, <-chan struct{}) {
 	return current.members, current.membersChanged
 }
 
-func (m *Mirror) recordAddress(id core.NodeID, address string) {
-	if member, ok := m.view.Load().findMember(id); ok && member.Address != address {
-		m.addressHints.Store(id, addressHint{address: address, receivedAt: time.Now()})
-	} else {
-		m.addressHints.Delete(id)
-	}
-}
-
-func (m *Mirror) expireAddressHints(maxAge time.Duration) {
-	for id, hint := range m.addressHints.Range {
-		if time.Since(hint.(addressHint).receivedAt) > maxAge {
-			m.addressHints.Delete(id)
-		}
-	}
-}
-
 // CheckAdmission returns an error if the operator has removed node or declared it lost.
 func (m *Mirror) CheckAdmission(node core.NodeID) error {
 	stored := m.getRecord(formatMemberName(node))
-	if !stored.isExpelled() {
+	if !stored.isEvicted() {
 		return nil
 	}
 	reason := map[departure]string{removedByOperator: "removed from the cluster", declaredLost: "declared lost"}[stored.Departure]

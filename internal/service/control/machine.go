@@ -13,14 +13,16 @@ import (
 )
 
 var (
-	registerCommand    = shard.NewCommand[core.Member, codec.Empty](shard.Control, 1)
-	setHealthCommand   = shard.NewCommand[memberList, codec.Empty](shard.Control, 2)
-	setRoleCommand     = shard.NewCommand[roleChange, codec.Empty](shard.Control, 3)
-	declareLostCommand = shard.NewCommand[nodeList, codec.Empty](shard.Control, 4)
-	publishCommand     = shard.NewCommand[DirectoryEntry, codec.Empty](shard.Control, 5)
-	initializeCommand  = shard.NewCommand[auth.Token, codec.Empty](shard.Control, 6)
-	putCommand         = shard.NewCommand[record, codec.Empty](shard.Control, 7)
-	deleteCommand      = shard.NewCommand[record, codec.Empty](shard.Control, 8)
+	registerFormat1Command = shard.NewCommand[core.Member, codec.Empty](shard.Control, 1)
+	setHealthCommand       = shard.NewCommand[memberList, codec.Empty](shard.Control, 2)
+	setRoleCommand         = shard.NewCommand[roleChange, codec.Empty](shard.Control, 3)
+	declareLostCommand     = shard.NewCommand[nodeList, codec.Empty](shard.Control, 4)
+	publishCommand         = shard.NewCommand[DirectoryEntry, codec.Empty](shard.Control, 5)
+	initializeCommand      = shard.NewCommand[auth.Token, codec.Empty](shard.Control, 6)
+	putCommand             = shard.NewCommand[record, codec.Empty](shard.Control, 7)
+	deleteCommand          = shard.NewCommand[record, codec.Empty](shard.Control, 8)
+	registerCommand        = shard.NewCommand[core.Member, codec.Empty](shard.Control, 9)
+	removeDisplacedCommand = shard.NewCommand[core.NodeID, codec.Empty](shard.Control, 10)
 
 	changesQuery = shard.NewQuery[cursor, changes](shard.Control, 20)
 	leaderQuery  = shard.NewQuery[codec.Empty, Identity](shard.Control, 21)
@@ -29,8 +31,11 @@ var (
 // NewMachine returns the control state machine, whose leader receives the heartbeats.
 func (s *Service) NewMachine() *shard.Machine {
 	machine := &shard.Machine{Kind: shard.Control, Tasks: []shard.Task{s.runLeader}}
+	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
 	handleCommand(machine, registerCommand, applyRegister)
+	handleCommand(machine, removeDisplacedCommand, applyRemoveDisplaced)
 	handleCommand(machine, setHealthCommand, applySetHealth)
+	handleCommand(machine, setSilencesCommand, applySetSilences)
 	handleCommand(machine, setRoleCommand, applySetRole)
 	handleCommand(machine, declareLostCommand, applyDeclareLost)
 	handleCommand(machine, publishCommand, applyPublish)
@@ -52,17 +57,31 @@ func handleCommand[Request any](machine *shard.Machine, command shard.Command[Re
 	})
 }
 
-// applyRegister adds or updates a member. One that is new, or that returns after it was succeeded,
-// succeeds the members that have its address.
+// applyRegister adds or updates a member. The members that it displaces are dead at once, because
+// copying is always safe. They are not removed, because an address says nothing about a disk.
 func applyRegister(tx *shard.Transaction, member *core.Member) error {
+	return putMember(tx, member, func(displaced record) {
+		displaced.Member.Address, displaced.Member.Liveness = "", core.Dead
+		putRecord(tx, displaced)
+	})
+}
+
+// applyRegisterFormat1 replays the log entries of disk format 1, which removed displaced members.
+func applyRegisterFormat1(tx *shard.Transaction, member *core.Member) error {
+	return putMember(tx, member, func(displaced record) { removeMember(tx, displaced, replaced) })
+}
+
+// putMember stores member. If it is new or was displaced, it displaces the members that have its address.
+func putMember(tx *shard.Transaction, member *core.Member, displace func(record)) error {
 	existing := getRecord(tx, formatMemberName(member.ID))
-	if existing.isExpelled() {
+	if existing.isEvicted() {
 		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, member.ID)
 	}
 	var predecessors []*record
 	if existing.Member != nil && existing.Member.Role != core.Removed {
 		member.Role = existing.Member.Role
-	} else {
+	}
+	if existing.Member == nil || existing.Member.Role == core.Removed || existing.Member.IsDisplaced() {
 		for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
 			if other.Member == nil {
 				break
@@ -73,13 +92,23 @@ func applyRegister(tx *shard.Transaction, member *core.Member) error {
 		}
 	}
 	for _, predecessor := range predecessors {
-		removeMember(tx, *predecessor, succeeded)
+		displace(*predecessor)
 	}
 	putRecord(tx, record{Name: existing.Name, Member: member})
 	return nil
 }
 
+func applyRemoveDisplaced(tx *shard.Transaction, node *core.NodeID) error {
+	if stored := getRecord(tx, formatMemberName(*node)); stored.Member != nil && stored.Member.IsDisplaced() {
+		removeMember(tx, stored, replaced)
+	}
+	return nil
+}
+
 func removeMember(tx *shard.Transaction, removed record, reason departure) {
+	if removed.Member.Role == core.Retiring {
+		reason = max(reason, removedByOperator) // the index refuses its blobs, so it must not return
+	}
 	removed.Member.Role, removed.Member.Liveness = core.Removed, core.Dead
 	removed.Departure = max(removed.Departure, reason)
 	putRecord(tx, removed)
@@ -88,7 +117,7 @@ func removeMember(tx *shard.Transaction, removed record, reason departure) {
 func applySetHealth(tx *shard.Transaction, updates *memberList) error {
 	for _, update := range updates.Members {
 		stored := getRecord(tx, formatMemberName(update.ID))
-		if member := stored.Member; member != nil && member.Role != core.Removed {
+		if member := stored.Member; member != nil && member.Role != core.Removed && !member.IsDisplaced() {
 			member.Liveness, member.CapacityBytes, member.FreeBytes = update.Liveness, update.CapacityBytes, update.FreeBytes
 			putRecord(tx, stored)
 		}
@@ -104,6 +133,8 @@ func applySetRole(tx *shard.Transaction, change *roleChange) error {
 		removeMember(tx, stored, removedByOperator)
 	case stored.Member.Role == core.Removed:
 		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, change.Node)
+	case stored.Member.Role == core.Retiring && change.Role != core.Retiring:
+		return fmt.Errorf("%w: the removal of node %s has begun and cannot be undone", core.ErrPrecondition, change.Node)
 	case change.Role == core.Draining && !hasTwoOtherHosts(tx, change.Node):
 		return fmt.Errorf("%w: draining node %s would leave fewer than the 2 hosts that a file needs; add a host first", core.ErrPrecondition, change.Node)
 	default:
@@ -127,7 +158,7 @@ func hasTwoOtherHosts(tx *shard.Transaction, excluded core.NodeID) bool {
 	return len(hosts) == 2
 }
 
-// applyDeclareLost expels nodes and suspends reclamation in one entry, on which Mirror.DeclareLost
+// applyDeclareLost evicts nodes and suspends reclamation in one entry, on which Mirror.DeclareLost
 // depends. A forced recovery of this shard may have dropped a node's record.
 func applyDeclareLost(tx *shard.Transaction, lost *nodeList) error {
 	putRecord(tx, record{Name: reclaimSuspendedName, IsSet: true})

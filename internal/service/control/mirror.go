@@ -41,7 +41,7 @@ type Mirror struct {
 	records   sync.Map
 	view      atomic.Pointer[view]
 	lostNodes atomic.Pointer[nodeList]
-	// addressHints maps a core.NodeID to an addressHint.
+	// addressHints maps a core.NodeID to a storedHint.
 	addressHints sync.Map
 
 	refreshRequested chan struct{}
@@ -169,6 +169,7 @@ func (m *Mirror) publishView(position cursor, records []record) {
 	if hasMemberChange {
 		next.members, next.membersChanged = collectValues(next, func(r *record) *core.Member { return r.Member }), make(chan struct{})
 		slices.SortFunc(next.members, func(a, b core.Member) int { return cmp.Compare(a.ID, b.ID) })
+		mergeDefaultHosts(next.members)
 		next.presentMembers = slices.DeleteFunc(slices.Clone(next.members), func(member core.Member) bool { return member.Role == core.Removed })
 		defer close(previous.membersChanged)
 	}

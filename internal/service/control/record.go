@@ -37,8 +37,8 @@ func (r *record) isTombstone() bool {
 	return *r == record{Name: r.Name, Version: r.Version}
 }
 
-// isExpelled reports whether r describes a member that must never return.
-func (r *record) isExpelled() bool { return r.Departure > succeeded }
+// isEvicted reports whether r describes a member that must never return.
+func (r *record) isEvicted() bool { return r.Departure > replaced }
 
 func makeNameRow(name string) shard.Row { return shard.Row{Table: recordTable, Key: shard.Key(name)} }
 

@@ -159,5 +159,5 @@ func (s *Service) IsReclaimSuspended() bool {
 
 func needsRegistration(recorded, actual core.Member) bool {
 	return recorded.Role == core.Removed || recorded.Address != actual.Address || recorded.Endpoint != actual.Endpoint ||
-		recorded.Host != actual.Host || recorded.Zone != actual.Zone
+		cmp.Or(recorded.DefaultHost, recorded.Host) != actual.Host || recorded.Zone != actual.Zone
 }

@@ -62,24 +62,32 @@ func (s *Service) syncFromReplica(ctx context.Context, readReplica func(func(*sh
 func (s *Service) syncFromPeers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	var memberAddresses []string
-	for _, member := range s.listPresentMembers() {
-		current, _ := s.mirror.GetMember(member.ID)
-		memberAddresses = append(memberAddresses, current.Address)
-	}
-	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
-	slices.Sort(addresses)
+	addresses := s.SamplePeerAddresses()
 	failures := make([]error, len(addresses))
 	var calls sync.WaitGroup
-	for index, address := range slices.Compact(addresses) {
+	for index, address := range addresses {
 		calls.Go(func() {
 			failures[index] = s.syncFrom(ctx, func(request *syncRequest) (*syncResponse, error) {
+				request.Hints = s.listHints()
 				return syncMethod.CallAddress(ctx, s.endpoint, address, request)
 			})
 		})
 	}
 	calls.Wait()
 	return errors.Join(failures...)
+}
+
+// SamplePeerAddresses returns a few of the join addresses and of the other members' addresses.
+func (s *Service) SamplePeerAddresses() []string {
+	var memberAddresses []string
+	for _, member := range s.listPresentMembers() {
+		if current, _ := s.mirror.GetMember(member.ID); current.Address != "" {
+			memberAddresses = append(memberAddresses, current.Address)
+		}
+	}
+	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 func (s *Service) samplePeers(addresses []string) []string {
@@ -99,7 +107,7 @@ func (s *Service) syncFrom(ctx context.Context, call func(*syncRequest) (*syncRe
 		if err != nil {
 			return changes{}, err
 		}
-		s.mirror.recordAddress(response.Responder.Node, response.Responder.Address)
+		s.recordHints(response.Hints)
 		hasUnrecordedLoss = response.HasUnrecordedLoss
 		return response.Changes, nil
 	})
@@ -122,7 +130,8 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 	case request.Sender.ID == s.config.Self.ID:
 		return nil, fmt.Errorf("%w: a join address leads to the node itself", core.ErrInvalid)
 	default:
-		s.mirror.recordAddress(request.Sender.ID, request.Sender.Address)
+		s.recordHints(request.Hints)
+		response.Hints = s.listHints()
 	}
 	response.Responder, response.HasUnrecordedLoss = s.getIdentity(), response.HasUnrecordedLoss || s.mirror.hasUnrecordedLoss()
 	response.Changes = s.mirror.view.Load().readChanges(request.Cursor)

@@ -4,6 +4,7 @@ package shard
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -877,8 +878,8 @@ func (z hardState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, uint64(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.From))
 	o = msgp.AppendUint64(o, uint64(z.To))
@@ -891,6 +892,15 @@ func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsIdle)
 	o = msgp.AppendUint64(o, z.Replicated)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vector)))
+	for za0001 := range z.Vector {
+		o, err = z.Vector[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vector", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.VectorDigest)
 	o = msgp.AppendInt32(o, z.Type)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.LogTerm)
@@ -900,10 +910,10 @@ func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RejectHint)
 	o = msgp.AppendBytes(o, z.Context)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
-	for za0001 := range z.Entries {
-		o, err = z.Entries[za0001].MarshalMsg(o)
+	for za0002 := range z.Entries {
+		o, err = z.Entries[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "Entries", za0002)
 			return
 		}
 	}
@@ -999,6 +1009,35 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vector")
+			return
+		}
+		if cap(z.Vector) >= int(zb0006) {
+			z.Vector = (z.Vector)[:zb0006]
+		} else {
+			z.Vector = make([]rpc.Process, zb0006)
+		}
+		for za0001 := range z.Vector {
+			bts, err = z.Vector[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vector", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VectorDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VectorDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Type, bts, err = msgp.ReadInt32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Type")
@@ -1063,21 +1102,21 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if cap(z.Entries) >= int(zb0006) {
-			z.Entries = (z.Entries)[:zb0006]
+		if cap(z.Entries) >= int(zb0007) {
+			z.Entries = (z.Entries)[:zb0007]
 		} else {
-			z.Entries = make([]entry, zb0006)
+			z.Entries = make([]entry, zb0007)
 		}
-		for za0001 := range z.Entries {
-			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+		for za0002 := range z.Entries {
+			bts, err = z.Entries[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001)
+				err = msgp.WrapError(err, "Entries", za0002)
 				return
 			}
 		}
@@ -1098,9 +1137,13 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *message) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + z.Time.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Int32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
-	for za0001 := range z.Entries {
-		s += z.Entries[za0001].Msgsize()
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + z.Time.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Vector {
+		s += z.Vector[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Int32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
+	for za0002 := range z.Entries {
+		s += z.Entries[za0002].Msgsize()
 	}
 	return
 }
@@ -1518,8 +1561,8 @@ func (z *replicaChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
@@ -1532,6 +1575,14 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
 	o = msgp.AppendBool(o, z.IsSettledLeader)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vector)))
+	for za0001 := range z.Vector {
+		o, err = z.Vector[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vector", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1614,6 +1665,27 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vector")
+			return
+		}
+		if cap(z.Vector) >= int(zb0004) {
+			z.Vector = (z.Vector)[:zb0004]
+		} else {
+			z.Vector = make([]rpc.Process, zb0004)
+		}
+		for za0001 := range z.Vector {
+			bts, err = z.Vector[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vector", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1628,7 +1700,10 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Vector {
+		s += z.Vector[za0001].Msgsize()
+	}
 	return
 }
 

@@ -13,6 +13,7 @@
 //   - A command whose epoch is below the floor never applies (safety rule 2).
 //   - After a start, a replica acknowledges nothing until its peers have bounded what it may have
 //     forgotten (recovery.go).
+//   - From then on, no quorum counts an earlier process of its node (incarnation.go).
 package shard
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported

@@ -25,9 +25,7 @@ const generationGap = 1 << 16
 // must never return with their disks. It returns the shards that it restarted; call it again until
 // no node returns any, because the surviving logs may contain splits.
 func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID) ([]Descriptor, error) {
-	s.mu.Lock()
-	s.lostNodes = append(s.lostNodes, lost...)
-	s.mu.Unlock()
+	s.addLostNodes(lost)
 	var restarted []Descriptor
 	var failures []error
 	for _, r := range s.listReplicas() {
@@ -42,6 +40,12 @@ func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID) ([]Descript
 		failures = append(failures, err)
 	}
 	return restarted, errors.Join(failures...)
+}
+
+func (s *Store) addLostNodes(lost []core.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lostNodes = append(s.lostNodes, lost...)
 }
 
 func (s *Store) listLostNodes() []core.NodeID {

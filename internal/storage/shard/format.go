@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/wutong-build/dedupvol/internal/core"
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+)
 
 // This file declares everything that the package stores or sends.
 
@@ -139,6 +142,9 @@ type message struct {
 	IsIdle     bool
 	// Replicated is the highest index that the leader knows to be on every replica.
 	Replicated uint64
+	// Vector is the sender's crash vector, or empty if the recipient has one with the same digest.
+	Vector       []rpc.Process
+	VectorDigest uint64
 
 	Type       int32
 	Term       uint64
@@ -179,6 +185,8 @@ type report struct {
 	Last       Position
 	// IsSettledLeader means that the sender leads and has no unapplied membership change.
 	IsSettledLeader bool
+	// Vector restores the incarnations that an old disk has forgotten.
+	Vector []rpc.Process
 }
 
 type snapshotHeader struct {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -23,7 +22,8 @@ type survey struct {
 	// descriptor is the newest one known after the round.
 	descriptor Descriptor
 	reports    map[core.NodeID]*report
-	// lost lists the nodes whose disks are known to be gone.
+	// lost lists the nodes that the operator has declared lost. Nothing else proves that a disk is
+	// gone: another node at its address does not, because addresses are swapped and reused.
 	lost []core.NodeID
 }
 
@@ -36,6 +36,10 @@ type bounds struct {
 }
 
 func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*report, error) {
+	// A report promises to refuse the caller's earlier processes, also after a crash of this node.
+	if err := s.SyncIncarnations(); err != nil {
+		return nil, err
+	}
 	r := s.findReplica(received.Shard)
 	if r == nil {
 		absent := &report{}
@@ -46,7 +50,7 @@ func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*repo
 		r.markActive()
 		return &report{
 			Replica: r.state.Self, Descriptor: r.state.Descriptor, Term: r.hardState.Term, Last: r.last,
-			IsSettledLeader: r.isSettledLeader(),
+			IsSettledLeader: r.isSettledLeader(), Vector: r.state.Descriptor.buildVector(s.endpoint.Incarnations().GetTable()),
 		}
 	})
 }
@@ -67,16 +71,16 @@ func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, other
 	for _, node := range slices.DeleteFunc(slices.Compact(nodes), collected.isLost) {
 		calls.Go(func() {
 			received, err := reportMethod.Call(ctx, s.endpoint, node, &reportRequest{Shard: descriptor.ID})
+			if err != nil {
+				return
+			}
+			s.mergeVector(received.Vector)
+			if received.Descriptor.ID != 0 {
+				s.shards.Update(received.Descriptor)
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			if errors.Is(err, core.ErrWrongNode) {
-				collected.lost = append(collected.lost, node)
-			} else if err == nil {
-				collected.reports[node] = received
-				if received.Descriptor.ID != 0 {
-					s.shards.Update(received.Descriptor)
-				}
-			}
+			collected.reports[node] = received
 		})
 	}
 	calls.Wait()

@@ -88,6 +88,9 @@ const (
 	tombstonePrefix = 't'
 )
 
+// incarnationPrefix is followed by a node's ID.
+const incarnationPrefix = 'i'
+
 func makeReplicaKey(prefix byte, id ID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), prefix), uint64(id))
 }

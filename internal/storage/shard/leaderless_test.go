@@ -2,18 +2,17 @@ package shard
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
-// loseNode gives the address of node to another one, as after the loss of its disk.
-func (c *testCluster) loseNode(node core.NodeID) {
-	c.crashNode(node)
-	c.network.Attach(node.String(), rpc.NewEndpoint(node+50, nil, staticMembers{}, core.NewEpochClock(time.Second)))
+// declareLost tells the running nodes that the disk of node is gone, without forcing any shard.
+func (c *testCluster) declareLost(node core.NodeID) {
+	for _, store := range c.stores {
+		store.addLostNodes([]core.NodeID{node})
+	}
 }
 
 func TestCandidateCreatesTheVoterThatMissedASplit(t *testing.T) {
@@ -22,7 +21,8 @@ func TestCandidateCreatesTheVoterThatMissedASplit(t *testing.T) {
 		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
 		c.incrementCounter("z", 1)
 		c.incrementCounter("a", 200) // Node 3 will get the left half by a snapshot.
-		c.loseNode(1)
+		c.crashNode(1)
+		c.declareLost(1)
 		c.network.Heal()
 		c.findLeader("z")
 		c.requireCounter("z", 1)
@@ -39,9 +39,10 @@ func TestFollowersCommitARemovalWithoutItsLeader(t *testing.T) {
 			c.stores[4].shards.Update(c.stores[1].ListStatuses()[0].Descriptor)
 			return len(c.stores[4].ListStatuses()) == 0
 		})
-		c.loseNode(1)
+		c.crashNode(1)
 		c.startNode(2)
 		c.startNode(3)
+		c.declareLost(1)
 		c.findLeader("a")
 		c.requireCounter("a", 1)
 	})

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 const (
@@ -39,6 +41,8 @@ type logWrite struct {
 type logWriter struct {
 	store *Store
 	wake  chan struct{}
+	// incarnations is the last table that is durable. Each batch includes the changes since.
+	incarnations atomic.Pointer[rpc.IncarnationTable]
 
 	mu        sync.Mutex
 	queue     []*logWrite
@@ -137,9 +141,12 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 			write.encodeRows(tx)
 		}
 	}
+	incarnations := w.store.endpoint.Incarnations().GetTable()
+	tx.saveIncarnations(w.incarnations.Load(), incarnations)
 	if err := tx.commit(pebble.Sync); err != nil {
 		return err
 	}
+	w.incarnations.Store(incarnations)
 	for _, write := range writes {
 		if write.flushed != nil {
 			close(write.flushed)

@@ -17,15 +17,19 @@ const (
 var messageMethod = rpc.NewOneWay[message]("shard.message")
 
 type inboundMessage struct {
+	from    rpc.Process
+	message *message
+}
+
+type outboundMessage struct {
 	node    core.NodeID
 	message *message
 }
 
-type outboundMessage inboundMessage
-
 // peer is what a replica has learned from another one, which its descriptor may not list yet.
 type peer struct {
-	node core.NodeID
+	node   core.NodeID
+	vector peerVector
 	// time is the peer's wall-clock time in its last message.
 	time              core.Timestamp
 	isSendingSnapshot bool
@@ -46,15 +50,15 @@ func (s *Store) sendMessages(messages ...outboundMessage) {
 }
 
 // serveMessage queues a message for its replica, or asks the sender for a snapshot that creates it.
-func (s *Store) serveMessage(node core.NodeID, received *message) {
+func (s *Store) serveMessage(from rpc.Process, received *message) {
 	r := s.findReplica(received.Shard)
 	if r == nil || r.view.Load().state.Self != received.To {
-		s.requestSnapshot(node, received)
+		s.requestSnapshot(from.Node, received)
 		return
 	}
 	r.updateInbox(func(queued *inbox) {
 		if len(queued.messages) < maxQueuedMessages {
-			queued.messages = append(queued.messages, inboundMessage{node, received})
+			queued.messages = append(queued.messages, inboundMessage{from, received})
 		}
 	})
 }
@@ -72,9 +76,12 @@ func (m *message) isFromLeader() bool {
 	return m.getType() == raftpb.MsgApp || m.getType() == raftpb.MsgHeartbeat
 }
 
-func (r *replica) receiveMessage(node core.NodeID, received *message) {
+func (r *replica) receiveMessage(from rpc.Process, received *message) {
+	if !r.admitProcess(from, received) {
+		return
+	}
 	sender := r.getPeer(received.From)
-	sender.node, sender.time = node, received.Time
+	sender.node, sender.time = from.Node, received.Time
 	switch {
 	case received.Signal == signalWake:
 		r.markActive()
@@ -87,7 +94,7 @@ func (r *replica) receiveMessage(node core.NodeID, received *message) {
 			r.replicatedIndex = received.Replicated
 		}
 		if r.needsSnapshot {
-			r.store.requestSnapshot(node, received)
+			r.store.requestSnapshot(from.Node, received)
 		}
 		r.stepAll([]*raftpb.Message{received.toRaft()})
 		if r.leadership != nil {
@@ -175,6 +182,7 @@ func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {
 	for _, raftEntry := range source.GetEntries() {
 		m.Entries = append(m.Entries, newEntry(raftEntry))
 	}
+	r.attachVector(m)
 	return outbound
 }
 

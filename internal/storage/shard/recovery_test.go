@@ -49,21 +49,15 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 		for _, store := range c.stores {
 			store.isDraining.Store(true) // suppresses real elections
 		}
-		runOnReplica := func(node core.NodeID, function func(r *replica) bool) bool {
-			r := c.stores[node].findReplica(status.Descriptor.ID)
-			result, err := callReplica(c.Context(), r, func() bool { return function(r) })
-			require.NoError(c, err)
-			return result
-		}
 		requestVote := func(node core.NodeID, term uint64) (isGranted bool) {
 			candidate, _ := status.Descriptor.FindReplica(node)
-			require.True(c, runOnReplica(node, func(r *replica) bool {
+			require.True(c, callNodeReplica(c, node, func(r *replica) bool {
 				r.adoptTerm(term)
 				return r.raft.BasicStatus().GetTerm() == term
 			}), "node %d has passed term %d", node, term)
-			return runOnReplica(2, func(r *replica) bool {
+			return callNodeReplica(c, 2, func(r *replica) bool {
 				r.adoptTerm(term) // ends the lease of the previous leader
-				r.receiveMessage(node, &message{
+				r.receiveMessage(c.stores[node].endpoint.Incarnations().GetOwn(), &message{
 					Type: int32(raftpb.MsgVote), From: candidate.ID, To: r.state.Self, Term: term, LogTerm: status.Applied.Term, Index: status.Applied.Index,
 				})
 				return r.raft.BasicStatus().GetVote() == uint64(candidate.ID)
@@ -73,7 +67,7 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 		c.crashNode(2)
 		c.disks[2] = oldDisk
 		c.startNode(2)
-		c.waitUntil("the handshake has finished", func() bool { return runOnReplica(2, (*replica).hasRequiredLog) })
+		c.waitUntil("the handshake has finished", func() bool { return callNodeReplica(c, 2, (*replica).hasRequiredLog) })
 		require.False(c, requestVote(1, status.Term+1))
 		require.True(c, requestVote(1, status.Term+2))
 	})
@@ -96,14 +90,16 @@ func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 }
 
 func TestIntactRestartKeepsTerm(t *testing.T) {
-	runCluster(t, 3, 3, func(c *testCluster) {
-		term := c.findLeader("").GetStatus().Term
-		c.crashNode(2)
-		c.incrementCounter("a", 5)
-		c.startNode(2)
-		c.waitUntil("node 2 has recovered", func() bool { return !c.stores[2].ListStatuses()[0].IsRecovering })
-		require.Equal(c, term, c.findLeader("").GetStatus().Term)
-	})
+	for _, voterCount := range []core.NodeID{3, 5} {
+		runCluster(t, voterCount, voterCount, func(c *testCluster) {
+			term := c.findLeader("").GetStatus().Term
+			c.crashNode(2)
+			c.incrementCounter("a", 5)
+			c.startNode(2)
+			c.waitUntil("node 2 has recovered", func() bool { return !c.stores[2].ListStatuses()[0].IsRecovering })
+			require.Equal(c, term, c.findLeader("").GetStatus().Term)
+		})
+	}
 }
 
 func TestFiveVotersTolerateDeadNodePlusRestart(t *testing.T) {

@@ -171,7 +171,7 @@ func (r *replica) processInbox(work *inbox) error {
 		r.stepAll(write.local)
 	}
 	for _, inbound := range work.messages {
-		r.receiveMessage(inbound.node, inbound.message)
+		r.receiveMessage(inbound.from, inbound.message)
 	}
 	if work.hasWake {
 		r.wakeGroup()

@@ -91,6 +91,7 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	right.Applied, right.Truncated, right.Descriptor.Origin = initialPosition, initialPosition, Position{}
 	left.Descriptor.End, left.Next = key, split.Right
 	left.Counters.Subtract(right.Counters)
+	a.copySetting(key)
 	a.saveState(&right)
 	coverage.Mark("shard split")
 	a.created = &right

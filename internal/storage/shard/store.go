@@ -71,7 +71,8 @@ type Store struct {
 	lostNodes []core.NodeID
 }
 
-// Open starts the stored replicas, all recovering, and serves the shard RPCs.
+// Open gives the process its incarnation, starts the stored replicas, all recovering, and serves the
+// shard RPCs. The node must call no peer before.
 func Open(config Config) (*Store, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, 100*time.Millisecond)
 	config.ResultRetention = cmp.Or(config.ResultRetention, 2*time.Minute)
@@ -89,7 +90,13 @@ func Open(config Config) (*Store, error) {
 		s.machines[machine.Kind] = machine
 	}
 	s.group.Go(s.writer.runWriteLoop)
-	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory), config.FS.MkdirAll(config.SnapshotDirectory, 0o700), s.startStoredReplicas())
+	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory), config.FS.MkdirAll(config.SnapshotDirectory, 0o700))
+	if err == nil {
+		err = s.startIncarnation()
+	}
+	if err == nil {
+		err = s.startStoredReplicas()
+	}
 	if err != nil {
 		s.Close()
 		return nil, err

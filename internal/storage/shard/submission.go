@@ -171,6 +171,14 @@ func (r *replica) releaseReads(confirmed []raft.ReadState) {
 	r.startReadRound()
 }
 
+// failReadRounds makes the routers repeat the reads that wait for a quorum's confirmation.
+func (l *leadership) failReadRounds() {
+	for _, round := range l.readRounds {
+		finishSubmissions(round.barriers, false)
+	}
+	l.readRounds = nil
+}
+
 // endLeadership fails the submissions in progress and stops the leader's tasks.
 func (r *replica) endLeadership() {
 	l := r.leadership
@@ -181,9 +189,7 @@ func (r *replica) endLeadership() {
 	for _, batch := range l.proposed {
 		finishSubmissions(batch, false)
 	}
-	for _, round := range l.readRounds {
-		finishSubmissions(round.barriers, false)
-	}
+	l.failReadRounds()
 	finishSubmissions(l.queuedReads, false)
 	if l.cancelTasks != nil {
 		l.cancelTasks()

@@ -69,8 +69,19 @@ func FormatAddress(index int) string { return fmt.Sprintf("node-%d:1", index) }
 
 // AddNode starts a node with an empty disk on a new host.
 func (c *Cluster) AddNode(options ...Option) {
-	c.Nodes, c.Disks, c.Addresses = append(c.Nodes, nil), append(c.Disks, vfs.NewCrashableMem()), append(c.Addresses, FormatAddress(len(c.Nodes)))
-	require.NoError(c.t, c.StartNode(len(c.Nodes)-1, options...))
+	require.NoError(c.t, c.StartNode(c.AddDisk(vfs.NewCrashableMem()), options...))
+}
+
+// AddDisk adds a host with disk and no running node, and returns its index.
+func (c *Cluster) AddDisk(disk *vfs.MemFS) int {
+	index := len(c.Nodes)
+	c.Nodes, c.Disks, c.Addresses = append(c.Nodes, nil), append(c.Disks, disk), append(c.Addresses, FormatAddress(index))
+	return index
+}
+
+// CopyDisk returns what the disk at index would hold after a power cut.
+func (c *Cluster) CopyDisk(index int) *vfs.MemFS {
+	return c.Disks[index].CrashClone(vfs.CrashCloneCfg{})
 }
 
 // StartNode starts the stopped node at index on Disks[index]. It does not wait for readiness.
@@ -101,7 +112,7 @@ func (c *Cluster) StopNode(index int) {
 		return
 	}
 	c.Network.Detach(c.Addresses[index])
-	c.Disks[index] = c.Disks[index].CrashClone(vfs.CrashCloneCfg{})
+	c.Disks[index] = c.CopyDisk(index)
 	require.NoError(c.t, c.Nodes[index].Close())
 	c.Nodes[index] = nil
 }

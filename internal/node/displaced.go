@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const displacedCheckInterval = 2 * time.Second
+
+// removeDisplacedMembers is the control leader's task that removes each displaced member once
+// nothing lists it. From then on it does not matter whether its disk still exists.
+func (n *Node) removeDisplacedMembers(ctx context.Context, leader *shard.Leader) {
+	for ctx.Err() == nil {
+		members, changed := n.Mirror.ListMembers()
+		var retry <-chan time.Time
+		for _, member := range members {
+			if !member.IsDisplaced() {
+				continue
+			}
+			if n.checkUnreferenced(ctx, member.ID) == nil {
+				leader.LogFailure(ctx, "remove a displaced member", n.Control.RemoveDisplaced(ctx, member.ID))
+			}
+			retry = time.After(displacedCheckInterval)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
