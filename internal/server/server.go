@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"os"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
 )
@@ -44,6 +42,7 @@ type Config struct {
 	// AllowsPlainHTTP permits a ListenAddress other than loopback without a certificate.
 	AllowsPlainHTTP bool
 	MaxConnections  int
+	MaxRequests     int
 	// ShutdownDelay is how long a stopping node accepts requests after it has failed readiness, and
 	// ShutdownTimeout how long it then waits for those in progress.
 	ShutdownDelay   time.Duration
@@ -85,13 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 
 	tasks, stopping := errgroup.WithContext(ctx)
-	httpServer := &http.Server{
-		Handler:   limitStalls(newHandler(stopping, tasks, local, logger), api.BodyStallTimeout),
-		TLSConfig: tlsConfig, ConnState: limitConnections(stopping, config.MaxConnections),
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		HTTP2:    &http.HTTP2Config{WriteByteTimeout: api.BodyStallTimeout},
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
+	httpServer := newHTTPServer(stopping, tasks, &config, local, tlsConfig)
 	tasks.Go(func() error { return peers.Serve(peerListener, local.Endpoint) })
 	tasks.Go(func() error { return serveClients(httpServer, clientListener) })
 	tasks.Go(func() error { return local.WaitForEviction(stopping) })
