@@ -15,11 +15,13 @@ import (
 const (
 	formatFile          = "FORMAT"
 	temporaryFormatFile = "FORMAT.tmp"
-	formatVersion       = "dedupvol data format 1\n"
+	formatVersion       = "dedupvol data format 2\n"
+	// previousFormatVersion is upgraded in place. Each layer reads or converts its own records.
+	previousFormatVersion = "dedupvol data format 1\n"
 )
 
-// prepareDirectory marks an empty directory with the format version, and refuses any directory that
-// has other contents without that mark.
+// prepareDirectory durably marks an empty directory, or one of the previous format, with
+// formatVersion. It refuses any other directory that lacks that mark.
 func prepareDirectory(disk vfs.FS, directory string) error {
 	if err := createDirectory(disk, directory); err != nil {
 		return err
@@ -28,9 +30,8 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	path, temporaryPath := disk.PathJoin(directory, formatFile), disk.PathJoin(directory, temporaryFormatFile)
 	if slices.Contains(names, formatFile) {
-		return checkFormat(disk, path)
+		return upgradeFormat(disk, directory)
 	}
 	if index := slices.IndexFunc(names, func(name string) bool { return name != temporaryFormatFile && name != "lost+found" }); index >= 0 {
 		return fmt.Errorf("%w: %s is neither empty nor a data directory: it has %q and no file %s", core.ErrInvalid, directory, names[index], formatFile)
@@ -40,6 +41,36 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	if err := syncDirectory(disk, disk.PathDir(directory)); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
+	return writeFormat(disk, directory)
+}
+
+// upgradeFormat returns once formatVersion is durable. That precedes every other write, so the
+// previous release refuses the directory before it holds anything that the release would misread.
+func upgradeFormat(disk vfs.FS, directory string) error {
+	path := disk.PathJoin(directory, formatFile)
+	version, err := readFormat(disk, path)
+	switch {
+	case err != nil:
+		return err
+	case version == formatVersion:
+		// An earlier start may have been killed between renaming the file and syncing the directory.
+		return syncDirectory(disk, directory)
+	case version != previousFormatVersion:
+		return fmt.Errorf("%w: %s holds %q, but this version supports only %q and %q",
+			core.ErrInvalid, path, version, previousFormatVersion, formatVersion)
+	}
+	// A node of the previous release that still runs holds Pebble's lock, and must be able to restart.
+	lock, err := disk.Lock(disk.PathJoin(directory, "metadata", "LOCK"))
+	if err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("lock %s, which another process may be using, to upgrade its format: %w", directory, err)
+	}
+	return writeFormat(disk, directory)
+}
+
+func writeFormat(disk vfs.FS, directory string) error {
+	path, temporaryPath := disk.PathJoin(directory, formatFile), disk.PathJoin(directory, temporaryFormatFile)
 	file, err := disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -51,17 +82,14 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	return errors.Join(disk.Rename(temporaryPath, path), syncDirectory(disk, directory))
 }
 
-func checkFormat(disk vfs.FS, path string) error {
+func readFormat(disk vfs.FS, path string) (string, error) {
 	file, err := disk.Open(path)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer file.Close()
 	version, err := io.ReadAll(io.LimitReader(file, 100))
-	if err == nil && string(version) != formatVersion {
-		return fmt.Errorf("%w: %s holds %q, but this version supports only %q", core.ErrInvalid, path, version, formatVersion)
-	}
-	return err
+	return string(version), err
 }
 
 // createDirectory durably creates path and its missing parents, for the owner alone.

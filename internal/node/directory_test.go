@@ -1,8 +1,10 @@
 package node
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
@@ -11,5 +13,54 @@ func TestDirectoryOfAKilledFirstStartBecomesDurable(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	require.NoError(t, disk.MkdirAll("/data", 0o700))
 	require.NoError(t, prepareDirectory(disk, "/data"))
-	require.NoError(t, checkFormat(disk.CrashClone(vfs.CrashCloneCfg{}), "/data/"+formatFile))
+	requireDurableFormat(t, disk, formatVersion)
+}
+
+func requireDurableFormat(t *testing.T, disk *vfs.MemFS, expected string) {
+	t.Helper()
+	version, err := readFormat(disk.CrashClone(vfs.CrashCloneCfg{}), "/data/"+formatFile)
+	require.NoError(t, err)
+	require.Equal(t, expected, version)
+}
+
+// replaceFormat does not sync the directory.
+func replaceFormat(t *testing.T, disk vfs.FS, version string) {
+	file, err := disk.Create("/data/"+formatFile, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write([]byte(version))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+func createDiskWithFormat(t *testing.T, version string) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, createDirectory(disk, "/data/metadata"))
+	replaceFormat(t, disk, version)
+	require.NoError(t, syncDirectory(disk, "/data"))
+	return disk
+}
+
+func TestFormatIsNotUpgradedUnderARunningNode(t *testing.T) {
+	disk := createDiskWithFormat(t, previousFormatVersion)
+	lock, err := pebble.LockDirectory("/data/metadata", disk)
+	require.NoError(t, err)
+	require.ErrorContains(t, prepareDirectory(disk, "/data"), "another process")
+	requireDurableFormat(t, disk, previousFormatVersion)
+	require.NoError(t, lock.Close())
+	require.NoError(t, prepareDirectory(disk, "/data"))
+	requireDurableFormat(t, disk, formatVersion)
+}
+
+func TestFormatOfAKilledUpgradeBecomesDurable(t *testing.T) {
+	disk := createDiskWithFormat(t, previousFormatVersion)
+	replaceFormat(t, disk, formatVersion)
+	require.NoError(t, prepareDirectory(disk, "/data"))
+	requireDurableFormat(t, disk, formatVersion)
+}
+
+func TestUnknownFormatIsRefused(t *testing.T) {
+	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 3\n"} {
+		disk := createDiskWithFormat(t, version)
+		require.ErrorContains(t, prepareDirectory(disk, "/data"), "supports only")
+		requireDurableFormat(t, disk, version)
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
 const (
@@ -21,6 +19,9 @@ const (
 // Damaged blobs are marked as corrupt. Concurrent writes and deletions cause no false report.
 func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 	var report AuditReport
+	if err := s.WaitForAdoption(ctx); err != nil {
+		return report, err
+	}
 	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
 	err := s.visitBlobs(Key{}, func(key Key) error {
 		err := s.CheckPresence(key)
@@ -109,25 +110,22 @@ func (s *Store) isFileReferenced(directory, name string) (bool, error) {
 		segment, ok := parseSegmentName(name)
 		return ok && s.segments[segment] != segmentUsage{}, nil
 	}
-	key, ok := parseFileName(name)
-	if !ok || s.getFilePath(key) != s.joinPath(directory, name) {
+	key, ok := s.parseFileName(directory, name)
+	if !ok {
 		return false, nil
 	}
-	s.catalogLock.acquire() // a transaction moves the reference between the two tables
+	s.catalogLock.acquire() // keeps a seal from finishing between the two lookups
 	defer s.catalogLock.release()
-	for _, t := range []table{tableBlobs, tableUnlink} {
-		if exists, err := database.Get(s.config.DB, encodeRowKey(t, key), &codec.Empty{}); exists || err != nil {
-			return true, err
-		}
-	}
-	return false, nil
+	_, exists, err := s.getRecord(key)
+	return exists || s.changingBlobs.contains(key), err
 }
 
-// parseFileName is the inverse of Key.String.
-func parseFileName(name string) (Key, bool) {
+// parseFileName is the inverse of getFilePath.
+func (s *Store) parseFileName(directory, name string) (Key, bool) {
 	encoded, err := hex.DecodeString(strings.Replace(name, "-", "", 1))
 	if err != nil || len(encoded) != keySize {
 		return Key{}, false
 	}
-	return decodeKey(encoded), true
+	key := decodeKey(encoded)
+	return key, s.getFilePath(key) == s.joinPath(directory, name)
 }

@@ -85,25 +85,3 @@ func BenchmarkCheckPresence(b *testing.B) {
 	require.NoError(b, writeBlob(store, key, []byte{1}))
 	runClients(b, 1, func(int) error { return store.CheckPresence(key) })
 }
-
-// BenchmarkResidualCompaction times the removal of one blob from a full segment.
-func BenchmarkResidualCompaction(b *testing.B) {
-	for _, size := range []int{1 << 10, 16 << 10, 512 << 10} {
-		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {
-			store, data := openDiskStore(b), generateRandomBytes(size)
-			keys := make([]Key, int(store.config.SegmentSize)/(headerSize+size))
-			var group errgroup.Group
-			group.SetLimit(256)
-			for index := range keys {
-				keys[index] = generateKey()
-				group.Go(func() error { return writeBlob(store, keys[index], data) })
-			}
-			require.NoError(b, group.Wait())
-			for ; b.Loop(); keys = keys[1:] {
-				require.NoError(b, store.Delete(keys[:1]))
-				store.compactResidualGarbage(b.Context())
-				require.Zero(b, store.GetUsage().GarbageBytes)
-			}
-		})
-	}
-}

@@ -3,7 +3,6 @@ package blob
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,7 +22,10 @@ const (
 	tableCorrupt  table = "bc" // Key → record, for corrupt blobs
 	tableSegments table = "bs" // segment → segmentUsage
 	tableMembers  table = "bm" // segment, offset, Key → nothing, for the live records of each segment
-	tableUnlink   table = "bu" // Key → nothing, for files that recovery must remove
+	tableErasures table = "be" // segment, offset, Key → record, for the deleted records to erase
+	tableUnlink   table = "bu" // Key → nothing, in version 1 only
+
+	catalogVersion = 2
 
 	keySize = len(core.Fingerprint{}) + len(core.BlobID{})
 )
@@ -36,9 +38,9 @@ func encodeRowKey(t table, key Key) []byte {
 	return slices.Concat([]byte(t), key.Fingerprint[:], key.ID[:])
 }
 
-// encodeMemberKey orders the records of a segment by offset, so that compaction reads sequentially.
-func encodeMemberKey(key Key, row record) []byte {
-	return encodeRowKey(tableMembers.appendNumber(row.Segment).appendNumber(uint64(row.Offset)), key)
+// encodeOffsetKey orders the records of a segment by offset, so that they are accessed sequentially.
+func encodeOffsetKey(t table, key Key, row record) []byte {
+	return encodeRowKey(t.appendNumber(row.Segment).appendNumber(uint64(row.Offset)), key)
 }
 
 func decodeKey(encoded []byte) Key {
@@ -103,19 +105,29 @@ func (s *Store) scanRows(t table, start []byte, limit int, visit func(suffix, va
 	return err
 }
 
-func (s *Store) getRecord(key Key) (record, error) {
-	var row record
-	exists, err := database.Get(s.config.DB, encodeRowKey(tableBlobs, key), &row)
-	if err == nil && !exists {
-		err = fmt.Errorf("%w: blob %s is not in the catalog", core.ErrContentMissing, key)
-	}
-	return row, err
+func (s *Store) getRecord(key Key) (row record, exists bool, err error) {
+	exists, err = database.Get(s.config.DB, encodeRowKey(tableBlobs, key), &row)
+	return row, exists, err
 }
 
 func (s *Store) getState() catalogState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.state
+}
+
+// listSegments returns the segments whose usage satisfies isSelected, in ascending order.
+func (s *Store) listSegments(isSelected func(segmentUsage) bool) []uint64 {
+	var segments []uint64
+	s.mu.Lock()
+	for segment, usage := range s.segments {
+		if isSelected(usage) {
+			segments = append(segments, segment)
+		}
+	}
+	s.mu.Unlock()
+	slices.Sort(segments)
+	return segments
 }
 
 // syncCatalog makes all earlier transactions durable.

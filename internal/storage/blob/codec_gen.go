@@ -281,8 +281,8 @@ func (z *Key) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -291,6 +291,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.GarbageBytes)
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendInt64(o, z.FreeBytes)
+	o = msgp.AppendInt64(o, z.SlackBytes)
 	return
 }
 
@@ -367,6 +368,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SlackBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SlackBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -381,15 +390,15 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *catalogState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendUint64(o, z.TailSegment)
@@ -411,6 +420,9 @@ func (z *catalogState) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ScrubCursor", "ID")
 		return
 	}
+	o = msgp.AppendUint64(o, z.MinGeneration)
+	o = msgp.AppendUint64(o, z.MaxGeneration)
+	o = msgp.AppendBool(o, z.NeedsRescan)
 	return
 }
 
@@ -497,6 +509,30 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsRescan, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsRescan")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -511,7 +547,7 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *catalogState) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Totals.Msgsize() + 1 + z.ScrubCursor.Fingerprint.Msgsize() + z.ScrubCursor.ID.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Totals.Msgsize() + 1 + z.ScrubCursor.Fingerprint.Msgsize() + z.ScrubCursor.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -618,12 +654,15 @@ func (z *record) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z segmentUsage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *segmentUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.LiveBytes)
 	o = msgp.AppendInt64(o, z.GarbageBytes)
+	o = msgp.AppendInt64(o, z.QueuedBytes)
+	o = msgp.AppendInt64(o, z.SlackBytes)
+	o = msgp.AppendInt64(o, z.HoleBytes)
 	return
 }
 
@@ -652,6 +691,30 @@ func (z *segmentUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.QueuedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QueuedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SlackBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SlackBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HoleBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HoleBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -665,7 +728,7 @@ func (z *segmentUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z segmentUsage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+func (z *segmentUsage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

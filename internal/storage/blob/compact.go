@@ -4,21 +4,19 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
-// compactSegments merges the due segments with the most garbage into one, and returns how many it
-// removed. A failure at any step leaves every live record readable.
-func (s *Store) compactSegments(ctx context.Context, policy compactionPolicy) (removedCount int, err error) {
+// compactSegments merges the due segments with the most reclaimable space into one, and returns
+// how many it removed. A failure at any step leaves every live record readable.
+func (s *Store) compactSegments(ctx context.Context, isDue func(segmentUsage) bool) (removedCount int, err error) {
 	s.compactionLock.acquire()
 	defer s.compactionLock.release()
-	sources, err := s.planCompaction(policy)
+	sources, err := s.planCompaction(isDue)
 	if len(sources) == 0 {
 		return 0, err
 	}
@@ -30,13 +28,13 @@ func (s *Store) compactSegments(ctx context.Context, policy compactionPolicy) (r
 	if err != nil {
 		return 0, err
 	}
-	moveErr := s.moveRecords(ctx, sources, policy.limiter)
+	moveErr := s.moveRecords(ctx, sources)
 	removedCount, err = s.removeEmptySegments(sources)
 	return removedCount, errors.Join(moveErr, err)
 }
 
 // moveRecords copies the live records of sources to a new segment, and points the catalog at it.
-func (s *Store) moveRecords(ctx context.Context, sources []uint64, limiter *rate.Limiter) error {
+func (s *Store) moveRecords(ctx context.Context, sources []uint64) error {
 	var keys []Key
 	for _, source := range sources {
 		members, err := s.listKeys(tableMembers.appendNumber(source))
@@ -53,32 +51,35 @@ func (s *Store) moveRecords(ctx context.Context, sources []uint64, limiter *rate
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.config.BlockSize, NoSyncOnClose: true})
-	offsets, size, err := s.copyRecords(ctx, keys, file, limiter)
+	copies, size, err := s.copyRecords(ctx, keys, output, file)
 	if err := errors.Join(err, file.Close()); err != nil || size == 0 {
 		return errors.Join(err, s.removeFile(s.getSegmentPath(output)))
 	}
 	// Each copy is garbage until its row is moved, so the copy of a blob that is deleted meanwhile
 	// is accounted for, as is a crash between these transactions.
-	err = s.updateCatalog(func(t *transaction) error {
-		t.addToSegment(output, 0, size)
-		return nil
-	})
-	if err != nil {
+	if err := s.addGarbage(output, size); err != nil {
 		return err
 	}
-	return s.updateRecords(slices.Collect(maps.Keys(offsets)), func(t *transaction, key Key, current record) {
+	return updateEach(s, copies, func(t *transaction, copied segmentRecord) error {
+		current, exists, err := s.getRecord(copied.key)
+		if !exists || err != nil {
+			t.queueErasure(copied.key, copied.record)
+			return err
+		}
 		coverage.Mark("compaction moved a blob")
 		moved := current
-		moved.Segment, moved.Offset = output, offsets[key]
-		t.replaceRecord(key, &current, &moved)
-		t.addToSegment(output, 0, -(headerSize + current.Size))
+		moved.Segment, moved.Offset = output, copied.Offset
+		t.replaceRecord(copied.key, &current, &moved)
+		t.addToSegment(output, segmentUsage{GarbageBytes: -(headerSize + current.Size)})
+		return nil
 	})
 }
 
-// copyRecords writes the blobs that still exist to file and syncs it. It returns their new offsets.
-// An unreadable blob is marked as corrupt and copied as zeros, so that it cannot retain its segment.
-func (s *Store) copyRecords(ctx context.Context, keys []Key, file vfs.File, limiter *rate.Limiter) (offsets map[Key]int64, size int64, err error) {
-	offsets = make(map[Key]int64, len(keys))
+// copyRecords writes the blobs that still exist to file, which is that of segment, and syncs it.
+// An unreadable blob is marked as corrupt and copied as zeros, so that it cannot retain its source.
+func (s *Store) copyRecords(
+	ctx context.Context, keys []Key, segment uint64, file vfs.File,
+) (copies []segmentRecord, size int64, err error) {
 	output := bufio.NewWriterSize(file, s.config.BlockSize)
 	buffer := make([]byte, headerSize+s.config.BlockSize)
 	for _, key := range keys {
@@ -99,39 +100,45 @@ func (s *Store) copyRecords(ctx context.Context, keys []Key, file vfs.File, limi
 		case err != nil:
 			clear(encoded)
 		}
-		if err := limiter.WaitN(ctx, len(encoded)); err != nil {
+		if err := ctx.Err(); err != nil {
 			return nil, 0, err
 		}
 		if _, err := output.Write(encoded); err != nil {
 			return nil, 0, err
 		}
-		offsets[key] = size + headerSize
+		current.Segment, current.Offset = segment, size+headerSize
+		copies = append(copies, segmentRecord{key, current})
 		size += int64(len(encoded))
 	}
 	if err := output.Flush(); err != nil {
 		return nil, 0, err
 	}
-	return offsets, size, s.checkSync(file.Sync())
+	return copies, size, s.checkSync(file.Sync())
 }
 
 // removeEmptySegments removes those of the closed segments that have no live record.
 func (s *Store) removeEmptySegments(segments []uint64) (removedCount int, err error) {
-	var paths []string
-	err = s.updateCatalog(func(t *transaction) error {
-		for _, segment := range segments {
-			if usage := s.segments[segment]; usage.LiveBytes == 0 {
-				t.addToSegment(segment, 0, -usage.GarbageBytes)
-				paths = append(paths, s.getSegmentPath(segment))
-			}
+	isEmpty := func(usage segmentUsage) bool { return usage.LiveBytes == 0 }
+	segments = slices.DeleteFunc(s.listSegments(isEmpty), func(segment uint64) bool {
+		return !slices.Contains(segments, segment)
+	})
+	for _, segment := range segments {
+		if err := s.cancelErasures(segment); err != nil {
+			return 0, err
 		}
+	}
+	err = updateEach(s, segments, func(t *transaction, segment uint64) error {
+		t.setSegment(segment, segmentUsage{})
 		return nil
 	})
-	// Without this sync, a crash could restore rows that point into a removed segment.
-	if err := errors.Join(err, s.syncCatalog()); err != nil {
+	if err != nil || len(segments) == 0 {
 		return 0, err
 	}
-	for _, path := range paths {
-		err = errors.Join(err, s.removeFile(path))
+	if err := s.advanceGeneration(); err != nil {
+		return 0, err
 	}
-	return len(paths), err
+	for _, segment := range segments {
+		err = errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
+	}
+	return len(segments), err
 }

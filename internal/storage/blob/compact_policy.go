@@ -3,13 +3,11 @@ package blob
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -19,126 +17,109 @@ const (
 	compactionDelay      = time.Second
 	compactionRetryDelay = 10 * time.Second
 
-	// A segment is compacted at highGarbageRatio. While the store's garbage exceeds
-	// storeGarbageRatio of its content, a segment is compacted at lowGarbageRatio.
-	highGarbageRatio  = 0.5
-	lowGarbageRatio   = 0.06
-	storeGarbageRatio = 0.015
-
-	// Residual garbage, which is below these ratios, costs many copied bytes per freed byte. A pass
-	// over it starts every residualInterval, and takes residualTimePerSegment to copy SegmentSize
-	// bytes. They set the delete rate up to which P5 holds: see journal/residual-garbage.md.
-	residualInterval       = 30 * time.Second
-	residualTimePerSegment = 2 * time.Second
+	// While the store's slack exceeds maxStoreSlackRatio of its content, the segments with the most
+	// slack are compacted, down to minSegmentSlackRatio. With their headers, blobs of 1 KiB then
+	// occupy less than 1.1 times their size. See journal/erasure-in-place.md.
+	maxStoreSlackRatio   = 0.025
+	minSegmentSlackRatio = 0.02
 
 	// The output of a compaction is a fragment if it is below SegmentSize/fragmentDivisor.
 	fragmentDivisor = 16
 )
 
-func (u segmentUsage) getGarbageRatio() float64 {
-	return float64(u.GarbageBytes) / float64(u.GarbageBytes+u.LiveBytes)
+// getLiveRatio returns the share of the segment's allocated bytes that a compaction would copy.
+func (u segmentUsage) getLiveRatio() float64 {
+	return float64(u.LiveBytes) / float64(max(u.LiveBytes+u.GarbageBytes+u.SlackBytes, 1))
 }
 
-// compactionPolicy selects the sources of a compaction, and limits its rate in bytes per second.
-type compactionPolicy struct {
-	isDue   func(segment uint64, usage segmentUsage) bool
-	limiter *rate.Limiter
+// needsCompaction reports whether the segment has garbage that cannot be erased in place, or a copy
+// would write no more bytes than were deleted.
+func (u segmentUsage) needsCompaction() bool {
+	return u.GarbageBytes > u.QueuedBytes || u.GarbageBytes+u.SlackBytes+u.HoleBytes >= u.LiveBytes
+}
+
+func (u segmentUsage) hasExcessSlack() bool {
+	return float64(u.SlackBytes) > minSegmentSlackRatio*float64(u.LiveBytes)
 }
 
 func (s *Store) runCompactor(ctx context.Context) {
-	ticker := time.NewTicker(residualInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.compactionTrigger:
-			s.compactExcessGarbage(ctx, compactionDelay)
-		case <-ticker.C:
-			s.compactResidualGarbage(ctx)
+		}
+		for delay, isFinished := compactionDelay, false; !isFinished && core.Sleep(ctx, delay); {
+			start := time.Now()
+			removedCount, err := s.collectGarbage(ctx)
+			switch {
+			case err != nil && ctx.Err() == nil:
+				s.config.Logger.Warn("erasure or compaction of segments failed", "error", err)
+				delay = compactionRetryDelay
+			case removedCount > 0:
+				delay = time.Since(start) // leaves at least half of the disk's time to clients
+			default:
+				delay, isFinished = compactionDelay, s.getState().Totals.GarbageBytes == 0
+			}
 		}
 	}
 }
 
-// compactExcessGarbage waits for delay, then compacts until every segment is below the garbage threshold.
-func (s *Store) compactExcessGarbage(ctx context.Context, delay time.Duration) {
-	for core.Sleep(ctx, delay) {
-		start, threshold := time.Now(), highGarbageRatio
-		if totals := s.getState().Totals; float64(totals.GarbageBytes) > storeGarbageRatio*float64(totals.ContentBytes) {
-			threshold = lowGarbageRatio
-		}
-		removedCount, err := s.compactSegments(ctx, compactionPolicy{
-			isDue:   func(_ uint64, usage segmentUsage) bool { return usage.getGarbageRatio() >= threshold },
-			limiter: rate.NewLimiter(rate.Inf, 0),
-		})
-		delay = time.Since(start) // leaves at least half of the disk's time to clients
-		if err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("segment compaction failed", "error", err)
-			delay = compactionRetryDelay
-		} else if removedCount == 0 {
-			return
-		}
+// collectGarbage runs one round of compaction and erasure, and returns the number of removed segments.
+// A round copies at most one segment's worth of records, so a backlog of copying delays no erasure.
+func (s *Store) collectGarbage(ctx context.Context) (removedCount int, err error) {
+	removedCount, compactionErr := s.compactSegments(ctx, segmentUsage.needsCompaction)
+	erasureErr := s.eraseSegments(ctx, s.listSegments(func(usage segmentUsage) bool {
+		// Erasing a segment that awaits compaction is wasted work, unless a full disk prevents compaction.
+		return usage.QueuedBytes > 0 && (compactionErr != nil || !usage.needsCompaction())
+	}))
+	if err := errors.Join(compactionErr, erasureErr); err != nil || removedCount > 0 {
+		return removedCount, err
 	}
+	totals := s.getState().Totals
+	if float64(totals.SlackBytes) <= maxStoreSlackRatio*float64(totals.ContentBytes) {
+		return 0, nil
+	}
+	return s.compactSegments(ctx, segmentUsage.hasExcessSlack)
 }
 
-// compactResidualGarbage compacts the segments that have garbage now. Other segments wait for the
-// next pass, so later deletes cannot starve a segment with a low garbage ratio.
-func (s *Store) compactResidualGarbage(ctx context.Context) {
-	if s.getState().Totals.GarbageBytes == 0 {
-		return
-	}
-	s.mu.Lock()
-	snapshot := maps.Clone(s.segments)
-	s.mu.Unlock()
-	policy := compactionPolicy{
-		isDue:   func(segment uint64, _ segmentUsage) bool { return snapshot[segment].GarbageBytes > 0 },
-		limiter: rate.NewLimiter(rate.Limit(s.config.SegmentSize)*rate.Every(residualTimePerSegment), headerSize+s.config.BlockSize),
-	}
-	for ctx.Err() == nil {
-		removedCount, err := s.compactSegments(ctx, policy)
-		if err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("compaction of residual garbage failed", "error", err)
-		}
-		if removedCount == 0 {
-			return
-		}
-		s.compactExcessGarbage(ctx, 0) // A pass can take minutes, and a full disk must not wait for its end.
-	}
-}
-
-// planCompaction selects segments with garbage that are due under policy, whose live records fit
+// planCompaction selects segments that satisfy isDue, and whose live records fit
 // into one segment and into half of the free space. That includes the reserve, so compaction
 // proceeds on a disk that refuses new blobs. Fragments join any compaction that has an output, because
 // each occasional delete would otherwise leave one more file.
-func (s *Store) planCompaction(policy compactionPolicy) (sources []uint64, _ error) {
+func (s *Store) planCompaction(isDue func(segmentUsage) bool) (sources []uint64, _ error) {
 	availableBytes := int64(math.MaxInt64)
 	if disk, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
 		availableBytes = int64(disk.AvailBytes / 2)
 	}
+	var due, fragments []uint64
+	usages := map[uint64]segmentUsage{}
 	s.mu.Lock()
-	candidates, hasGarbage := map[uint64]segmentUsage{}, false
 	for segment, usage := range s.segments {
-		if usage.GarbageBytes > 0 && policy.isDue(segment, usage) {
-			candidates[segment], hasGarbage = usage, true
-		} else if segment%2 == compactedSegment && usage.GarbageBytes == 0 && usage.LiveBytes < s.config.SegmentSize/fragmentDivisor {
-			candidates[segment] = usage
+		if isDue(usage) {
+			due, usages[segment] = append(due, segment), usage
+		} else if segment%2 == compactedSegment && usage.LiveBytes < s.config.SegmentSize/fragmentDivisor {
+			fragments, usages[segment] = append(fragments, segment), usage
 		}
 	}
 	s.mu.Unlock()
 
 	var outputSize int64
-	for _, segment := range slices.SortedFunc(maps.Keys(candidates), func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(candidates[b].getGarbageRatio(), candidates[a].getGarbageRatio()), cmp.Compare(a, b))
-	}) {
-		if candidates[segment].GarbageBytes == 0 && outputSize == 0 {
-			break // only fragments remain
-		}
-		size := outputSize + candidates[segment].LiveBytes
-		if size <= availableBytes && (size <= s.config.SegmentSize || len(sources) == 0) {
-			sources, outputSize = append(sources, segment), size
+	addSources := func(segments []uint64) {
+		slices.SortFunc(segments, func(a, b uint64) int {
+			return cmp.Or(cmp.Compare(usages[a].getLiveRatio(), usages[b].getLiveRatio()), cmp.Compare(a, b))
+		})
+		for _, segment := range segments {
+			size := outputSize + usages[segment].LiveBytes
+			if size <= availableBytes && (size <= s.config.SegmentSize || len(sources) == 0) {
+				sources, outputSize = append(sources, segment), size
+			}
 		}
 	}
-	if len(sources) == 0 && hasGarbage {
+	if addSources(due); outputSize > 0 {
+		addSources(fragments)
+	}
+	if len(sources) == 0 && len(due) > 0 {
 		return nil, fmt.Errorf("%w: the live records of no segment fit into %d bytes", core.ErrNoSpace, availableBytes)
 	}
 	return sources, nil

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"log/slog"
 	"math/rand/v2"
@@ -8,7 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -30,25 +33,37 @@ type fixture struct {
 	*Store
 	t           *testing.T
 	memory      *vfs.MemFS
+	db          *pebble.DB
 	random      *rand.Rand
 	interceptor atomic.Pointer[func(errorfs.Op) error]
 	fatalCount  atomic.Int32
+	logBuffer   bytes.Buffer
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := openFixture(t, vfs.NewCrashableMem())
 		defer f.close()
+		require.NoError(t, f.WaitForAdoption(t.Context()))
 		test(t, f)
 	})
 }
 
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
+
 func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
-	f := &fixture{t: t, memory: memory, random: rand.New(rand.NewPCG(1, 1))}
+	f := &fixture{t: t, memory: memory, random: newRandom()}
+	f.open()
+	return f
+}
+
+func (f *fixture) open() {
+	t, memory := f.t, f.memory
 	db, err := database.Open(database.Config{
 		FS: memory, Directory: "/db", MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
+	f.db = db
 	f.Store, err = Open(Config{
 		FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if intercept := f.interceptor.Load(); intercept != nil && *intercept != nil {
@@ -56,12 +71,27 @@ func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
 			}
 			return nil
 		})),
-		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1), Logger: slog.New(slog.DiscardHandler),
+		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1),
+		Logger:    slog.New(slog.NewTextHandler(&f.logBuffer, nil)),
 		OnFatal:   func(error) { f.fatalCount.Add(1) },
 		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ReserveBytes: 1 << 20,
 	})
 	require.NoError(t, err)
-	return f
+}
+
+// restart reopens the store on memory.
+func (f *fixture) restart(memory *vfs.MemFS) {
+	f.close()
+	f.memory = memory
+	f.open()
+}
+
+// captureDisk returns what a power cut would leave.
+func (f *fixture) captureDisk() *vfs.MemFS { return f.memory.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (f *fixture) readLog() string {
+	synctest.Wait()
+	return f.logBuffer.String()
 }
 
 func (f *fixture) close() {
@@ -170,6 +200,37 @@ func (f *fixture) requireConsistent() (keys []Key) {
 	usage := f.GetUsage()
 	require.Equal(f.t, []int64{int64(len(infos)), int64(len(pending)), contentBytes}, []int64{usage.BlobCount, usage.PendingCount, usage.ContentBytes})
 	return keys
+}
+
+// requireErasure waits, then checks that the segments hold nothing but live records and zeros.
+func (f *fixture) requireErasure() {
+	f.t.Helper()
+	time.Sleep(3 * compactionDelay)
+	synctest.Wait()
+	require.Zero(f.t, f.GetUsage().GarbageBytes)
+	queued, err := f.listKeys(tableErasures)
+	require.NoError(f.t, err)
+	require.Empty(f.t, queued)
+	segments, err := f.listSegmentFiles()
+	require.NoError(f.t, err)
+	for _, segment := range segments {
+		data, err := f.readSegment(segment)
+		require.NoError(f.t, err)
+		members, err := f.listKeys(tableMembers.appendNumber(segment))
+		require.NoError(f.t, err)
+		for _, key := range members {
+			row, _, err := f.getRecord(key)
+			require.NoError(f.t, err)
+			clear(data[row.Offset-headerSize : row.Offset+row.Size])
+		}
+		require.Zero(f.t, countNonzeroBytes(data), "segment %d", segment)
+	}
+}
+
+// isOverwrite reports whether op starts at the header of a record.
+func (f *fixture) isOverwrite(op errorfs.Op) bool {
+	data, err := f.memory.UnsafeGetFileDataBuffer(op.Path)
+	return err == nil && op.Offset < int64(len(data)) && bytes.HasPrefix(data[op.Offset:], []byte(headerMagic))
 }
 
 func (f *fixture) sumFileSizes() (total int64) {

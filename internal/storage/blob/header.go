@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	headerVersion = 1
 	// encodingRaw stores the content bytes unchanged.
 	encodingRaw = 0
 
@@ -28,11 +29,16 @@ type header struct {
 
 func (h header) appendTo(buffer []byte) []byte {
 	start := len(buffer)
-	buffer = append(append(buffer, headerMagic...), formatVersion, encodingRaw)
+	buffer = append(append(buffer, headerMagic...), headerVersion, encodingRaw)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.size))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.epoch))
 	buffer = append(append(buffer, h.key.Fingerprint[:]...), h.key.ID[:]...)
 	return binary.BigEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+}
+
+// matchesData reports whether data starts with the content that h describes.
+func (h header) matchesData(data []byte) bool {
+	return h.size > 0 && h.size <= int64(len(data)) && sha256.Sum256(data[:h.size]) == h.key.Fingerprint
 }
 
 // decodeHeader returns core.ErrCorrupt unless encoded starts with an intact header.
@@ -50,9 +56,9 @@ func decodeHeader(encoded []byte) (header, error) {
 }
 
 func checkFormat(version, encoding uint8) error {
-	if version != formatVersion || encoding != encodingRaw {
+	if version != headerVersion || encoding != encodingRaw {
 		return fmt.Errorf("blob format version %d with encoding %d is not supported: expected version %d with encoding %d",
-			version, encoding, formatVersion, encodingRaw)
+			version, encoding, headerVersion, encodingRaw)
 	}
 	return nil
 }

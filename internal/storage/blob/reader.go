@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,8 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
-// Reader reads the blocks of one blob. Its open file pins the bytes against deletion and
-// compaction. It is safe for concurrent use.
+// Reader reads the blocks of one blob. It pins the bytes: its open file outlasts deletion and
+// compaction, and erasure waits for it. It is safe for concurrent use.
 type Reader struct {
 	store          *Store
 	key            Key
@@ -31,9 +30,11 @@ func (s *Store) OpenReader(key Key) (*Reader, error) {
 	if shared := s.shareReader(key, nil); shared != nil {
 		return shared, nil
 	}
+	s.openingBlobs.add(key)
+	defer s.openingBlobs.remove(key)
 	var file vfs.File
 	current, err := s.accessFile(key, func(path string, row record) (err error) {
-		if err = checkFormat(formatVersion, row.Encoding); err == nil {
+		if err = checkFormat(headerVersion, row.Encoding); err == nil {
 			file, err = s.fs.Open(path)
 		}
 		return err
@@ -62,6 +63,17 @@ func (s *Store) shareReader(key Key, opened *Reader) *Reader {
 	}
 	reader.referenceCount++
 	return reader
+}
+
+// isPinned reports whether a Reader may still read the deleted blob key. A false result is final.
+func (s *Store) isPinned(key Key) bool {
+	// OpenReader adds to readers before it removes from openingBlobs, so this order misses no Reader.
+	if s.openingBlobs.contains(key) {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.readers[key] != nil
 }
 
 // Close releases the pin.
@@ -111,7 +123,7 @@ func (r *Reader) ReadUnverifiedBlock(index int64, buffer []byte) ([]byte, error)
 
 // checkRead marks the blob as corrupt if err reports a truncated file or an unreadable sector.
 func (s *Store) checkRead(key Key, err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	if isDamage(err) {
 		// Callers must not mistake the result for io.EOF, so it holds only the text of err.
 		return s.markCorrupt(key, fmt.Errorf("%w: read blob %s: %s", core.ErrCorrupt, key, err.Error()))
 	}
@@ -122,7 +134,8 @@ func (s *Store) checkRead(key Key, err error) error {
 // It marks a blob whose file is missing or truncated as corrupt.
 func (s *Store) accessFile(key Key, access func(path string, row record) error) (record, error) {
 	for missingPath := ""; ; {
-		current, err := s.getRecord(key)
+		isRescanning := s.IsRescanning()
+		current, exists, err := s.findRecord(key)
 		if err != nil {
 			return current, err
 		}
@@ -131,6 +144,12 @@ func (s *Store) accessFile(key Key, access func(path string, row record) error) 
 			path = s.getFilePath(key)
 		} else {
 			path = s.getSegmentPath(current.Segment)
+		}
+		if isRescanning && (!exists || path == missingPath) {
+			return current, fmt.Errorf("%w: the rescan of the segments has not found blob %s yet", core.ErrUnavailable, key)
+		}
+		if !exists {
+			return current, fmt.Errorf("%w: blob %s is not in the catalog", core.ErrContentMissing, key)
 		}
 		if path == missingPath {
 			return current, s.markCorrupt(key, fmt.Errorf("%w: blob %s: %s: %w", core.ErrContentMissing, key, path, fs.ErrNotExist))

@@ -1,11 +1,11 @@
 package blob
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -16,23 +16,25 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
-// recoverState brings the catalog and the files into agreement. It may be interrupted at any point.
-func (s *Store) recoverState() error {
-	for _, step := range []func() error{s.loadCatalog, s.createDirectories, s.removeUnsealedFiles, s.recoverSegments} {
+// recoverState repairs the effects of a crash, and returns the segments that need a rescan. It may be
+// interrupted at any point.
+func (s *Store) recoverState() ([]uint64, error) {
+	for _, step := range []func() error{s.loadCatalog, s.createDirectories, s.removeUploads, s.migrateCatalog} {
 		if err := step(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return s.recoverSegments()
 }
 
+// loadCatalog leaves state.Version at zero if there is no catalog.
 func (s *Store) loadCatalog() error {
-	s.state = catalogState{Version: formatVersion, BlockSize: s.config.BlockSize}
+	s.state = catalogState{BlockSize: s.config.BlockSize}
 	if _, err := database.Get(s.config.DB, []byte(tableState), &s.state); err != nil {
 		return err
 	}
-	if err := checkFormat(s.state.Version, encodingRaw); err != nil {
-		return err
+	if s.state.Version > catalogVersion {
+		return fmt.Errorf("blob catalog version %d is not supported: expected 1 to %d", s.state.Version, catalogVersion)
 	}
 	if s.state.BlockSize != s.config.BlockSize {
 		return fmt.Errorf("BlockSize is %d, but the store was written with %d", s.config.BlockSize, s.state.BlockSize)
@@ -48,8 +50,27 @@ func (s *Store) loadCatalog() error {
 	})
 }
 
+// migrateCatalog converts version 1 in one transaction. That version removed the files in
+// tableUnlink at each start, but a row may be left from a seal that was later acknowledged.
+func (s *Store) migrateCatalog() error {
+	if s.state.Version != 1 {
+		return nil
+	}
+	return s.updateCatalog(func(t *transaction) error {
+		keys, err := s.listKeys(tableUnlink)
+		for _, key := range keys {
+			t.deleteRow(encodeRowKey(tableUnlink, key))
+		}
+		t.state.Version = catalogVersion
+		return err
+	})
+}
+
 func listDirectories() []string {
-	directories := []string{segmentDirectory, uploadDirectory}
+	return append([]string{segmentDirectory, uploadDirectory}, listFileDirectories()...)
+}
+
+func listFileDirectories() (directories []string) {
 	for index := range byte(fileDirectoryCount) {
 		directories = append(directories, formatFileDirectory(index))
 	}
@@ -78,8 +99,7 @@ func (s *Store) createDirectories() error {
 	return nil
 }
 
-// removeUnsealedFiles removes uploads, and the files of interrupted seals and deletions.
-func (s *Store) removeUnsealedFiles() error {
+func (s *Store) removeUploads() error {
 	names, err := s.fs.List(s.joinPath(uploadDirectory, ""))
 	if err != nil {
 		return err
@@ -89,11 +109,7 @@ func (s *Store) removeUnsealedFiles() error {
 			return err
 		}
 	}
-	keys, err := s.listKeys(tableUnlink)
-	if err != nil {
-		return err
-	}
-	return s.unlinkFiles(keys)
+	return nil
 }
 
 func parseSegmentName(name string) (segment uint64, ok bool) {
@@ -101,32 +117,50 @@ func parseSegmentName(name string) (segment uint64, ok bool) {
 	return segment, err == nil && len(name) == 16 && segment != 0
 }
 
-// recoverSegments replays the log from the catalog's tail, and removes the segments that the
-// catalog does not list even then.
-func (s *Store) recoverSegments() error {
+// listSegmentFiles returns the segments that have a file, in ascending order.
+func (s *Store) listSegmentFiles() ([]uint64, error) {
 	names, err := s.fs.List(s.joinPath(segmentDirectory, ""))
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
+	var segments []uint64
 	for _, name := range names {
-		segment, ok := parseSegmentName(name)
-		if !ok {
-			continue
+		if segment, ok := parseSegmentName(name); ok {
+			segments = append(segments, segment)
 		}
-		s.lastSegment.Store(max(s.lastSegment.Load(), segment))
+	}
+	slices.Sort(segments)
+	return segments, err
+}
+
+// recoverSegments replays the log from the catalog's tail, and returns the segments that need a rescan.
+func (s *Store) recoverSegments() ([]uint64, error) {
+	files, err := s.listSegmentFiles()
+	if err != nil {
+		return nil, err
+	}
+	if len(files) > 0 {
+		s.lastSegment.Store(max(s.lastSegment.Load(), slices.Max(files)))
+	}
+	if err := s.checkCatalog(files); err != nil {
+		return nil, err
+	}
+	for _, segment := range files {
 		if segment&1 == logSegment && segment >= s.state.TailSegment {
 			if err := s.replaySegment(segment); err != nil {
-				return fmt.Errorf("replay segment %s: %w", name, err)
+				return nil, fmt.Errorf("replay segment %016x: %w", segment, err)
 			}
 		}
-		if _, isListed := s.segments[segment]; !isListed {
+		// Under a matching catalog, an unlisted segment is the unfinished output or the source of a compaction.
+		if _, isListed := s.segments[segment]; !isListed && !s.state.NeedsRescan {
 			if err := s.removeFile(s.getSegmentPath(segment)); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	if !s.state.NeedsRescan {
+		return nil, nil
+	}
+	segments := slices.AppendSeq(files, maps.Keys(s.segments))
+	slices.Sort(segments)
+	return slices.Compact(segments), nil
 }
 
 // replaySegment catalogs the intact records after the tail. No segment is appended to after a
@@ -141,7 +175,8 @@ func (s *Store) replaySegment(segment uint64) error {
 		return err
 	}
 	tail, err := io.ReadAll(io.NewSectionReader(file, offset, math.MaxInt64-offset))
-	if err := errors.Join(err, file.Close()); err != nil {
+	// A killed process may have left records in the page cache, which a power cut would take from their rows.
+	if err := errors.Join(err, s.checkSync(file.SyncData()), file.Close()); err != nil {
 		return err
 	}
 	return s.updateCatalog(func(t *transaction) error {
@@ -152,11 +187,14 @@ func (s *Store) replaySegment(segment uint64) error {
 			}
 			end := headerSize + h.size
 			if err != nil || end > int64(len(tail)) {
+				t.addToSegment(segment, segmentUsage{GarbageBytes: countNonzeroBytes(tail)})
 				return nil
 			}
-			if sha256.Sum256(tail[headerSize:end]) == h.key.Fingerprint {
+			if h.matchesData(tail[headerSize:]) {
 				coverage.Mark("segment record replayed")
 				t.insertLogRecord(segment, offset, h)
+			} else {
+				t.addToSegment(segment, segmentUsage{GarbageBytes: end})
 			}
 			tail, offset = tail[end:], offset+end
 		}

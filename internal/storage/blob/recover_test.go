@@ -23,10 +23,12 @@ func (c crashImage) requireRecovery(t *testing.T) {
 	f := openFixture(t, c.memory)
 	defer f.close()
 	keys := f.requireConsistent()
+	require.NotContains(t, f.readLog(), "does not match", "a crash needs no rescan")
 	f.requireReadable(c.live...)
 	for _, key := range c.deleted {
 		require.False(t, slices.Contains(keys, key), "deleted blob %s is back", key)
 	}
+	f.requireErasure()
 	require.NoError(t, f.Delete(append(keys, f.addBlob(smallSize))))
 	time.Sleep(time.Minute)
 	require.Zero(t, f.sumFileSizes())
@@ -48,7 +50,7 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 					update()
 					images = append(images, crashImage{f.memory.CrashClone(cloneConfig), slices.Clone(live), slices.Clone(deleted)})
 				}
-				compactionCount := 0
+				compactionCount, erasureCount := 0, 0
 				f.setInterceptor(func(op errorfs.Op) (err error) {
 					if seed == 1 { // as when a Raft log write syncs the shared WAL
 						err = f.syncCatalog()
@@ -57,6 +59,8 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 						captureImage(func() {
 							if op.Kind == errorfs.OpFileWrite {
 								compactionCount++
+							} else if op.Kind == errorfs.OpFileWriteAt && f.isOverwrite(op) {
+								erasureCount++
 							}
 						})
 					}
@@ -80,6 +84,7 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 				f.requireConsistent() // orders the compactor's captures before the reads below
 				f.setInterceptor(nil)
 				require.Positive(t, compactionCount)
+				require.Positive(t, erasureCount)
 				for _, image := range images {
 					image.requireRecovery(t)
 				}
@@ -95,5 +100,24 @@ func TestReplaySkipsDamagedRecord(t *testing.T) {
 		recovered := openFixture(t, f.memory.CrashClone(vfs.CrashCloneCfg{}))
 		defer recovered.close()
 		require.ElementsMatch(t, keys[1:], recovered.requireConsistent())
+		recovered.requireErasure()
+	})
+}
+
+func TestReplayedRecordSurvivesPowerCut(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addBlob(smallSize)
+		f.setInterceptor(func(op errorfs.Op) error {
+			if isSync(op) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})
+		key, data := f.generateBlob(smallSize)
+		require.Error(t, writeBlob(f.Store, key, data))
+		f.restart(f.memory)
+		require.NoError(t, f.syncCatalog())
+		f.restart(f.captureDisk())
+		f.requireReadable(key)
 	})
 }

@@ -53,6 +53,10 @@ func (s *Store) saveScrubCursor(cursor Key) error {
 	})
 }
 
+func (s *Store) verifySmallBlob(key Key, row record) error {
+	return s.verifyBlob(key, make([]byte, row.Size), func(int) error { return nil })
+}
+
 // verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each. It
 // holds no pin during that call, so a paced pass does not retain the space of a deleted blob.
 func (s *Store) verifyBlob(key Key, buffer []byte, afterRead func(size int) error) error {

@@ -29,6 +29,12 @@ type segmentLog struct {
 	buffer        []byte
 }
 
+// segmentRecord is one copy of a small blob.
+type segmentRecord struct {
+	key Key
+	record
+}
+
 type putRequest struct {
 	header header
 	data   []byte
@@ -98,7 +104,7 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 	}
 	if _, err := log.file.WriteAt(log.buffer, log.offset); err != nil {
 		// A later, shorter batch would leave client data where recovery expects a header.
-		return errors.Join(err, s.abandonSegment())
+		return errors.Join(err, s.abandonSegment(size))
 	}
 	if err := s.checkSync(log.file.SyncData()); err != nil {
 		return err
@@ -152,14 +158,24 @@ func (s *Store) createSegment(kind uint64) (uint64, vfs.File, error) {
 	return segment, file, nil
 }
 
-// abandonSegment closes the active segment, and removes it if it has no record.
-func (s *Store) abandonSegment() error {
+// abandonSegment closes the active segment after a failed write of up to writtenBytes, and removes it
+// if it has no record.
+func (s *Store) abandonSegment(writtenBytes int64) error {
 	segment, isEmpty := s.log.segment, s.log.offset == 0
 	err := s.log.closeSegment()
 	if isEmpty {
-		err = errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
+		return errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
 	}
-	return err
+	defer core.Notify(s.compactionTrigger)
+	return errors.Join(err, s.addGarbage(segment, writtenBytes))
+}
+
+// addGarbage accounts for size bytes of segment that no row describes.
+func (s *Store) addGarbage(segment uint64, size int64) error {
+	return s.updateCatalog(func(t *transaction) error {
+		t.addToSegment(segment, segmentUsage{GarbageBytes: size})
+		return nil
+	})
 }
 
 func (l *segmentLog) closeSegment() error {

@@ -6,7 +6,9 @@
 //   - A blob is durable, and pending, when Put or Writer.Seal returns.
 //   - Bytes are synced before a catalog row names them, and are removed only after the removal of
 //     that row is synced.
-//   - After a crash, Open either catalogs or removes every file, without scanning the catalog.
+//   - The absence of a row is no reason to remove a blob, because the catalog may have been lost or
+//     rolled back. A blob without a row is adopted, and only Delete removes it.
+//   - The work of Open does not grow with the number of blobs. Adoption runs in the background.
 //   - After a failed fsync, the store acknowledges no further write.
 package blob
 
@@ -66,6 +68,15 @@ type Store struct {
 	lastSegment       atomic.Uint64
 	unsealedBytes     atomic.Int64
 	compactionTrigger chan struct{}
+	generation        uint64 // guarded by compactionLock
+
+	// These channels are closed once the catalog has all large blobs, and all small ones.
+	filesAdopted    chan struct{}
+	segmentsAdopted chan struct{}
+	// openingBlobs may have been looked up for a Reader that is not in readers yet.
+	openingBlobs keySet
+	// changingBlobs are being sealed or deleted, so their files may exist without a row.
+	changingBlobs keySet
 
 	// These locks are held across I/O. Their order is compactionLock, log.lock, catalogLock.
 	compactionLock ioLock
@@ -99,6 +110,8 @@ func Open(config Config) (*Store, error) {
 		fs:                config.FS,
 		log:               segmentLog{lock: make(ioLock, 1)},
 		compactionTrigger: make(chan struct{}, 1),
+		filesAdopted:      make(chan struct{}),
+		segmentsAdopted:   make(chan struct{}),
 		compactionLock:    make(ioLock, 1),
 		bulkSlots:         make(ioLock, bulkQueueDepth),
 		catalogLock:       make(ioLock, 1),
@@ -106,13 +119,20 @@ func Open(config Config) (*Store, error) {
 		readers:           map[Key]*Reader{},
 		uploads:           map[string]struct{}{},
 	}
-	if err := s.recoverState(); err != nil {
+	segments, err := s.recoverState()
+	if err != nil {
 		return nil, fmt.Errorf("open blob store %s: %w", config.Directory, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	core.Notify(s.compactionTrigger)
-	s.background.Go(func() { s.runCompactor(ctx) })
+	s.background.Go(func() { s.adoptFiles(ctx) })
+	s.background.Go(func() {
+		// Erasure and compaction trust the catalog, so they must not start earlier.
+		if s.adoptSegments(ctx, segments) {
+			s.runCompactor(ctx)
+		}
+	})
 	s.background.Go(func() { s.runScrubber(ctx) })
 	return s, nil
 }
@@ -154,14 +174,18 @@ func (s *Store) Confirm(keys []Key) error {
 	})
 }
 
-// Delete durably removes the blobs that exist. Open Readers keep their bytes.
+// Delete durably removes the blobs that exist. The bytes of small blobs count as
+// Usage.GarbageBytes until they are erased in the background. Open Readers keep their bytes.
 func (s *Store) Delete(keys []Key) error {
+	s.changingBlobs.add(keys...)
+	defer s.changingBlobs.remove(keys...)
 	var files []Key
 	err := s.updateRecords(keys, func(t *transaction, key Key, current record) {
 		t.replaceRecord(key, &current, nil)
 		if current.Segment == 0 {
-			t.setRow(encodeRowKey(tableUnlink, key), nil)
 			files = append(files, key)
+		} else if !current.Corrupt { // after a rescan, a corrupt row may point at the bytes of another blob
+			t.queueErasure(key, current)
 		}
 	})
 	if err != nil {
@@ -176,13 +200,20 @@ func (s *Store) Delete(keys []Key) error {
 }
 
 // CheckPresence returns nil if the blob is in the catalog, is not known to be corrupt and has a file
-// of sufficient length. It returns core.ErrContentMissing or core.ErrCorrupt if that is not so.
+// of sufficient length. It returns core.ErrContentMissing or core.ErrCorrupt if that is not so, and
+// core.ErrUnavailable for a blob that a rescan may still find.
 func (s *Store) CheckPresence(key Key) error {
+	isRescanning := s.IsRescanning()
 	current, err := s.accessFile(key, s.checkFileSize)
-	if err == nil && current.Corrupt {
+	switch {
+	case err != nil:
+		return err
+	case current.Corrupt:
 		return fmt.Errorf("%w: blob %s failed verification", core.ErrCorrupt, key)
+	case isRescanning && current.Segment != 0: // the row may point at an erased record
+		return s.verifySmallBlob(key, current)
 	}
-	return err
+	return nil
 }
 
 // IsLost reports whether err means that a blob is definitely absent or damaged.

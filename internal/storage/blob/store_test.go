@@ -2,7 +2,6 @@ package blob
 
 import (
 	"crypto/sha256"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -119,75 +118,6 @@ func TestCompactionMeetsSpaceGoal(t *testing.T) {
 	}
 }
 
-const (
-	fullRecordSize    = headerSize + testBlockSize
-	recordsPerSegment = testSegmentSize/fullRecordSize + 1
-)
-
-// addSegments fills count segments, and returns a blob of markerSize bytes from each.
-func (f *fixture) addSegments(count, markerSize int) (markers []Key) {
-	for range count {
-		markers = append(markers, f.addBlob(markerSize))
-		f.addBlobs(recordsPerSegment, testBlockSize)
-	}
-	return markers
-}
-
-func TestGarbageBelowThresholdsIsCompactedAtLimitedRate(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		// docs/blob-store.md states this bound. Reclamation takes the other 3 of P5's 10 minutes.
-		const deleteCount, timeout = 150, 7 * time.Minute
-		require.NoError(t, f.Delete(f.addSegments(deleteCount, 1)))
-		halfway := residualInterval + deleteCount/2*residualTimePerSegment
-		time.Sleep(halfway)
-		require.InDelta(t, deleteCount/2, f.GetUsage().GarbageBytes/(headerSize+1), 3)
-		time.Sleep(timeout - halfway)
-		require.EqualValues(t, deleteCount*recordsPerSegment*fullRecordSize, f.sumFileSizes())
-		require.Len(t, f.requireConsistent(), deleteCount*recordsPerSegment)
-	})
-}
-
-func TestLaterDeletesDoNotStarveResidualGarbage(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		markers := append(f.addSegments(1, 1), f.addSegments(100, 100)...)
-		path, _ := f.locateBlob(markers[0])
-		for _, key := range markers {
-			require.NoError(t, f.Delete([]Key{key}))
-			time.Sleep(residualTimePerSegment / 2)
-		}
-		_, err := f.memory.Stat(path)
-		require.ErrorIs(t, err, fs.ErrNotExist)
-		require.NotZero(t, f.GetUsage().GarbageBytes, "the delete rate exceeds the compaction rate")
-	})
-}
-
-func TestExcessGarbagePreemptsResidualPass(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		markers, keys := f.addSegments(20, 1), f.addBlobs(recordsPerSegment, testBlockSize)
-		require.NoError(t, f.Delete(markers))
-		time.Sleep(residualInterval + residualTimePerSegment)
-		require.NoError(t, f.Delete(keys))
-		time.Sleep(2 * residualTimePerSegment)
-		require.NotZero(t, f.GetUsage().GarbageBytes, "the pass is still running")
-		require.Less(t, f.GetUsage().GarbageBytes, int64(fullRecordSize))
-	})
-}
-
-func TestResidualCompactionOnFullDisk(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.Delete(f.addSegments(2, 1)))
-		initialSize := f.sumFileSizes()
-		f.setAvailableBytes(testSegmentSize)
-		time.Sleep(3 * residualInterval / 2)
-		require.Equal(t, initialSize, f.sumFileSizes(), "a copy may use only half of the free space")
-		f.setAvailableBytes(3 * testSegmentSize)
-		time.Sleep(residualInterval)
-		require.Zero(t, f.GetUsage().FreeBytes)
-		require.Zero(t, f.GetUsage().GarbageBytes, "compaction uses the reserve")
-		require.Len(t, f.requireConsistent(), 2*recordsPerSegment)
-	})
-}
-
 func TestOccasionalDeletesDoNotFragmentSegments(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const roundCount = 100
@@ -267,7 +197,7 @@ func TestOpenRefusesOtherFormats(t *testing.T) {
 			return nil
 		}))
 		_, err = Open(f.config)
-		require.ErrorContains(t, err, "version 2")
+		require.ErrorContains(t, err, "version 3")
 	})
 }
 

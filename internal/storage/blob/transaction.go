@@ -1,12 +1,10 @@
 package blob
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
@@ -49,16 +47,12 @@ func (s *Store) updateCatalog(update func(*transaction) error) error {
 	return nil
 }
 
-// updateRecords calls update for each of keys that is in the catalog, in several transactions.
-func (s *Store) updateRecords(keys []Key, update func(t *transaction, key Key, current record)) error {
-	// A transaction does not read its own writes, so a repeated key would be counted twice.
-	keys = slices.Compact(slices.SortedFunc(slices.Values(keys), Key.Compare))
-	for chunk := range slices.Chunk(keys, maxTransactionKeys) {
+// updateEach calls update for each of items, in several transactions.
+func updateEach[Item any](s *Store, items []Item, update func(*transaction, Item) error) error {
+	for chunk := range slices.Chunk(items, maxTransactionKeys) {
 		err := s.updateCatalog(func(t *transaction) error {
-			for _, key := range chunk {
-				if current, err := s.getRecord(key); err == nil {
-					update(t, key, current)
-				} else if !errors.Is(err, core.ErrContentMissing) {
+			for _, item := range chunk {
+				if err := update(t, item); err != nil {
 					return err
 				}
 			}
@@ -69,6 +63,19 @@ func (s *Store) updateRecords(keys []Key, update func(t *transaction, key Key, c
 		}
 	}
 	return nil
+}
+
+// updateRecords calls update for each of keys that is in the catalog, in several transactions.
+func (s *Store) updateRecords(keys []Key, update func(t *transaction, key Key, current record)) error {
+	// A transaction does not read its own writes, so a repeated key would be counted twice.
+	keys = slices.Compact(slices.SortedFunc(slices.Values(keys), Key.Compare))
+	return updateEach(s, keys, func(t *transaction, key Key) error {
+		current, exists, err := s.getRecord(key)
+		if exists && err == nil {
+			update(t, key, current)
+		}
+		return err
+	})
 }
 
 // Set and Delete fail only on an indexed batch.
@@ -102,16 +109,17 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	if before.Corrupt || after.Corrupt {
 		t.updateRow(encodeRowKey(tableCorrupt, key), value, after.Corrupt)
 	}
-	if before.Segment == after.Segment {
+	if before.Segment == after.Segment && before.Offset == after.Offset {
 		return
 	}
 	if before.Segment != 0 {
-		t.deleteRow(encodeMemberKey(key, before))
-		t.addToSegment(before.Segment, -(headerSize + before.Size), headerSize+before.Size)
+		t.deleteRow(encodeOffsetKey(tableMembers, key, before))
+		size := headerSize + before.Size
+		t.addToSegment(before.Segment, segmentUsage{LiveBytes: -size, GarbageBytes: size})
 	}
 	if after.Segment != 0 {
-		t.setRow(encodeMemberKey(key, after), nil)
-		t.addToSegment(after.Segment, headerSize+after.Size, 0)
+		t.setRow(encodeOffsetKey(tableMembers, key, after), nil)
+		t.addToSegment(after.Segment, segmentUsage{LiveBytes: headerSize + after.Size})
 	}
 }
 
@@ -127,11 +135,26 @@ func (t *transaction) addToTotals(row record, sign int64) {
 	}
 }
 
-func (t *transaction) addToSegment(segment uint64, liveBytes, garbageBytes int64) {
-	usage, ok := t.segments[segment]
-	if !ok {
-		usage = t.store.segments[segment]
+func (t *transaction) getSegment(segment uint64) segmentUsage {
+	if usage, isChanged := t.segments[segment]; isChanged {
+		return usage
 	}
-	t.segments[segment] = segmentUsage{LiveBytes: usage.LiveBytes + liveBytes, GarbageBytes: usage.GarbageBytes + garbageBytes}
-	t.state.Totals.GarbageBytes += garbageBytes
+	return t.store.segments[segment]
+}
+
+func (t *transaction) setSegment(segment uint64, usage segmentUsage) {
+	previous := t.getSegment(segment)
+	t.state.Totals.GarbageBytes += usage.GarbageBytes - previous.GarbageBytes
+	t.state.Totals.SlackBytes += usage.SlackBytes - previous.SlackBytes
+	t.segments[segment] = usage
+}
+
+func (t *transaction) addToSegment(segment uint64, delta segmentUsage) {
+	usage := t.getSegment(segment)
+	usage.LiveBytes += delta.LiveBytes
+	usage.GarbageBytes += delta.GarbageBytes
+	usage.QueuedBytes += delta.QueuedBytes
+	usage.SlackBytes += delta.SlackBytes
+	usage.HoleBytes += delta.HoleBytes
+	t.setSegment(segment, usage)
 }

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -24,11 +25,15 @@ func (k Key) Compare(other Key) int {
 
 func (k Key) String() string { return k.Fingerprint.String() + "-" + k.ID.String() }
 
+// UnknownEpoch is the epoch of an adopted blob: one that was found on the disk without a catalog row.
+// No clock reaches it, so the blob stays pending until its owner has fenced all earlier commands.
+const UnknownEpoch core.Epoch = math.MaxUint64
+
 // Info describes a sealed blob.
 type Info struct {
 	Key  Key
 	Size int64
-	// Epoch is the node's epoch when the blob was sealed.
+	// Epoch is the node's epoch when the blob was sealed, or UnknownEpoch.
 	Epoch   core.Epoch
 	Pending bool
 	Corrupt bool
@@ -43,11 +48,13 @@ type Usage struct {
 	CorruptCount int64
 	// UploadCount is the number of open Writers.
 	UploadCount int64
-	// GarbageBytes is the size of the deleted records that segments still hold.
+	// GarbageBytes is the size of the deleted records that are not erased yet.
 	GarbageBytes  int64
 	CapacityBytes int64
 	// FreeBytes excludes the reserve.
 	FreeBytes int64
+	// SlackBytes is the space that erased records still occupy, as zeros in partly used disk blocks.
+	SlackBytes int64
 }
 
 // AuditReport counts the differences between the catalog and the files.
@@ -72,10 +79,16 @@ type record struct {
 	Encoding uint8
 }
 
-// segmentUsage is the catalog row of a segment. Both sizes include record headers.
+// segmentUsage is the catalog row of a segment. All sizes include record headers.
 type segmentUsage struct {
-	LiveBytes    int64
+	LiveBytes int64
+	// GarbageBytes are neither live nor erased.
 	GarbageBytes int64
+	// QueuedBytes is the part of GarbageBytes that tableErasures locates. Only a compaction removes the rest.
+	QueuedBytes int64
+	// SlackBytes are erased and still allocated. HoleBytes are erased and deallocated.
+	SlackBytes int64
+	HoleBytes  int64
 }
 
 // catalogState is the row that every catalog transaction rewrites.
@@ -89,4 +102,9 @@ type catalogState struct {
 	Totals Usage
 	// ScrubCursor is the key after which the scrubber resumes.
 	ScrubCursor Key
+	// The catalog describes segments whose generation is in this inclusive range.
+	MinGeneration uint64
+	MaxGeneration uint64
+	// NeedsRescan is set from the discovery that the catalog and the segments differ until they agree.
+	NeedsRescan bool
 }

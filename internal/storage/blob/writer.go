@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -138,11 +136,11 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 	if size != w.size || size == 0 {
 		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.size, size)
 	}
-	s, path, unlinkRow := w.store, w.store.getFilePath(key), encodeRowKey(tableUnlink, key)
-	// The unlink row is durable before the link exists, so a crash cannot orphan the file.
-	var group errgroup.Group
-	group.Go(func() error { return s.checkSync(s.config.DB.Set(unlinkRow, nil, pebble.Sync)) })
-	err := errors.Join(w.finishFile(key.Fingerprint), group.Wait())
+	s, path := w.store, w.store.getFilePath(key)
+	s.changingBlobs.add(key)
+	defer s.changingBlobs.remove(key)
+	// The bytes are durable before the link exists, so adoption need not verify a file that it finds.
+	err := w.finishFile(key.Fingerprint)
 	if err == nil {
 		err = s.fs.Link(w.getPath(), path)
 	}
@@ -154,7 +152,6 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 	}
 	epoch := s.config.Epochs.Now()
 	err = s.updateCatalog(func(t *transaction) error {
-		t.deleteRow(unlinkRow)
 		t.replaceRecord(key, nil, &record{Size: size, Epoch: epoch, Pending: true})
 		return nil
 	})
@@ -207,11 +204,8 @@ func (w *Writer) removeUpload() error {
 	return err
 }
 
-// unlinkFiles removes the files of keys, and then their rows in tableUnlink.
+// unlinkFiles durably removes the files of keys.
 func (s *Store) unlinkFiles(keys []Key) error {
-	if len(keys) == 0 {
-		return nil
-	}
 	directories := map[string]struct{}{}
 	for _, key := range keys {
 		path := s.getFilePath(key)
@@ -220,16 +214,11 @@ func (s *Store) unlinkFiles(keys []Key) error {
 		}
 		directories[s.fs.PathDir(path)] = struct{}{}
 	}
-	// Without this sync, a crash could restore a file and keep the removal of its row.
+	// Without this sync, a crash could restore a file, and the deleted blob would be adopted.
 	for directory := range directories {
 		if err := s.syncDirectory(directory); err != nil {
 			return err
 		}
 	}
-	return s.updateCatalog(func(t *transaction) error {
-		for _, key := range keys {
-			t.deleteRow(encodeRowKey(tableUnlink, key))
-		}
-		return nil
-	})
+	return nil
 }

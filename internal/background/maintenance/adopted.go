@@ -1,0 +1,85 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// maxConcurrentAdoptions bounds the adopted blobs that are looked up or copied at a time.
+const maxConcurrentAdoptions = 16
+
+// resolveAdoptedBlobs resolves the blobs that the store found on its disk without a catalog row. Their
+// epochs are lost, so the caller must have fenced the commands for all blobs sealed before this start.
+func (s *Service) resolveAdoptedBlobs(ctx context.Context) error {
+	if err := s.config.Blobs.WaitForAdoption(ctx); err != nil {
+		return err
+	}
+	var lastErr error
+	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
+		infos = slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Epoch != blob.UnknownEpoch })
+		if err := s.resolveAdoptedBatch(ctx, infos); err != nil {
+			lastErr = err
+		}
+		return ctx.Err()
+	})
+	return errors.Join(listErr, lastErr)
+}
+
+func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentAdoptions)
+	for position, info := range infos {
+		group.Go(func() error {
+			entry, err := s.index.Lookup(ctx, info.Key.Fingerprint)
+			if err != nil && !errors.Is(err, core.ErrContentMissing) {
+				return err
+			}
+			isInherited := slices.ContainsFunc(entry.Replicas, func(location core.Location) bool {
+				return location.Blob == info.Key.ID && location.Node != s.self
+			})
+			if isInherited {
+				return s.replaceInheritedBlob(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
+			}
+			infos[position].Epoch = s.getEpochBefore(pendingEpochCount + 1)
+			return nil
+		})
+	}
+	err := group.Wait()
+	infos = slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Epoch == blob.UnknownEpoch })
+	return errors.Join(err, s.resolveBlobs(ctx, infos))
+}
+
+// replaceInheritedBlob handles a local blob that stored lists under another node: the ID that this
+// directory had before it lost its metadata. No reader looks for the blob here, but it may be the last
+// copy. It is therefore the source of new replicas, and is removed once two hosts confirm theirs (rule 9).
+func (s *Service) replaceInheritedBlob(ctx context.Context, key blob.Key, stored core.Content) error {
+	for range index.MinReplicaCount + 1 {
+		present := repair.FindPresent(ctx, s.config.Content, s.config.Members, stored, len(stored.Replicas))
+		if len(present) >= index.MinReplicaCount {
+			if s.config.IsReclaimSuspended() {
+				return errSuspended
+			}
+			return s.config.Blobs.Delete([]blob.Key{key})
+		}
+		source := stored
+		source.Replicas = append([]core.Location{{Node: s.self, Blob: key.ID}}, present...)
+		added, epoch, err := s.config.Content.ReplicateInBackground(ctx, source, present)
+		if err != nil {
+			return err
+		}
+		replicas := append(slices.Clone(stored.Replicas), added)
+		if err := s.index.SetReplicas(ctx, stored, replicas, epoch); err != nil {
+			return err
+		}
+		stored.Replicas = replicas
+	}
+	return errUnresolved
+}

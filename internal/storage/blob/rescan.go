@@ -1,0 +1,130 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+)
+
+// IsRescanning reports whether the catalog is being rebuilt from the segments, because one of the two
+// was lost or rolled back. The store serves requests meanwhile.
+func (s *Store) IsRescanning() bool {
+	return !isClosed(s.segmentsAdopted) && s.getState().NeedsRescan
+}
+
+// adoptSegments rescans segments, which are all closed. It returns false if ctx ends first, and the
+// next start then repeats the rescan.
+func (s *Store) adoptSegments(ctx context.Context, segments []uint64) bool {
+	for _, segment := range segments {
+		if !s.retryAdoption(ctx, func() error { return s.rescanSegment(segment) }) {
+			return false
+		}
+	}
+	if s.IsRescanning() && !s.retryAdoption(ctx, s.finishRescan) {
+		return false
+	}
+	close(s.segmentsAdopted)
+	return true
+}
+
+func (s *Store) finishRescan() error {
+	return s.updateCatalog(func(t *transaction) error {
+		totals := t.state.Totals
+		s.config.Logger.Info("rescanned the segments", "blob_count", totals.BlobCount, "corrupt_count", totals.CorruptCount)
+		t.state.NeedsRescan = false
+		return nil
+	})
+}
+
+// rescanSegment gives each intact record of segment a row, and marks its other rows as corrupt.
+func (s *Store) rescanSegment(segment uint64) error {
+	data, err := s.readSegment(segment)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	found, garbageBytes := findRecords(segment, data)
+	keys, err := s.listKeys(tableMembers.appendNumber(segment))
+	if err != nil {
+		return err
+	}
+	keys = slices.AppendSeq(keys, maps.Keys(found))
+	slices.SortFunc(keys, Key.Compare)
+	err = updateEach(s, slices.Compact(keys), func(t *transaction, key Key) error {
+		current, exists, err := s.getRecord(key)
+		next, isFound := found[key]
+		switch {
+		case isFound && exists: // a compaction that the catalog has lost may have moved the record here
+			next.Epoch, next.Pending = current.Epoch, current.Pending
+			t.replaceRecord(key, &current, &next)
+		case isFound:
+			t.replaceRecord(key, nil, &next)
+		case exists:
+			next = current
+			next.Corrupt = true
+			t.replaceRecord(key, &current, &next)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(found) == 0 {
+		garbageBytes = max(garbageBytes, 1) // gives an empty file a row, so that compaction removes it
+	}
+	// A queued erasure may point at a record that has just been adopted.
+	return errors.Join(s.cancelErasures(segment), s.addGarbage(segment, garbageBytes))
+}
+
+// readSegment returns the bytes of segment, with zeros for the disk blocks that are unreadable.
+func (s *Store) readSegment(segment uint64) ([]byte, error) {
+	file, err := s.fs.Open(s.getSegmentPath(segment))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	for offset := 0; offset < len(data); offset += diskBlockSize {
+		block := data[offset:min(offset+diskBlockSize, len(data))]
+		if _, err := file.ReadAt(block, int64(offset)); err != nil && !isDamage(err) {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// findRecords returns rows for the intact records in data, which is all of segment, and the number of
+// other bytes that are not erased.
+//
+// After a hole or damage it searches for the next header, which may be part of a client's file. Such a
+// record is harmless: its hash is verified, its epoch is ignored, and no entry lists it.
+func findRecords(segment uint64, data []byte) (found map[Key]record, garbageBytes int64) {
+	found = map[Key]record{}
+	for offset := int64(0); offset < int64(len(data)); {
+		rest := data[offset:]
+		h, isIntact := decodeIntactRecord(rest)
+		if _, isRepeated := found[h.key]; isIntact && !isRepeated {
+			offset += headerSize
+			found[h.key] = record{Size: h.size, Epoch: UnknownEpoch, Pending: true, Segment: segment, Offset: offset}
+			offset += h.size
+			continue
+		}
+		skipped, _, _ := bytes.Cut(rest[1:], []byte(headerMagic))
+		garbageBytes += countNonzeroBytes(rest[:1+len(skipped)])
+		offset += int64(1 + len(skipped))
+	}
+	return found, garbageBytes
+}
+
+func decodeIntactRecord(data []byte) (header, bool) {
+	h, err := decodeHeader(data)
+	return h, err == nil && h.matchesData(data[headerSize:])
+}
+
+func countNonzeroBytes(data []byte) int64 { return int64(len(data) - bytes.Count(data, []byte{0})) }
