@@ -121,6 +121,10 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 			if index := slices.Index(nodes, node); index >= 0 {
 				result, err := sessions[index].sealBlob(ctx, u.fingerprint, u.size)
 				originals <- outcome[sealedBlob]{result: result, err: err}
+				if role := s.placement.getMember(node).Role; err == nil && role != core.Active && role != core.Draining {
+					// The index would refuse this blob. It still serves as the source of its replacement.
+					err = fmt.Errorf("%w: node %s was removed during the upload", core.ErrUnavailable, node)
+				}
 				return result, err
 			}
 			if <-sourceReady; sourceErr != nil {
