@@ -1,17 +1,48 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
-// Authenticate returns the token of a request with Bearer or Basic credentials. The Basic user and
-// password are the token's ID and secret.
+// Connection is a client's connection, which the server protects once it has carried a valid token.
+type Connection interface {
+	MarkAuthenticated()
+}
+
+type connectionKey struct{}
+
+// WithConnection returns the context of the requests that arrive on connection.
+func WithConnection(ctx context.Context, connection Connection) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// Admit waits until the request in ctx may use the share of token, which the caller has verified. A
+// front end calls it once, before it does any work. The error is usually core.ErrOverloaded.
+func Admit(ctx context.Context, token *auth.Token) error {
+	if connection, ok := ctx.Value(connectionKey{}).(Connection); ok {
+		connection.MarkAuthenticated()
+	}
+	return admission.Admit(ctx, token.ID)
+}
+
+// Authenticate returns the token of a request with Bearer or Basic credentials, and calls Admit. The
+// Basic user and password are the token's ID and secret.
 func Authenticate(r *http.Request, tokens auth.TokenSource) (*auth.Token, error) {
+	token, err := verifyCredentials(r, tokens)
+	if err != nil {
+		return nil, err
+	}
+	return token, Admit(r.Context(), token)
+}
+
+func verifyCredentials(r *http.Request, tokens auth.TokenSource) (*auth.Token, error) {
 	scheme, credentials, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") {
 		id, secret := auth.SplitBearer(strings.TrimSpace(credentials))

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"os"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
 	// BodyStallTimeout bounds the wait for a client to send or accept the next byte of a body.
 	BodyStallTimeout = time.Minute
-	// BufferedBodyTimeout bounds the time to receive a body that occupies the BodyBudget.
+	// BufferedBodyTimeout bounds the time to receive a body that is held in memory.
 	BufferedBodyTimeout = 2 * time.Minute
 )
 
@@ -23,7 +25,7 @@ func WrapBody(w http.ResponseWriter, r *http.Request) io.Reader {
 	return wrapBody(w, r, time.Time{})
 }
 
-// WrapBufferedBody is WrapBody for Reservation.ReadBody: reads also fail BufferedBodyTimeout from now.
+// WrapBufferedBody is WrapBody for ReadBody: reads also fail BufferedBodyTimeout from now.
 func WrapBufferedBody(w http.ResponseWriter, r *http.Request) io.Reader {
 	return wrapBody(w, r, time.Now().Add(BufferedBodyTimeout))
 }
@@ -60,10 +62,14 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		// Time that the server spends between reads does not count against the client.
 		_ = b.controller.SetReadDeadline(time.Time{})
 		b.err = err
+	case errors.Is(err, core.ErrOverloaded): // The request was preempted.
+		b.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded) && deadline.Equal(b.totalDeadline):
-		b.err = fmt.Errorf("%w: only %d bytes arrived within the timeout of %s", ErrIncompleteBody, b.byteCount, BufferedBodyTimeout)
+		b.err = fmt.Errorf("%w: only %d bytes arrived within the timeout of %s: %w",
+			ErrIncompleteBody, b.byteCount, BufferedBodyTimeout, os.ErrDeadlineExceeded)
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		b.err = fmt.Errorf("%w: no data for %s after %d bytes", ErrIncompleteBody, BodyStallTimeout, b.byteCount)
+		b.err = fmt.Errorf("%w: no data for %s after %d bytes: %w",
+			ErrIncompleteBody, BodyStallTimeout, b.byteCount, os.ErrDeadlineExceeded)
 	default:
 		// The cause is not wrapped: a caller of io.ReadFull takes io.ErrUnexpectedEOF for a short body.
 		b.err = fmt.Errorf("%w: %s after %d bytes", ErrIncompleteBody, err.Error(), b.byteCount)

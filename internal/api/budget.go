@@ -1,23 +1,14 @@
 package api
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"io"
-	"sync"
 
-	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 const (
-	// maxBodyMemory bounds the request bodies that one node buffers, and the values decoded from them.
-	maxBodyMemory = 256 << 20
-	// A body above maxSmallBodySize must leave smallBodyMemory free, so that large batches cannot
-	// make the node refuse ordinary manifests and part lists.
-	maxSmallBodySize = 64 << 10
-	smallBodyMemory  = 32 << 20
-	// A token may hold tokenShareFactor times the memory that it leaves free for other tokens.
-	tokenShareFactor = 3
 	// A buffer grows as bytes arrive, so a request that sends none holds only initialBufferSize.
 	initialBufferSize  = 8 << 10
 	bufferGrowthFactor = 8
@@ -26,17 +17,6 @@ const (
 	// element of 4 bytes can decode to a struct of 48.
 	DocumentMemoryFactor = 16
 )
-
-var errBudgetExhausted = fmt.Errorf("%w: buffered request bodies have exhausted the token's share of the node's budget of %d bytes",
-	core.ErrOverloaded, maxBodyMemory)
-
-// BodyBudget is the memory for buffered request bodies. The front ends of a node share one. The zero
-// value is ready to use.
-type BodyBudget struct {
-	mutex          sync.Mutex
-	reservedBytes  int64
-	bytesByTokenID map[string]int64
-}
 
 // BodyLimit describes one kind of buffered body.
 type BodyLimit struct {
@@ -47,21 +27,14 @@ type BodyLimit struct {
 	MemoryFactor int64
 }
 
-// Reservation is one request's share of Budget. It is not safe for concurrent use.
-type Reservation struct {
-	Budget *BodyBudget
-	// TokenID names the token whose share the request uses.
-	TokenID   string
-	byteCount int64
-}
-
 // ReadBody reads all of body, whose source must be WrapBufferedBody. declaredSize may be
-// core.UnknownSize. It returns core.ErrOverloaded if the token's share of the budget is exhausted.
-// The caller must call Release, after an error too.
-func (r *Reservation) ReadBody(body io.Reader, declaredSize int64, limit BodyLimit) ([]byte, error) {
+// core.UnknownSize. The request in ctx holds the memory until it ends, and the error is
+// core.ErrOverloaded if it gets none.
+func ReadBody(ctx context.Context, body io.Reader, declaredSize int64, limit BodyLimit) ([]byte, error) {
 	if declaredSize > limit.MaxSize {
 		return nil, limit.ErrTooLarge
 	}
+	memory := admission.NewReservation(ctx)
 	var data []byte
 	for bufferSize := int64(0); ; {
 		if len(data) == cap(data) {
@@ -70,11 +43,11 @@ func (r *Reservation) ReadBody(body io.Reader, declaredSize int64, limit BodyLim
 				bufferSize = min(bufferSize, declaredSize)
 			}
 			capacity := bufferSize + 1 // The read of the extra byte finds the end of the body.
-			if !r.reserveBytes(capacity-int64(cap(data)), max(bufferSize, declaredSize)) {
-				r.Release()
+			if err := memory.Grow(ctx, capacity-int64(cap(data))); err != nil {
+				memory.Release()
 				// A client that is still sending would get a reset instead of the response.
 				_, _ = io.CopyN(io.Discard, body, limit.MaxSize+1)
-				return nil, errBudgetExhausted
+				return nil, err
 			}
 			data = append(make([]byte, 0, capacity), data...)
 		}
@@ -84,49 +57,26 @@ func (r *Reservation) ReadBody(body io.Reader, declaredSize int64, limit BodyLim
 		case size > limit.MaxSize:
 			return nil, limit.ErrTooLarge
 		case errors.Is(err, io.EOF):
-			if decodedSize := size * (limit.MemoryFactor - 1); decodedSize > 0 && !r.reserveBytes(decodedSize, size) {
-				return nil, errBudgetExhausted
-			}
-			return data, nil
+			return data, memory.Grow(ctx, size*(limit.MemoryFactor-1))
 		case err != nil:
 			return nil, err
 		}
 	}
 }
 
-func (r *Reservation) reserveBytes(byteCount, bodySize int64) bool {
-	r.Budget.mutex.Lock()
-	defer r.Budget.mutex.Unlock()
-	freeBytes := maxBodyMemory - r.Budget.reservedBytes - byteCount
-	if bodySize > maxSmallBodySize {
-		freeBytes -= smallBodyMemory
-	}
-	if r.Budget.bytesByTokenID[r.TokenID]+byteCount > tokenShareFactor*freeBytes {
-		return false
-	}
-	r.addBytes(byteCount)
-	return true
+// BodyBudget is unused, and remains until the front ends stop naming it.
+type BodyBudget struct{}
+
+// Reservation remains until the front ends call the function ReadBody.
+type Reservation struct {
+	Budget  *BodyBudget
+	TokenID string
 }
 
-// addBytes requires Budget.mutex.
-func (r *Reservation) addBytes(byteCount int64) {
-	budget := r.Budget
-	if budget.bytesByTokenID == nil {
-		budget.bytesByTokenID = map[string]int64{}
-	}
-	r.byteCount += byteCount
-	budget.reservedBytes += byteCount
-	if budget.bytesByTokenID[r.TokenID] += byteCount; budget.bytesByTokenID[r.TokenID] == 0 {
-		delete(budget.bytesByTokenID, r.TokenID)
-	}
+// ReadBody reserves nothing.
+func (*Reservation) ReadBody(body io.Reader, declaredSize int64, limit BodyLimit) ([]byte, error) {
+	return ReadBody(context.Background(), body, declaredSize, limit)
 }
 
-// Release returns the reserved memory to the budget.
-func (r *Reservation) Release() {
-	if r.byteCount == 0 {
-		return
-	}
-	r.Budget.mutex.Lock()
-	defer r.Budget.mutex.Unlock()
-	r.addBytes(-r.byteCount)
-}
+// Release does nothing.
+func (*Reservation) Release() {}

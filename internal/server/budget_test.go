@@ -18,6 +18,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -32,16 +33,20 @@ var (
 func stallRequests(c caller, line string, count int, size, sentSize int64) (finish func()) {
 	method, target, _ := strings.Cut(line, " ")
 	sent := make([]byte, sentSize)
-	remainder, sender := io.Pipe()
+	var senders []net.Conn
 	for range count {
+		sender, remainder := net.Pipe()
+		senders = append(senders, sender)
 		request := httptest.NewRequest(method, target, io.MultiReader(bytes.NewReader(sent), remainder))
 		request.ContentLength = size
 		request.SetBasicAuth(c.token.ID, c.token.Secret)
-		go c.handler.ServeHTTP(httptest.NewRecorder(), request)
+		go c.handler.ServeHTTP(deadlineRecorder{httptest.NewRecorder(), remainder}, request)
 		synctest.Wait()
 	}
 	return func() {
-		sender.CloseWithError(io.ErrUnexpectedEOF)
+		for _, sender := range senders {
+			require.NoError(c.t, sender.Close())
+		}
 		synctest.Wait()
 	}
 }
@@ -65,11 +70,14 @@ func runBudgetTest(t *testing.T, test func(t *testing.T, root, other caller)) {
 	})
 }
 
-func TestFrontEndsShareOneBodyBudget(t *testing.T) {
+func TestFrontEndsShareOneBudget(t *testing.T) {
 	runBudgetTest(t, func(t *testing.T, root, _ caller) {
-		finishLarge := stallRequests(root, "POST /v1/batch", 256, 1<<20, 1<<20-1)
+		finishLarge := stallRequests(root, "POST /v1/batch", 480, 1<<20, 1<<20-1)
 		require.Equal(t, refusedCodes, sendBodies(root, 1<<20))
-		require.Equal(t, acceptedCodes, sendBodies(root, 60<<10))
+		finishLarge()
+		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)
+		require.Equal(t, refusedCodes, sendBodies(root, 1<<20))
+		require.Equal(t, acceptedCodes, sendBodies(root, 16<<10))
 		finishSmall := stallRequests(root, "POST /v1/batch", 1200, 32<<10, 32<<10-1)
 		require.Equal(t, refusedCodes, sendBodies(root, 60<<10))
 		finishLarge()
@@ -93,7 +101,8 @@ func TestUnsentBodiesDoNotExhaustBudget(t *testing.T) {
 
 func TestOneTokenCannotExhaustBudget(t *testing.T) {
 	runBudgetTest(t, func(t *testing.T, root, other caller) {
-		defer stallRequests(other, "POST /v1/batch", 256, 1<<20, 1<<20-1)()
+		defer stallRequests(other, "PUT /v1/files/large", 480, 1<<20, 1)()
+		time.Sleep(admission.QueueTimeout)
 		defer stallRequests(other, "POST /v1/batch", 1200, 32<<10, 32<<10-1)()
 		require.Equal(t, refusedCodes, sendBodies(other, 60<<10))
 		require.Equal(t, acceptedCodes, sendBodies(root, 1<<20))

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
@@ -33,14 +32,15 @@ func isSweepingLeader(status shard.Status) bool {
 	return status.IsLeader && status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
 }
 
-// newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
-func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, logger *slog.Logger) http.Handler {
+// newRootHandler mounts the front ends, and adds their background work to tasks until ctx ends.
+func newRootHandler(
+	ctx context.Context, tasks *errgroup.Group, local *node.Node, maxRequests int, logger *slog.Logger,
+) http.Handler {
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
 	})
-	budget := &api.BodyBudget{}
-	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Budget: budget, Logger: logger})
-	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Budget: budget, Logger: logger}
+	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger})
+	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
 	tasks.Go(func() error {
 		for core.Sleep(ctx, sweepEpochCount*local.Endpoint.Epochs().Interval()) {
 			if !slices.ContainsFunc(local.Shards.ListStatuses(), isSweepingLeader) {
@@ -55,14 +55,15 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, local *node.Node, lo
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return gateway.New(gateway.Config{
-		Native:     native.NewHandler(local.Volume, local.Mirror, budget),
-		OCI:        registry,
-		S3:         s3.NewHandler(s3Config),
-		Admin:      administration,
-		StatusPage: statuspage.NewHandler(local.Volume, local.Mirror),
-		Traffic:    &local.Control.Traffic,
-		CheckReady: local.CheckReady,
-		Registry:   metrics,
-		Logger:     logger,
+		Native:      native.NewHandler(local.Volume, local.Mirror),
+		OCI:         registry,
+		S3:          s3.NewHandler(s3Config),
+		Admin:       administration,
+		StatusPage:  statuspage.NewHandler(local.Volume, local.Mirror),
+		Traffic:     &local.Control.Traffic,
+		CheckReady:  local.CheckReady,
+		MaxRequests: maxRequests,
+		Registry:    metrics,
+		Logger:      logger,
 	})
 }

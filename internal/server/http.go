@@ -11,22 +11,35 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
+
+// maxHTTP2FrameSize is the protocol's default. A connection keeps a buffer of its largest frame, even
+// while it is idle.
+const maxHTTP2FrameSize = 16 << 10
 
 // newHTTPServer returns the server of the client port. Its background work runs in tasks until ctx ends.
 func newHTTPServer(
 	ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node, tlsConfig *tls.Config,
 ) *http.Server {
 	logger := config.Node.Logger
+	handler := newRootHandler(ctx, tasks, local, config.Node.Volume.MaxRequests, logger)
+	connections := newConnectionTable(ctx, config.MaxConnections)
 	return &http.Server{
-		Handler:           limitStalls(newHandler(ctx, tasks, local, logger), api.BodyStallTimeout),
+		Handler:           limitStalls(handler, api.BodyStallTimeout),
 		TLSConfig:         tlsConfig,
-		ConnState:         limitConnections(ctx, config.MaxConnections),
+		ConnState:         connections.recordState,
+		ConnContext:       connections.addConnection,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: api.BodyStallTimeout},
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		HTTP2: &http.HTTP2Config{
+			WriteByteTimeout:              api.BodyStallTimeout,
+			MaxReadFrameSize:              maxHTTP2FrameSize,
+			MaxReceiveBufferPerConnection: gateway.HTTP2WindowSize,
+			MaxReceiveBufferPerStream:     gateway.HTTP2WindowSize,
+		},
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 }

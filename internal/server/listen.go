@@ -80,26 +80,6 @@ func newPeerDialer(listener net.Listener) func(context.Context, string) (net.Con
 	}
 }
 
-// limitConnections returns an http.Server.ConnState hook that pauses the accept loop at limit open
-// connections, until ctx ends. A wrapping listener would hide the methods of *net.TCPConn.
-func limitConnections(ctx context.Context, limit int) func(net.Conn, http.ConnState) {
-	slots := make(chan struct{}, limit)
-	return func(_ net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			select {
-			case slots <- struct{}{}:
-			case <-ctx.Done():
-			}
-		case http.StateClosed, http.StateHijacked:
-			select {
-			case <-slots:
-			default:
-			}
-		}
-	}
-}
-
 // limitStalls bounds the waits for a client that the front ends do not see. net/http drains an
 // unread body and flushes the response without a deadline, even for a request without a token.
 func limitStalls(handler http.Handler, timeout time.Duration) http.HandlerFunc {

@@ -3,7 +3,6 @@
 package server
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -80,27 +79,6 @@ func TestCertificateIsReloadedUnlessInvalid(t *testing.T) {
 		require.EqualValues(t, 1, getSerial())
 		writeCertificate(t, &config, 2)
 		require.EqualValues(t, 2, getSerial())
-	})
-}
-
-func TestConnectionLimitPausesAccepting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		changeState, accepted := limitConnections(ctx, 2), make(chan struct{}, 5)
-		go func() {
-			for range cap(accepted) {
-				changeState(nil, http.StateNew)
-				accepted <- struct{}{}
-			}
-		}()
-		synctest.Wait()
-		require.Len(t, accepted, 2)
-		changeState(nil, http.StateClosed)
-		synctest.Wait()
-		require.Len(t, accepted, 3)
-		cancel()
-		synctest.Wait()
-		require.Len(t, accepted, 5, "a paused accept loop would block Shutdown")
 	})
 }
 

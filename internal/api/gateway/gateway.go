@@ -1,6 +1,6 @@
 // Package gateway is the root handler of the client port. It routes each request to a front end by
-// its path, which it never normalizes, and adds request IDs, write deadlines, metrics and a log of
-// failures.
+// its path, which it never normalizes, and adds request IDs, admission, write deadlines, metrics and
+// a log of failures.
 package gateway
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 )
 
@@ -31,6 +32,8 @@ type Config struct {
 	S3         http.Handler // every path outside /v1/, /v2/ and /-/
 	// CheckReady answers /-/ready. Clients call it while they wait, so it must be cheap.
 	CheckReady func(context.Context) error
+	// MaxRequests bounds the authenticated requests in progress. Zero selects DefaultMaxRequests.
+	MaxRequests int
 	// Registry receives the request metrics and is served at /-/metrics.
 	Registry *prometheus.Registry
 	// Traffic, if not nil, counts the requests for files and images.
@@ -40,17 +43,21 @@ type Config struct {
 
 type gateway struct {
 	Config
-	metrics *requestMetrics
-	probes  map[string]http.Handler
+	admission *admission.Controller
+	metrics   *requestMetrics
+	probes    map[string]http.Handler
 }
 
 // New returns the root handler.
 func New(config Config) http.Handler {
-	return &gateway{Config: config, metrics: newRequestMetrics(config.Registry), probes: map[string]http.Handler{
+	controller := newController(config.MaxRequests)
+	registerAdmissionMetrics(config.Registry, controller)
+	probes := map[string]http.Handler{
 		"/-/healthy": newProbe(func(context.Context) error { return nil }),
 		"/-/ready":   newProbe(config.CheckReady),
-		"/-/metrics": promhttp.HandlerFor(config.Registry, promhttp.HandlerOpts{}),
-	}}
+		"/-/metrics": promhttp.HandlerFor(config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}),
+	}
+	return &gateway{Config: config, admission: controller, metrics: newRequestMetrics(config.Registry), probes: probes}
 }
 
 func newProbe(check func(context.Context) error) http.HandlerFunc {
@@ -67,9 +74,10 @@ func newProbe(check func(context.Context) error) http.HandlerFunc {
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(api.RequestIDHeader, strconv.FormatUint(rand.Uint64()|1<<63, 16))
 	frontEnd, handler := g.selectFrontEnd(r)
-	record, start, isAborted := newRecorder(w, r), time.Now(), true
+	record, start, isAborted := newRecorder(w, r, g.admission), time.Now(), true
 	g.metrics.inFlight.Inc()
 	defer func() {
+		record.admitted.Finish()
 		g.metrics.inFlight.Dec()
 		duration := time.Since(start)
 		if isAborted {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 type requestMetrics struct {
@@ -40,6 +42,16 @@ func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 20),
 		}, labels),
 	}
+}
+
+func registerAdmissionMetrics(registry prometheus.Registerer, controller *admission.Controller) {
+	addGauge := func(name, help string, getValue func() int64) {
+		options := prometheus.GaugeOpts{Name: "dedupvol_http_" + name, Help: help}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) }))
+	}
+	addGauge("requests_admitted", "Requests that hold a slot.", func() int64 { return controller.GetUsage().AdmittedCount })
+	addGauge("requests_queued", "Waits for a slot or memory.", func() int64 { return controller.GetUsage().QueuedCount })
+	addGauge("reserved_bytes", "Memory that requests hold.", func() int64 { return controller.GetUsage().ReservedBytes })
 }
 
 func (m *requestMetrics) observeRequest(frontEnd string, record *recorder, duration time.Duration) {

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 // statusClientClosed labels a request that failed after its client disconnected, as in nginx.
@@ -16,13 +19,17 @@ const statusClientClosed = 499
 // writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
 const writeTimeoutPerByte = 200 * time.Microsecond
 
+var errPreempted = fmt.Errorf("%w: the transfer was aborted, because its token holds more than its share of the node",
+	core.ErrOverloaded)
+
 // defaultOperations bounds the values of the operation label.
 var defaultOperations = map[string]string{
 	http.MethodGet: "get", http.MethodHead: "head", http.MethodPut: "put",
 	http.MethodPost: "post", http.MethodPatch: "patch", http.MethodDelete: "delete",
 }
 
-// recorder observes one request and its response in a single allocation. It implements api.Recorder.
+// recorder observes one request and its response in a single allocation. It implements api.Recorder and
+// admission.Client.
 type recorder struct {
 	http.ResponseWriter
 	// request is a copy with a counting body. net/http inspects the type of the original's Body to
@@ -33,12 +40,19 @@ type recorder struct {
 	status    int
 	sentBytes int64
 	err       error
+
+	admitted                                 *admission.Request
+	isWriting, isReadAborted, isWriteAborted atomic.Bool
 }
 
-func newRecorder(w http.ResponseWriter, r *http.Request) *recorder {
-	record := &recorder{ResponseWriter: w, request: *r, operation: cmp.Or(defaultOperations[r.Method], "other"), status: http.StatusOK}
+// newRecorder starts a request of controller, which the caller must finish.
+func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.Controller) *recorder {
+	record := &recorder{ResponseWriter: w, operation: cmp.Or(defaultOperations[r.Method], "other"), status: http.StatusOK}
+	ctx, admitted := controller.StartRequest(r.Context(), record, estimateOverhead(r))
+	record.request, record.admitted = *r.WithContext(ctx), admitted
 	if r.Body != http.NoBody {
-		record.body.ReadCloser, record.request.Body = r.Body, &record.body
+		record.body = countingBody{ReadCloser: r.Body, record: record}
+		record.request.Body = &record.body
 	}
 	return record
 }
@@ -50,7 +64,9 @@ func (r *recorder) RecordError(err error)       { r.err = err }
 func (r *recorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *recorder) WriteHeader(status int) {
-	r.recordStatus(status)
+	if status >= http.StatusOK { // A 1xx is not the final status.
+		r.recordStatus(status)
+	}
 	r.ResponseWriter.WriteHeader(status)
 }
 
@@ -59,9 +75,31 @@ func (r *recorder) WriteHeader(status int) {
 func (r *recorder) Write(data []byte) (int, error) {
 	timeout := api.BodyStallTimeout + time.Duration(len(data))*writeTimeoutPerByte
 	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(timeout))
+	// AbortTransfer sets its deadline only while isWriting is set, so the one above cannot replace it.
+	r.isWriting.Store(true)
+	defer r.isWriting.Store(false)
+	if r.isWriteAborted.Load() {
+		return 0, errPreempted
+	}
+	r.admitted.BeginTransfer()
 	count, err := r.ResponseWriter.Write(data)
+	r.admitted.EndTransfer()
 	r.sentBytes += int64(count)
+	if err != nil && r.isWriteAborted.Load() {
+		err = errPreempted
+	}
 	return count, err
+}
+
+// AbortTransfer spares a response that has not begun, so that an aborted upload gets its error.
+func (r *recorder) AbortTransfer() {
+	controller, expired := http.NewResponseController(r.ResponseWriter), time.Unix(1, 0)
+	r.isReadAborted.Store(true)
+	_ = controller.SetReadDeadline(expired)
+	if r.isWriting.Load() {
+		r.isWriteAborted.Store(true)
+		_ = controller.SetWriteDeadline(expired)
+	}
 }
 
 // recordStatus keeps a 5xx only if it is the server's failure. It must run before the response is
@@ -75,11 +113,20 @@ func (r *recorder) recordStatus(status int) {
 
 type countingBody struct {
 	io.ReadCloser
+	record    *recorder
 	byteCount atomic.Int64
 }
 
 func (b *countingBody) Read(buffer []byte) (int, error) {
+	if b.record.isReadAborted.Load() {
+		return 0, errPreempted
+	}
+	b.record.admitted.BeginTransfer()
 	count, err := b.ReadCloser.Read(buffer)
+	b.record.admitted.EndTransfer()
 	b.byteCount.Add(int64(count))
+	if err != nil && b.record.isReadAborted.Load() {
+		err = errPreempted
+	}
 	return count, err
 }

@@ -2,21 +2,35 @@ package native
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
-	"sync"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 var errBatchTooLarge = fmt.Errorf("%w: a batch holds at most %d operations and %d bytes",
 	core.ErrTooLarge, wire.MaxBatchOperations, wire.MaxBatchBytes)
+
+var batchLimit = api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errBatchTooLarge, MemoryFactor: 1}
+
+const (
+	// runningOperationCost estimates the memory of an operation in progress, which is mostly stacks.
+	runningOperationCost = 16 << 10
+	// minBatchConcurrency operations run at once if there is no optional memory for all of them.
+	minBatchConcurrency = 8
+	// lineMemoryFactor covers the decoded line of an operation, and its result.
+	lineMemoryFactor = 4
+)
 
 // batchResult has the status and the body that the operation would get as a request of its own.
 type batchResult struct {
@@ -36,9 +50,7 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
 		return fmt.Errorf("%w: a batch takes no If-Match or If-None-Match", core.ErrInvalid)
 	}
-	memory := api.Reservation{Budget: h.budget, TokenID: h.token.ID}
-	defer memory.Release()
-	body, err := memory.ReadBody(api.WrapBufferedBody(w, r), r.ContentLength, api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errBatchTooLarge, MemoryFactor: 1})
+	body, err := api.ReadBody(r.Context(), api.WrapBufferedBody(w, r), r.ContentLength, batchLimit)
 	if err != nil {
 		return err
 	}
@@ -46,13 +58,21 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	concurrency, err := reserveOperations(r.Context(), len(body), requests)
+	if err != nil {
+		return err
+	}
 	results, failures := make([]batchResult, len(requests)), make([]error, len(requests))
-	var group sync.WaitGroup
+	var group errgroup.Group
+	group.SetLimit(concurrency)
 	for index, request := range requests {
 		request.idempotency = idempotency
-		group.Go(func() { results[index].saveBody, failures[index] = h.applyWrite(r.Context(), request) })
+		group.Go(func() error {
+			results[index].saveBody, failures[index] = h.applyWrite(r.Context(), request)
+			return nil
+		})
 	}
-	group.Wait()
+	_ = group.Wait() // The errors are in failures.
 	for index, err := range failures {
 		switch result := &results[index]; {
 		case err != nil:
@@ -65,8 +85,27 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 			result.Status = http.StatusCreated
 		}
 	}
-	api.WriteJSON(w, http.StatusOK, map[string][]batchResult{"results": results})
+	response := startJSONObject(w)
+	response.writeArray("results", len(results), func(index int) any { return &results[index] })
+	response.finishObject()
 	return nil
+}
+
+// reserveOperations reserves the memory to run requests, and returns how many may run at once.
+func reserveOperations(ctx context.Context, bodySize int, requests []*writeRequest) (concurrency int, err error) {
+	lineBytes := int64(bodySize)
+	for _, request := range requests {
+		if request.Kind == wire.Put {
+			lineBytes -= *request.Size
+		}
+	}
+	memory := admission.NewReservation(ctx)
+	concurrency = min(len(requests), minBatchConcurrency)
+	err = memory.Grow(ctx, lineMemoryFactor*lineBytes+int64(concurrency)*runningOperationCost)
+	if err == nil && memory.TryGrow(int64(len(requests)-concurrency)*runningOperationCost) {
+		concurrency = len(requests)
+	}
+	return concurrency, err
 }
 
 // parseBatch decodes a batch body. White space between operations is ignored.

@@ -15,11 +15,11 @@ import (
 )
 
 // NewHandler returns the handler of /v1/files and /v1/batch.
-func NewHandler(volume api.Volume, tokens auth.TokenSource, budget *api.BodyBudget) http.Handler {
+func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		token, err := api.Authenticate(r, tokens)
 		if err == nil {
-			err = handler{volume: volume, token: token, budget: budget}.routeRequest(w, r)
+			err = handler{volume: volume, token: token}.routeRequest(w, r)
 		}
 		if errors.Is(err, core.ErrUnauthenticated) {
 			// wget sends its password only after this challenge. The routes that the status page calls
@@ -36,7 +36,6 @@ func NewHandler(volume api.Volume, tokens auth.TokenSource, budget *api.BodyBudg
 type handler struct {
 	volume api.Volume
 	token  *auth.Token
-	budget *api.BodyBudget
 }
 
 func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {

@@ -28,12 +28,6 @@ func newFileBody(file core.File) fileBody {
 	}
 }
 
-type listingBody struct {
-	Files    []fileBody  `json:"files"`
-	Prefixes []core.Path `json:"prefixes"`
-	Next     core.Path   `json:"next"`
-}
-
 func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) error {
 	path, err := h.authorizePath(auth.Read, text)
 	if err != nil {
@@ -55,15 +49,11 @@ func (h handler) serveListing(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	body := listingBody{
-		Files:    make([]fileBody, len(listing.Files)),
-		Prefixes: append([]core.Path{}, listing.Prefixes...), // An empty list is [], not null.
-		Next:     listing.Next,
-	}
-	for index, file := range listing.Files {
-		body.Files[index] = newFileBody(file)
-	}
-	api.WriteJSON(w, http.StatusOK, body)
+	response := startJSONObject(w)
+	response.writeArray("files", len(listing.Files), func(index int) any { return newFileBody(listing.Files[index]) })
+	response.writeArray("prefixes", len(listing.Prefixes), func(index int) any { return listing.Prefixes[index] })
+	response.writeField("next", listing.Next)
+	response.finishObject()
 	return nil
 }
 

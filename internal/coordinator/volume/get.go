@@ -13,10 +13,7 @@ import (
 
 // Get opens the bytes of path that selectRange chooses.
 func (v *Volume) Get(ctx context.Context, path core.Path, selectRange RangeSelector) (core.File, io.ReadCloser, error) {
-	if err := v.beginTransfer(); err != nil {
-		return core.File{}, nil, err
-	}
-	opened := &download{volume: v}
+	var opened io.ReadCloser
 	var resolved core.File
 	err := v.useContent(ctx, path, func(file core.File) (err error) {
 		resolved = file
@@ -26,14 +23,10 @@ func (v *Volume) Get(ctx context.Context, path core.Path, selectRange RangeSelec
 				return err
 			}
 		}
-		opened.ReadCloser, err = v.openContent(ctx, file.Fingerprint, selected)
+		opened, err = v.openContent(ctx, file.Fingerprint, selected)
 		return err
 	})
-	if err != nil {
-		v.endTransfer()
-		return resolved, nil, err
-	}
-	return resolved, opened, nil
+	return resolved, opened, err
 }
 
 // useContent calls use with the file at path. If its content turns out to be gone because the path
@@ -81,22 +74,4 @@ func (v *Volume) refreshLocations(ctx context.Context, fingerprint core.Fingerpr
 	}
 	v.locations.Add(fingerprint, entry.ToContent(fingerprint))
 	return entry.ToContent(fingerprint), nil
-}
-
-// download counts as a transfer until it is closed.
-type download struct {
-	io.ReadCloser
-	volume *Volume
-}
-
-// WriteTo keeps the underlying reader's copy-free path.
-func (d *download) WriteTo(writer io.Writer) (int64, error) { return io.Copy(writer, d.ReadCloser) }
-
-func (d *download) Close() error {
-	if d.volume == nil {
-		return nil
-	}
-	d.volume.endTransfer()
-	d.volume = nil
-	return d.ReadCloser.Close()
 }

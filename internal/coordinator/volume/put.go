@@ -36,10 +36,6 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 		defer func() { renewer.stopRenewals(ctx, err != nil) }()
 		request.Body = renewer
 	}
-	if err := v.beginTransfer(); err != nil {
-		return SaveResult{}, err
-	}
-	defer v.endTransfer()
 	stage := v.config.Content.Stage
 	if request.isDigestFirst() {
 		stage = v.config.Content.StageNew

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -24,8 +23,7 @@ type Config struct {
 	Content *content.Service
 	Members core.Membership
 	Clock   core.WallClock
-	// MaxRequests bounds the uploads and downloads in progress (2,048). Further ones fail with
-	// core.ErrOverloaded. A request that waits for a claim does not count.
+	// MaxRequests bounds the requests in progress. Package server enforces it.
 	MaxRequests int
 }
 
@@ -36,13 +34,11 @@ type Volume struct {
 	namespace namespace.Client
 	index     *index.Client
 	// locations remembers where content was last seen. It saves lookups, and proves nothing.
-	locations     *lru.Cache[core.Fingerprint, core.Content]
-	transferCount atomic.Int64
+	locations *lru.Cache[core.Fingerprint, core.Content]
 }
 
 // New returns a coordinator.
 func New(config Config) *Volume {
-	config.MaxRequests = cmp.Or(config.MaxRequests, 2048)
 	locations, _ := lru.New[core.Fingerprint, core.Content](locationCacheSize) // fails only for a size below 1
 	return &Volume{
 		config: config, epochs: config.Router.Endpoint().Epochs(), locations: locations,
@@ -75,16 +71,6 @@ func (v *Volume) Delete(ctx context.Context, request DeleteRequest) error {
 		return v.namespace.Unlink(ctx, header, request.Precondition)
 	})
 }
-
-func (v *Volume) beginTransfer() error {
-	if v.transferCount.Add(1) > int64(v.config.MaxRequests) {
-		v.endTransfer()
-		return fmt.Errorf("%w: the node has %d transfers in progress", core.ErrOverloaded, v.config.MaxRequests)
-	}
-	return nil
-}
-
-func (v *Volume) endTransfer() { v.transferCount.Add(-1) }
 
 func (v *Volume) validateTarget(target *Target) error {
 	size := len(target.Attributes.ContentType)

@@ -99,18 +99,6 @@ func TestSaveDeduplicateReadDeleteReclaim(t *testing.T) {
 	})
 }
 
-func TestTransfersBeyondLimitAreRefused(t *testing.T) {
-	runCluster(t, func(c testCluster) {
-		c.putFile(0, "a", []byte("a"))
-		_, reader, err := c.getVolume(0).Get(c.Context(), "a", nil)
-		require.NoError(c, err)
-		_, err = c.getVolume(0).Put(c.Context(), newPut("b", nil))
-		require.ErrorIs(c, err, core.ErrOverloaded)
-		require.NoError(c, reader.Close())
-		c.putFile(0, "b", nil)
-	}, func(config *node.Config) { config.Volume.MaxRequests = 1 })
-}
-
 func TestExpiredFileIsDeletedUnlessOverwritten(t *testing.T) {
 	runCluster(t, func(c testCluster) {
 		for _, path := range []core.Path{"expired", "overwritten"} {

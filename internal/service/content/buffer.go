@@ -9,6 +9,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
+// streamCost is the memory of an open stream to a peer: the buffers of its socket and of TLS, and
+// the stacks of its goroutines.
+const streamCost = 256 << 10
+
 // bufferPools is indexed by the logarithm of the buffer size.
 var bufferPools [bits.UintSize]sync.Pool
 
@@ -19,13 +23,17 @@ type buffer struct {
 	referenceCount atomic.Int32
 }
 
+func getSizeClass(size int) int { return bits.Len(uint(max(size, 1024) - 1)) }
+
+// getBufferCost returns the memory that newBuffer(size) occupies.
+func getBufferCost(size int) int64 { return 1<<getSizeClass(size) + blob.MaxProofSize }
+
 // newBuffer returns size bytes with a spare capacity of at least blob.MaxProofSize.
 func newBuffer(size int) *buffer {
-	sizeClass := bits.Len(uint(max(size, 1024) - 1))
-	pool := &bufferPools[sizeClass]
+	pool := &bufferPools[getSizeClass(size)]
 	b, ok := pool.Get().(*buffer)
 	if !ok {
-		b = &buffer{data: make([]byte, 1<<sizeClass+blob.MaxProofSize), pool: pool}
+		b = &buffer{data: make([]byte, getBufferCost(size)), pool: pool}
 	}
 	b.data = b.data[:size]
 	return b.retain()

@@ -762,10 +762,11 @@ func (z *uploadCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.ExpectedSize)
 	o = msgp.AppendInt(o, z.BlockSize)
+	o = msgp.AppendString(o, z.Account)
 	return
 }
 
@@ -794,6 +795,14 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Account, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Account")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -808,7 +817,7 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z uploadRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account)
 	return
 }
 

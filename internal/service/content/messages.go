@@ -53,6 +53,8 @@ type uploadResponse struct {
 type uploadRequest struct {
 	ExpectedSize int64
 	BlockSize    int
+	// Account names the sender and its client's token. The host shares its memory between accounts.
+	Account string
 }
 
 type commandKind uint8

@@ -7,10 +7,12 @@ import (
 	"io/fs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// The blocks that one read fetches and verifies concurrently are its share of readaheadBudget.
+// The blocks that one read fetches and verifies concurrently are its share of readaheadBudget. All but
+// one of them are optional memory, so a read gets fewer when that is scarce.
 const (
 	readaheadBudget   = 48
 	minReadaheadDepth = 4
@@ -34,8 +36,9 @@ func (s *Service) Open(ctx context.Context, content core.Content, offset, length
 		fetcher.cacher = s.self
 	}
 	var err error
-	blockSize := r.layout.BlockSize
-	if r.blocks, err = openBlockIterator(ctx, fetcher, fetcher.fetchCachedBlock, offset/blockSize, (r.end-1)/blockSize+1); err != nil {
+	firstIndex, endIndex := offset/r.layout.BlockSize, (r.end-1)/r.layout.BlockSize+1
+	r.blocks, err = openBlockIterator(ctx, fetcher, fetcher.fetchCachedBlock, firstIndex, endIndex)
+	if err != nil {
 		return nil, fmt.Errorf("open content %s: %w", content.Fingerprint, err)
 	}
 	if err := r.fillBuffer(); err != nil {
@@ -117,15 +120,27 @@ type blockIterator struct {
 	inFlight            []chan outcome[*buffer]
 	current             *buffer
 	release             func() // nil for a single block, which needs no pin and no readahead
+	// reservation covers depth blocks of blockCost bytes. Cached blocks count too, because the
+	// iterator keeps them in memory after their eviction.
+	reservation admission.Reservation
+	depth       int
+	blockCost   int64
 }
 
 func openBlockIterator(ctx context.Context, f *fetcher, fetchBlock blockFetchFunc, firstIndex, endIndex int64) (*blockIterator, error) {
-	iterator := &blockIterator{ctx: ctx, fetchBlock: fetchBlock, service: f.service, nextIndex: firstIndex, endIndex: endIndex}
+	iterator := &blockIterator{
+		ctx: ctx, fetchBlock: fetchBlock, service: f.service, nextIndex: firstIndex, endIndex: endIndex,
+		reservation: admission.NewReservation(ctx), depth: 1, blockCost: getBufferCost(f.layout.GetDataSize(0)),
+	}
 	if endIndex-firstIndex == 1 {
-		return iterator, nil
+		return iterator, iterator.reservation.Grow(ctx, iterator.blockCost)
+	}
+	if err := iterator.reservation.Grow(ctx, iterator.blockCost+streamCost); err != nil {
+		return nil, err
 	}
 	unpin, err := f.pinReplica(ctx)
 	if err != nil {
+		iterator.reservation.Release()
 		return nil, err
 	}
 	ctx, cancel := f.service.group.BindContext(ctx)
@@ -157,9 +172,22 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 	return i.current.data, nil
 }
 
+// adjustDepth moves depth toward the read's share, as far as memory and the blocks in flight allow.
+func (i *blockIterator) adjustDepth() {
+	share := min(max(readaheadBudget/int(i.service.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
+	remainingCount := len(i.inFlight) + int(i.endIndex-i.nextIndex)
+	target := max(min(share, remainingCount), len(i.inFlight))
+	for ; i.depth > target; i.depth-- {
+		i.reservation.Shrink(i.blockCost)
+	}
+	for i.depth < target && i.reservation.TryGrow(i.blockCost) {
+		i.depth++
+	}
+}
+
 func (i *blockIterator) startReadahead() {
-	depth := min(max(readaheadBudget/int(i.service.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
-	for ; len(i.inFlight) < depth && i.nextIndex < i.endIndex; i.nextIndex++ {
+	i.adjustDepth()
+	for ; len(i.inFlight) < i.depth && i.nextIndex < i.endIndex; i.nextIndex++ {
 		index, fetched := i.nextIndex, make(chan outcome[*buffer], 1)
 		i.inFlight = append(i.inFlight, fetched)
 		go func() {
@@ -171,6 +199,7 @@ func (i *blockIterator) startReadahead() {
 
 func (i *blockIterator) close() {
 	i.current.release()
+	i.reservation.Release()
 	if i.release != nil {
 		i.release()
 	}

@@ -31,19 +31,22 @@ func (s *Service) serveUpload(ctx context.Context, request *uploadRequest, strea
 	if request.BlockSize != s.store.BlockSize() {
 		return fmt.Errorf("%w: upload has BlockSize %d, expected %d", core.ErrUnavailable, request.BlockSize, s.store.BlockSize())
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if err := s.peerMemory.reserveStream(ctx, request.Account, stream); err != nil {
+		return err
+	}
 	writer, err := s.store.CreateWriter(request.ExpectedSize)
 	if err != nil {
 		return err
 	}
 	defer s.closeWriter(writer)
 	// The next blocks are received and decrypted while this goroutine waits for the disk.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	operations := make(chan operation, 1)
 	go func() {
 		defer close(operations)
 		for ctx.Err() == nil {
-			op, err := s.receiveOperation(stream)
+			op, err := s.receiveOperation(ctx, request.Account, stream)
 			if err != nil {
 				cancel(err)
 				return
@@ -62,15 +65,18 @@ func (s *Service) serveUpload(ctx context.Context, request *uploadRequest, strea
 	return context.Cause(ctx)
 }
 
-func (s *Service) receiveOperation(stream serverStream) (op operation, err error) {
+func (s *Service) receiveOperation(ctx context.Context, account string, stream serverStream) (op operation, err error) {
 	if err = stream.ReceiveMessage(&op.command); err == nil && op.command.Kind == commandAppend {
-		op.block, err = receiveBuffer(stream.Stream, s.store.BlockSize())
+		op.block, op.releaseMemory, err = s.peerMemory.receiveBlock(ctx, account, stream, s.store.BlockSize())
 	}
 	return op, err
 }
 
 func (s *Service) serveOperation(ctx context.Context, writer *blob.Writer, stream serverStream, op operation) error {
-	defer op.block.release()
+	if op.block != nil {
+		defer op.releaseMemory()
+		defer op.block.release()
+	}
 	defer stream.extendDeadline()
 	epoch, err := s.executeOperation(ctx, writer, &op, func() error {
 		stream.extendDeadline()

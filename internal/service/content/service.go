@@ -17,6 +17,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -65,6 +66,7 @@ type Service struct {
 	probes        probeQueues
 	bulk          bulkGate
 	repairLimiter *rate.Limiter
+	peerMemory    peerMemory
 	sealLatency   latencyEstimator
 	readLatency   latencyEstimator
 	group         *core.Group // has a member for each use of store
@@ -85,6 +87,7 @@ func New(config Config) *Service {
 		redirector:    newRedirector(),
 		probes:        probeQueues{queues: map[core.NodeID][]probeWaiter{}},
 		bulk:          bulkGate{turn: make(chan struct{}, 1)},
+		peerMemory:    peerMemory{admission.New(peerLimits)},
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize()),
 	}
 	s.placement = &placement{self: s.self, members: config.Members, peers: s.peers}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -26,12 +27,16 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	queue  chan operation
+	// lastAppend is the result of the last block queued, or nil. Only the Upload uses it.
+	lastAppend chan core.Epoch
 }
 
 type operation struct {
 	command uploadCommand
 	block   *buffer         // for commandAppend
 	result  chan core.Epoch // nil, or has room for one
+	// releaseMemory, if set, ends the reservation of a block from a peer.
+	releaseMemory func()
 }
 
 // executor runs an operation on a local or remote blob.Writer.
@@ -68,11 +73,16 @@ func (s *Service) openSession(ctx context.Context, node core.NodeID, expectedSiz
 	if node == s.self {
 		run = s.runLocalSession
 	}
+	request := &uploadRequest{
+		ExpectedSize: expectedSize,
+		BlockSize:    s.store.BlockSize(),
+		Account:      s.self.String() + "/" + admission.GetAccountName(ctx),
+	}
 	s.peers.addLoad(node, 1)
 	go func() {
 		defer s.group.Leave()
 		defer s.peers.addLoad(node, -1)
-		opened.cancel(run(opened, expectedSize))
+		opened.cancel(run(opened, request))
 	}()
 	_, err := opened.callCommand(ctx, uploadCommand{Kind: commandPing})
 	return opened, err
@@ -144,8 +154,8 @@ func (s *session) runOperations(execute executor) error {
 	}
 }
 
-func (s *Service) runLocalSession(local *session, expectedSize int64) error {
-	writer, err := s.store.CreateWriter(expectedSize)
+func (s *Service) runLocalSession(local *session, request *uploadRequest) error {
+	writer, err := s.store.CreateWriter(request.ExpectedSize)
 	if err != nil {
 		return err
 	}
@@ -155,8 +165,7 @@ func (s *Service) runLocalSession(local *session, expectedSize int64) error {
 	})
 }
 
-func (s *Service) runRemoteSession(remote *session, expectedSize int64) error {
-	request := &uploadRequest{ExpectedSize: expectedSize, BlockSize: s.store.BlockSize()}
+func (s *Service) runRemoteSession(remote *session, request *uploadRequest) error {
 	stream, err := openStream(remote.ctx, s, uploadMethod, remote.node, request)
 	if err != nil {
 		return err

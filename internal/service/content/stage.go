@@ -1,16 +1,13 @@
 package content
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"slices"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 // sealCount is the number of hosts on which a save is durable before it is acknowledged.
@@ -25,6 +22,8 @@ type Upload struct {
 	// A small body is in memory, and a large one in sessions.
 	memory   *buffer
 	sessions []*session
+	// reservation covers memory, or the sessions and the blocks on their way to them.
+	reservation admission.Reservation
 }
 
 func (s *Service) isSmall(size int64) bool { return size <= int64(s.store.SmallLimit()) }
@@ -46,26 +45,38 @@ func (s *Service) stageBody(ctx context.Context, upload *Upload, body io.Reader,
 	if err := source.checkSize(); err != nil {
 		return nil, err
 	}
-	var first *buffer
-	var err error
-	if s.isSmall(size) { // includes core.UnknownSize
-		if first, err = source.readBlock(); err != nil {
-			return nil, err
-		}
-		if source.isAtEnd && s.isSmall(source.size) {
-			upload.memory, upload.size = shrinkBuffer(first), source.size
-			upload.fingerprint = sha256.Sum256(upload.memory.data)
-			return upload, nil
-		}
-	}
-	if upload.sessions, err = s.openSessions(ctx, sealCount, size, s.placement.newUploadSelector(size)); err != nil {
-		return nil, fmt.Errorf("start upload: %w", err)
-	}
-	if err := upload.streamBody(ctx, source, first); err != nil {
+	upload.reservation = admission.NewReservation(ctx)
+	if err := upload.receiveBody(ctx, source); err != nil {
 		upload.Close()
 		return nil, err
 	}
 	return upload, nil
+}
+
+func (u *Upload) receiveBody(ctx context.Context, source *bodyReader) (err error) {
+	s, size := u.service, source.declaredSize
+	cost := getBufferCost(source.blockSize) + streamCost
+	if size != core.UnknownSize && s.isSmall(size) {
+		cost = getBufferCost(int(size))
+	}
+	if err := u.reservation.Grow(ctx, cost); err != nil {
+		return err
+	}
+	var first *buffer
+	if s.isSmall(size) { // includes core.UnknownSize
+		if first, err = source.readBlock(); err != nil {
+			return err
+		}
+		if source.isAtEnd && s.isSmall(source.size) {
+			u.memory, u.size = shrinkBuffer(first), source.size
+			u.fingerprint = sha256.Sum256(u.memory.data)
+			return nil
+		}
+	}
+	if u.sessions, err = s.openSessions(ctx, sealCount, size, s.placement.newUploadSelector(size)); err != nil {
+		return fmt.Errorf("start upload: %w", err)
+	}
+	return u.streamBody(ctx, source, first)
 }
 
 // Fingerprint returns the SHA-256 of the body.
@@ -80,72 +91,7 @@ func (u *Upload) Close() {
 	u.memory.release()
 	closeSessions(u.sessions)
 	u.memory, u.sessions = nil, nil
-}
-
-// streamBody runs a pipeline: this goroutine reads, a second hashes, and each session writes. first
-// is a block that was already read, or nil.
-func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buffer) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	blocks, hashed := make(chan *buffer, 1), make(chan struct{})
-	if first != nil {
-		blocks <- first
-	}
-	digest := sha256.New()
-	go func() {
-		defer close(hashed)
-		for block := range blocks {
-			digest.Write(block.data)
-			if err := u.appendBlock(ctx, block, blob.GetCheckpoint(digest)); err != nil {
-				cancel(err)
-			}
-			block.release()
-		}
-	}()
-	// net/http cancels ctx before a failed read of a body returns, so readErr may not be its cause.
-	var readErr error
-	for !source.isAtEnd && ctx.Err() == nil {
-		u.service.bulk.waitForTurn(ctx)
-		if block, err := source.readBlock(); err != nil {
-			readErr = err
-			cancel(err)
-		} else if len(block.data) > 0 {
-			blocks <- block
-		} else {
-			block.release()
-		}
-	}
-	close(blocks)
-	<-hashed
-	u.fingerprint, u.size = core.Fingerprint(digest.Sum(nil)), source.size
-	return cmp.Or(readErr, context.Cause(ctx))
-}
-
-// appendBlock queues block on every session. It drops the sessions that have failed or stalled,
-// which Seal replaces, and returns an error if none remains.
-func (u *Upload) appendBlock(ctx context.Context, block *buffer, end blob.Checkpoint) error {
-	for index := 0; index < len(u.sessions); {
-		target := u.sessions[index]
-		select {
-		case target.queue <- operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, IsNew: u.isNew}, block: block.retain()}:
-			index++
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(stallDelay):
-			// If every host is behind, the cause is load, which a replacement would increase.
-			if slices.ContainsFunc(u.sessions, func(other *session) bool { return len(other.queue) == 0 && other.ctx.Err() == nil }) {
-				target.cancel(errSessionStalled)
-			}
-		case <-target.ctx.Done():
-			err := fmt.Errorf("upload to node %s: %w", target.node, target.getError())
-			u.service.peers.recordFailure(target.node, err)
-			if u.sessions = slices.Delete(u.sessions, index, index+1); len(u.sessions) == 0 {
-				return err
-			}
-			u.service.logger.Warn("upload continues on one host", "error", err)
-		}
-	}
-	return nil
+	u.reservation.Release()
 }
 
 // bodyReader cuts a body into blocks and checks its length.

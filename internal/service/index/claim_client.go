@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -32,6 +33,9 @@ func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
 	for start := time.Now(); err == nil && response == (claimResponse{}) && claim.Claimant != ""; {
 		if claim.MaxWait > 0 && time.Since(start) >= claim.MaxWait {
 			break
+		}
+		if err := admission.YieldSlot(ctx); err != nil {
+			return nil, err
 		}
 		response, err = c.pollClaim(ctx, header, request)
 	}

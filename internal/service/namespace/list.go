@@ -6,11 +6,30 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// List returns one page. It reads only the shards that the page covers, each linearizably.
+// maxListResponseSize bounds the rows that one query returns, so that the caller can reserve their
+// memory in advance. A page of ordinary files needs one query for each shard.
+const maxListResponseSize = 256 << 10
+
+// List returns one page. It reads only the shards that the page covers, and each path linearizably.
+// The request in ctx holds the page's memory until it ends or lists the next page.
 func (c Client) List(ctx context.Context, request core.ListRequest) (core.Listing, error) {
+	memory := pageMemory{Reservation: admission.NewReservation(ctx)}
+	defer memory.Release()
+	listing, err := c.queryPage(ctx, request, &memory)
+	if err == nil {
+		err = memory.keepUsed(ctx)
+	}
+	if err != nil {
+		return core.Listing{}, err
+	}
+	return listing, nil
+}
+
+func (c Client) queryPage(ctx context.Context, request core.ListRequest, memory *pageMemory) (core.Listing, error) {
 	limit := request.Limit
 	if limit <= 0 || limit > core.MaxListLimit {
 		limit = core.MaxListLimit
@@ -25,11 +44,16 @@ func (c Client) List(ctx context.Context, request core.ListRequest) (core.Listin
 	var listing core.Listing
 	// One item beyond the limit shows whether another page follows.
 	for query.Limit = limit + 1; query.Limit > 0; {
+		if err := memory.reserveQuery(ctx, query.Limit); err != nil {
+			return core.Listing{}, err
+		}
 		page, err := listQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(start)}, query)
 		if err != nil {
 			return core.Listing{}, err
 		}
-		listing.Files, listing.Prefixes = append(listing.Files, page.Files...), append(listing.Prefixes, page.Prefixes...)
+		memory.addResponse(&page)
+		listing.Files = append(listing.Files, page.Files...)
+		listing.Prefixes = append(listing.Prefixes, page.Prefixes...)
 		query.Limit -= len(page.Files) + len(page.Prefixes)
 		if start = page.Resume; start == "" && query.Limit > 0 {
 			return listing, nil
@@ -56,17 +80,24 @@ func findLastItem(listing *core.Listing) (last core.Path, isPrefix bool) {
 
 func serveList(_ context.Context, reader *shard.Reader, start shard.Key, request *listRequest) (listResponse, error) {
 	var page listResponse
+	responseSize := 0
 	next, end := core.Path(start), findPrefixEnd(request.Prefix)
-	hasRoom := func() bool { return len(page.Files)+len(page.Prefixes) < request.Limit }
+	isBelowLimit := func() bool { return len(page.Files)+len(page.Prefixes) < request.Limit }
 	// Each grouped prefix ends a scan, and the next scan seeks past its paths.
-	for isSeeking := true; isSeeking && hasRoom(); {
+	for isSeeking := true; isSeeking && isBelowLimit(); {
 		isSeeking = false
 		for row, value := range reader.ScanUntil(shard.Row{Table: linkTable, Key: shard.Key(next)}, shard.Row{Table: linkTable, Key: shard.Key(end)}) {
+			if responseSize >= maxListResponseSize {
+				page.Resume = core.Path(row.Key)
+				return page, nil
+			}
 			if group, isGrouped := request.findGroup(core.Path(row.Key)); isGrouped {
 				page.Prefixes, next, isSeeking = append(page.Prefixes, group), findPrefixEnd(group), true
+				responseSize += len(group)
 				break
 			}
-			if page.Files = append(page.Files, decodeLink(reader, row.Key, value)); !hasRoom() {
+			responseSize += len(row.Key) + len(value)
+			if page.Files = append(page.Files, decodeLink(reader, row.Key, value)); !isBelowLimit() {
 				break
 			}
 		}

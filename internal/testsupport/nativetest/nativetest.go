@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -19,7 +18,7 @@ func Start(t testing.TB) (cluster *nodetest.Cluster, urls []string) {
 	cluster = nodetest.Start(t, 3)
 	for _, node := range cluster.Nodes {
 		server := httptest.NewServer(gateway.New(gateway.Config{
-			Native: native.NewHandler(node.Volume, node.Mirror, &api.BodyBudget{}), CheckReady: node.CheckReady,
+			Native: native.NewHandler(node.Volume, node.Mirror), CheckReady: node.CheckReady,
 			Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 		}))
 		t.Cleanup(server.Close)

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+)
+
+const (
+	// DefaultMaxRequests is the default of Config.MaxRequests.
+	DefaultMaxRequests = 2048
+	// HTTP2WindowSize is the flow-control window that the server must use. A client can make it buffer
+	// that much of a body before a front end reads any.
+	HTTP2WindowSize = 1 << 20
+	// headerFieldCost is the memory of a parsed header field beyond its text.
+	headerFieldCost = 96
+	// maxScrapeCount bounds the responses of /-/metrics, which needs no token and so takes no slot.
+	maxScrapeCount = 64
+)
+
+// newController sets the node's budget. With the memory for uploads from peers, the connections and
+// the garbage, it amounts to the 1 GiB of docs/sizing.md.
+func newController(maxRequests int) *admission.Controller {
+	return admission.New(admission.Limits{
+		RequestCount:  cmp.Or(maxRequests, DefaultMaxRequests),
+		MemoryBytes:   448 << 20,
+		SmallBytes:    32 << 20,
+		OptionalBytes: 160 << 20,
+	})
+}
+
+// estimateOverhead returns the memory that net/http may hold for r before a front end runs.
+func estimateOverhead(r *http.Request) int64 {
+	byteCount := 2 * len(r.RequestURI) // raw and decoded
+	for name, values := range r.Header {
+		for _, value := range values {
+			byteCount += headerFieldCost + len(name) + len(value)
+		}
+	}
+	switch {
+	case r.ProtoMajor == 1:
+		return int64(byteCount)
+	case r.ContentLength < 0:
+		return int64(byteCount) + HTTP2WindowSize
+	}
+	return int64(byteCount) + min(r.ContentLength, HTTP2WindowSize)
+}

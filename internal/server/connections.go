@@ -1,0 +1,147 @@
+//go:build linux
+
+package server
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+)
+
+const (
+	// minEvictionAge gives a connection time for its handshake and for its next request.
+	minEvictionAge       = time.Second
+	evictionPollInterval = 20 * time.Millisecond
+)
+
+// connectionTable bounds the open client connections. At the limit, a new one evicts the oldest that
+// has never carried a valid token, or else the one that has been idle longest. If there is neither,
+// the accept loop waits. It uses the hooks of http.Server, because a wrapping listener would hide the
+// methods of *net.TCPConn.
+type connectionTable struct {
+	limit    int
+	stopping <-chan struct{}
+	// removed wakes the accept loop.
+	removed chan struct{}
+
+	mu          sync.Mutex
+	connections map[net.Conn]*connection
+	// The lists hold *connection, oldest first.
+	unauthenticated, idle list.List
+}
+
+type connection struct {
+	table           *connectionTable
+	conn            net.Conn
+	isAuthenticated atomic.Bool
+
+	// evictionList is nil while the connection serves a request with a token.
+	evictionList *list.List
+	element      *list.Element
+	listedAt     time.Time
+}
+
+// newConnectionTable returns a table that stops limiting when ctx ends, because a waiting accept loop
+// would block http.Server.Shutdown.
+func newConnectionTable(ctx context.Context, limit int) *connectionTable {
+	return &connectionTable{
+		limit: limit, stopping: ctx.Done(), removed: make(chan struct{}, 1), connections: map[net.Conn]*connection{},
+	}
+}
+
+// addConnection is the http.Server.ConnContext hook, which runs in the accept loop.
+func (t *connectionTable) addConnection(ctx context.Context, conn net.Conn) context.Context {
+	added := &connection{table: t, conn: conn}
+	for !t.tryAdd(added) {
+		select {
+		case <-t.removed:
+		case <-time.After(evictionPollInterval):
+		case <-t.stopping:
+			return ctx
+		}
+	}
+	return api.WithConnection(ctx, added)
+}
+
+func (t *connectionTable) tryAdd(added *connection) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.connections) >= t.limit && !t.evictOldest(&t.unauthenticated) && !t.evictOldest(&t.idle) {
+		return false
+	}
+	t.connections[added.conn] = added
+	added.moveToList(&t.unauthenticated)
+	return true
+}
+
+// evictOldest requires t.mu.
+func (t *connectionTable) evictOldest(candidates *list.List) bool {
+	if candidates.Len() == 0 {
+		return false
+	}
+	oldest := candidates.Front().Value.(*connection)
+	if time.Since(oldest.listedAt) < minEvictionAge {
+		return false
+	}
+	t.removeConnection(oldest)
+	conn := oldest.conn
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		conn = encrypted.NetConn() // The alert that TLS sends could block.
+	}
+	_ = conn.Close() // It fails only if net/http has closed it.
+	return true
+}
+
+// removeConnection requires t.mu.
+func (t *connectionTable) removeConnection(removed *connection) {
+	removed.moveToList(nil)
+	delete(t.connections, removed.conn)
+	select {
+	case t.removed <- struct{}{}:
+	default:
+	}
+}
+
+// recordState is the http.Server.ConnState hook.
+func (t *connectionTable) recordState(conn net.Conn, state http.ConnState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch changed := t.connections[conn]; {
+	case changed == nil:
+	case state == http.StateClosed || state == http.StateHijacked:
+		t.removeConnection(changed)
+	case !changed.isAuthenticated.Load():
+	case state == http.StateIdle:
+		changed.moveToList(&t.idle)
+	default:
+		changed.moveToList(nil)
+	}
+}
+
+// MarkAuthenticated implements api.Connection.
+func (c *connection) MarkAuthenticated() {
+	if c.isAuthenticated.Load() {
+		return
+	}
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	c.isAuthenticated.Store(true)
+	c.moveToList(nil)
+}
+
+// moveToList requires table.mu. target may be nil.
+func (c *connection) moveToList(target *list.List) {
+	if c.evictionList != nil {
+		c.evictionList.Remove(c.element)
+	}
+	if c.evictionList = target; target != nil {
+		c.element, c.listedAt = target.PushBack(c), time.Now()
+	}
+}

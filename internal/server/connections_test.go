@@ -1,0 +1,59 @@
+//go:build linux
+
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+)
+
+type closeRecorder struct {
+	net.Conn
+	isClosed bool
+}
+
+func (c *closeRecorder) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func TestFullTableEvictsUnauthenticatedThenIdleConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		table := newConnectionTable(ctx, 3)
+		acceptConnection := func(hasToken bool, expectedWait time.Duration) *closeRecorder {
+			conn, start := &closeRecorder{}, time.Now()
+			requestCtx := table.addConnection(t.Context(), conn)
+			require.Equal(t, expectedWait, time.Since(start))
+			table.recordState(conn, http.StateActive)
+			if hasToken {
+				require.NoError(t, api.Admit(requestCtx, &auth.Token{}))
+			}
+			return conn
+		}
+		active, idle := acceptConnection(true, 0), acceptConnection(true, 0)
+		table.recordState(idle, http.StateIdle)
+		anonymous := acceptConnection(false, 0)
+
+		acceptConnection(true, minEvictionAge)
+		require.True(t, anonymous.isClosed)
+		require.False(t, idle.isClosed)
+		acceptConnection(true, 0)
+		require.True(t, idle.isClosed)
+
+		time.AfterFunc(time.Minute, func() { table.recordState(active, http.StateClosed) })
+		acceptConnection(true, time.Minute)
+		require.False(t, active.isClosed)
+		time.AfterFunc(time.Minute, stop)
+		acceptConnection(true, time.Minute)
+	})
+}

@@ -1,0 +1,63 @@
+package namespace
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+)
+
+// Estimates of the memory of a listing, in bytes.
+const (
+	// A query holds each row in the shard's response, in a frame, and decoded.
+	queryCostFactor = 4
+	maxRowSize      = core.MaxHiddenPathLength + core.MaxAttributesSize
+	// A front end converts each item to a struct of its own, and may escape its path.
+	itemCost          = 512
+	pathCostFactor    = 4
+	metadataEntryCost = 192
+)
+
+// pageMemory reserves the memory of a page while its queries add to it.
+type pageMemory struct {
+	admission.Reservation
+	reservedBytes, usedBytes int64
+}
+
+// reserveQuery covers the largest response with itemCount items.
+func (m *pageMemory) reserveQuery(ctx context.Context, itemCount int) error {
+	return m.resize(ctx, m.usedBytes+queryCostFactor*int64(min(itemCount*maxRowSize, maxListResponseSize)))
+}
+
+func (m *pageMemory) addResponse(response *listResponse) {
+	cost := 0
+	for _, prefix := range response.Prefixes {
+		cost += itemCost + pathCostFactor*len(prefix)
+	}
+	for _, file := range response.Files {
+		cost += itemCost + pathCostFactor*len(file.Path) + len(file.Attributes.ContentType)
+		for name, value := range file.Attributes.Metadata {
+			cost += metadataEntryCost + len(name) + len(value)
+		}
+	}
+	m.usedBytes += int64(cost)
+}
+
+// keepUsed leaves the memory of the complete page with the request.
+func (m *pageMemory) keepUsed(ctx context.Context) error {
+	if err := m.resize(ctx, m.usedBytes); err != nil {
+		return err
+	}
+	m.KeepForResponse()
+	return nil
+}
+
+func (m *pageMemory) resize(ctx context.Context, byteCount int64) error {
+	growth := byteCount - m.reservedBytes
+	m.reservedBytes = byteCount
+	if growth < 0 {
+		m.Shrink(-growth)
+		return nil
+	}
+	return m.Grow(ctx, growth)
+}
