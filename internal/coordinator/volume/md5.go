@@ -83,10 +83,6 @@ func (v *Volume) computeMD5(
 			return core.MD5{}, fmt.Errorf("resume MD5 of %s at offset %d: %w", file.Fingerprint, progress.Offset, err)
 		}
 	}
-	if err := v.beginTransfer(); err != nil {
-		return core.MD5{}, err
-	}
-	defer v.endTransfer()
 	remaining := Range{Offset: progress.Offset, Length: file.Size - progress.Offset}
 	body, err := v.openContent(ctx, file.Fingerprint, remaining)
 	if err != nil {

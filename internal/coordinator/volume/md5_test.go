@@ -4,11 +4,9 @@ import (
 	"context"
 	"crypto/md5"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -71,27 +69,27 @@ func TestRetriesWithTimeoutFinishMD5(t *testing.T) {
 
 func TestOneRequestComputesMD5ForAll(t *testing.T) {
 	runCluster(t, func(c testCluster) {
-		data := generateData(8 << 20)
+		data := generateData(12 << 20)
 		file, readers := c.putSlowFile(data)
-		var requests sync.WaitGroup
-		for range 20 {
-			// A second reader of the content would exceed MaxRequests.
-			requests.Go(func() {
-				_, digest, err := readers[0].Volume.ResolveMD5(c.Context(), file)
-				assert.NoError(t, err)
-				assert.Equal(t, core.MD5(md5.Sum(data)), digest)
-			})
-		}
-		start := time.Now()
-		requests.Wait()
-		require.Greater(t, time.Since(start), 2*time.Second, "the read must outlast a claim that is not renewed")
+		firstErr := make(chan error, 1)
+		go func() {
+			_, _, err := readers[0].Volume.ResolveMD5(c.Context(), file)
+			firstErr <- err
+		}()
+		time.Sleep(200 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second) // outlasts a claim that is not renewed
+		defer cancel()
+		_, _, err := readers[1].Volume.ResolveMD5(ctx, file)
+		require.Error(t, err)
+		require.Zero(t, c.lookupMD5Entry(file).MD5Progress.Offset, "the second request must wait, not read")
+		require.NoError(t, <-firstErr)
 
-		start = time.Now()
+		start := time.Now()
 		_, digest, err := readers[1].Volume.ResolveMD5(c.Context(), file)
 		require.NoError(t, err)
 		require.Equal(t, core.MD5(md5.Sum(data)), digest)
 		require.Less(t, time.Since(start), 200*time.Millisecond, "another node must not read the content again")
-	}, useTinyBlocks, func(config *node.Config) { config.Volume.MaxRequests = 1 })
+	}, useTinyBlocks)
 }
 
 func TestMD5FollowsPathWhoseContentWasReclaimed(t *testing.T) {
