@@ -42,12 +42,12 @@ func (h *harness) killForDiskLoss(victim *testcluster.Node, killsAll bool) {
 
 func (h *harness) restoreOldDisk(killsAll bool) {
 	victim := h.chooseVictim()
-	restore := victim.SnapshotDisk()
+	oldDisk := victim.CopyDisk()
 	h.load.WaitForWrites(100)
-	// The snapshot lacks at least this blob.
+	// oldDisk lacks at least this blob.
 	content := h.saveReplicaOn(victim, 5000)
 	h.killForDiskLoss(victim, killsAll)
-	restore()
+	victim.AttachDisk(oldDisk)
 	require.Empty(h.t, victim.FindReplicas(content))
 	h.StartNodes()
 	h.waitForRepair()
@@ -56,10 +56,15 @@ func (h *harness) restoreOldDisk(killsAll bool) {
 func (h *harness) eraseDisk(killsAll bool) {
 	victim := h.chooseVictim()
 	previousID := victim.GetReport().Node
+	// With fewer than 5 voters, a restarted one needs the reports of all others.
+	needsOperator := killsAll && !hasVoterCount(5)(h.WaitUntilHealthy())
 	h.killForDiskLoss(victim, killsAll)
 	victim.EraseDisk()
 	h.StartNodes()
 	require.NotEqual(h.t, previousID, victim.GetReport().Node)
+	if needsOperator {
+		h.FollowStatus(previousID)
+	}
 	h.waitForRepair()
 }
 

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
@@ -25,9 +27,16 @@ var (
 	loadDelay        = flag.Duration("delay", 50*time.Millisecond, "pause of each worker between its operations")
 	soakFaultCount   = flag.Int("soak-faults", 0, "number of faults in TestSoak")
 	soakClusterCount = flag.Int("soak-clusters", 40, "number of clusters among which TestSoak divides its faults")
+	faultPattern     = flag.String("fault", "", "run only the faults whose names match this `regexp`")
 )
 
-const splitRows = 400
+const (
+	splitRows = 400
+	// busiestPath is in the namespace shard that takes most of the load.
+	busiestPath = workload.Prefix + "shared/~"
+	// largeClusterHosts is the host count from which shards have 5 voters.
+	largeClusterHosts = 6
+)
 
 // TestMain raises the default parallelism, because these tests mostly wait for timeouts.
 func TestMain(m *testing.M) {
@@ -60,9 +69,15 @@ func startHarness(t *testing.T, seed uint64, nodeCount int, flags ...string) *ha
 	cluster := testcluster.Start(t, testcluster.Config{
 		NodeCount: nodeCount, ServeFlags: append([]string{"--content-cache=0", "--scrub-rate=20MB", fmt.Sprint("--reserve=", reserveBytes)}, flags...),
 		Faults: &faultinject.Config{
-			ScrubInterval: 2 * time.Second, Balance: balance.Thresholds{SplitRows: splitRows, CheckInterval: 500 * time.Millisecond, LargeClusterHosts: 6},
+			ScrubInterval: 2 * time.Second,
+			Balance: balance.Thresholds{
+				SplitRows: splitRows, CheckInterval: 500 * time.Millisecond, LargeClusterHosts: largeClusterHosts,
+			},
 		},
 	})
+	if nodeCount >= largeClusterHosts {
+		cluster.WaitForStatus(hasVoterCount(5))
+	}
 	load := workload.Start(t, workload.Config{Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory})
 	load.WaitForWrites(50)
 	return &harness{Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, 1<<32)), load: load}
@@ -79,17 +94,31 @@ func (h *harness) runFaults(faults ...fault) {
 		h.t.Logf("fault %q took %.1f s", current.name, time.Since(start).Seconds())
 	}
 	h.load.Verify()
+	h.WaitForBlobBytes(0)
 }
 
 func (h *harness) chooseNode() *testcluster.Node { return h.Nodes[h.random.IntN(len(h.Nodes))] }
+
+// chooseOtherNode returns a running node other than excluded.
+func (h *harness) chooseOtherNode(excluded *testcluster.Node) *testcluster.Node {
+	others := h.ListRunningNodes(excluded)
+	return others[h.random.IntN(len(others))]
+}
+
+// findNodes returns the running nodes that have one of ids.
+func (h *harness) findNodes(ids []string) []*testcluster.Node {
+	return slices.DeleteFunc(h.ListRunningNodes(), func(node *testcluster.Node) bool {
+		return !slices.Contains(ids, node.GetReport().Node.String())
+	})
+}
 
 // chooseVictim prefers the node whose failure affects most requests.
 func (h *harness) chooseVictim() *testcluster.Node {
 	victim := h.chooseNode()
 	if h.random.IntN(2) == 0 {
-		victim = findLeader(h.t, h.Cluster, shard.Namespace, workload.Prefix+"shared/~")
+		victim = findLeader(h.t, h.Cluster, shard.Namespace, busiestPath)
 	}
-	h.load.RecordEvent("victim", "host", victim.Host)
+	h.load.RecordEvent("victim", "name", victim.Name)
 	return victim
 }
 
@@ -114,17 +143,56 @@ func findLeader(t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key
 	return leader
 }
 
-func TestFaults(t *testing.T) {
-	t.Parallel()
-	for name, faults := range map[string][]fault{
-		"process": processFaults, "network": networkFaults, "disk": diskFaults, "topology": topologyFaults,
-		"coordinator": listStepFaults(killCoordinator), "index": listStepFaults(killIndexLeader), "delay": listStepFaults(delayPastFence),
-	} {
+func hasVoterCount(count int) func(schema.Status) bool {
+	return func(status schema.Status) bool {
+		return !slices.ContainsFunc(status.Shards, func(s schema.Shard) bool { return len(s.Voters) < count })
+	}
+}
+
+// selectFaults returns the faults that match faultPattern, and skips the test if there are none.
+func selectFaults(t *testing.T, faults []fault) []fault {
+	pattern, err := regexp.Compile(*faultPattern)
+	require.NoError(t, err)
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !pattern.MatchString(f.name) })
+	if len(faults) == 0 {
+		t.Skipf("no fault matches %q", pattern)
+	}
+	return faults
+}
+
+// runGroups runs each of groups on a cluster of its own.
+func runGroups(t *testing.T, nodeCount int, groups map[string][]fault) {
+	for name, faults := range groups {
 		t.Run(name, func(t *testing.T) {
+			selected := selectFaults(t, faults)
 			t.Parallel()
-			startHarness(t, *firstSeed, 4).runFaults(faults...)
+			startHarness(t, *firstSeed, nodeCount).runFaults(selected...)
 		})
 	}
+}
+
+func TestFaults(t *testing.T) {
+	t.Parallel()
+	runGroups(t, 4, map[string][]fault{
+		"process":     processFaults,
+		"network":     networkFaults,
+		"disk":        diskFaults,
+		"topology":    topologyFaults,
+		"coordinator": listStepFaults(killCoordinator),
+		"index":       listStepFaults(killIndexLeader),
+		"delay":       listStepFaults(delayPastFence),
+		"address":     addressFaults,
+		"twin":        twinFaults,
+		"directory":   directoryFaults,
+		"placement":   placementFaults,
+		"command":     commandFaults,
+	})
+}
+
+// TestFiveVoters repeats the faults of node identity, because here a handshake can omit a voter.
+func TestFiveVoters(t *testing.T) {
+	t.Parallel()
+	runGroups(t, largeClusterHosts, map[string][]fault{"address": addressFaults, "twin": twinFaults})
 }
 
 func TestRollingRestartFailsNoOperation(t *testing.T) {
@@ -145,14 +213,17 @@ func TestSoak(t *testing.T) {
 	if *soakFaultCount == 0 {
 		t.Skip("run `make soak`")
 	}
-	general := slices.Concat(processFaults, networkFaults, diskFaults, topologyFaults)
+	general := slices.Concat(processFaults, networkFaults, diskFaults, topologyFaults,
+		addressFaults, twinFaults, directoryFaults, placementFaults, commandFaults)
 	choices := slices.Concat(slices.Repeat(general, 4), listStepFaults(killCoordinator, killIndexLeader, killCallee, delayPastFence))
+	choices = selectFaults(t, choices)
 	for index := range *soakClusterCount {
 		seed := *firstSeed + uint64(index)
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			// With 6 nodes, shards have 5 voters.
-			h := startHarness(t, seed, []int{4, 5, 4, 6}[seed%4], []string{"--reclaim-delay=0s", "--reclaim-delay=2s", "--content-cache=64MiB"}[seed%3])
+			nodeCount := []int{4, 5, 4, 6, 4, 9, 4, 14}[seed%8]
+			serveFlag := []string{"--reclaim-delay=0s", "--reclaim-delay=2s", "--content-cache=64MiB"}[seed%3]
+			h := startHarness(t, seed, nodeCount, serveFlag)
 			faults := make([]fault, (*soakFaultCount+index) / *soakClusterCount)
 			for index := range faults {
 				faults[index] = choices[h.random.IntN(len(choices))]

@@ -2,12 +2,13 @@ package faults_test
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 	"github.com/wutong-build/dedupvol/test/workload"
@@ -16,22 +17,17 @@ import (
 var topologyFaults = []fault{
 	{"drain, remove and join", (*harness).replaceNode},
 	{"split and merge", (*harness).splitAndMerge},
+	{"dead host under a pausing control leader", (*harness).pauseControlLeaders},
 }
 
 func (h *harness) replaceNode() {
 	victim := h.chooseVictim()
-	operator, target := h.ListRunningNodes(victim)[0], "/v1/nodes/"+victim.GetReport().Node.String()
-	testcluster.WaitUntil(h.t, func() error {
-		_, err := operator.Call(h.t.Context(), http.MethodPut, target+"/drain", nil)
-		return err
-	})
+	id := victim.GetReport().Node.String()
+	h.RetryCommand("node", "drain", id)
 	if h.random.IntN(2) == 0 {
 		h.restartNode(h.chooseNode())
 	}
-	testcluster.WaitUntil(h.t, func() error {
-		_, err := operator.Call(h.t.Context(), http.MethodDelete, target, nil)
-		return err
-	})
+	h.RetryCommand("node", "remove", id)
 	victim.WaitForExit()
 	victim.EraseDisk()
 	victim.Start()
@@ -41,6 +37,27 @@ func (h *harness) replaceNode() {
 func (h *harness) restartNode(node *testcluster.Node) {
 	node.Kill()
 	node.Start()
+}
+
+// pauseControlLeaders requires that a host is found dead although no control leader runs for a whole
+// dead timeout. The leaders get four times that in total.
+func (h *harness) pauseControlLeaders() {
+	const pauseDuration, maxPauseCount = 4 * time.Second, 8
+	victim := h.chooseNode()
+	victim.Kill()
+	for pauseCount := 0; ; pauseCount++ {
+		require.Less(h.t, pauseCount, maxPauseCount, "%s is not recorded as dead", victim.Name)
+		time.Sleep(testcluster.DeadTimeout / 2)
+		leader := findLeader(h.t, h.Cluster, shard.Control, "")
+		var status schema.Status
+		if leader.GetJSON(h.t.Context(), "/v1/status", &status) == nil && hasProblem("node_dead")(status) {
+			break
+		}
+		leader.Pause()
+		time.Sleep(pauseDuration)
+		leader.Resume()
+	}
+	victim.Start()
 }
 
 // splitAndMerge fills and empties one prefix, with a crash during each phase.

@@ -18,6 +18,16 @@ var (
 	getFaultBinary      = sync.OnceValues(func() (string, error) { return buildBinary("dedupvol-faultinject", "faultinject") })
 )
 
+func (c *Config) getBinary() (string, error) {
+	switch {
+	case c.Binary != "":
+		return c.Binary, nil
+	case c.Faults != nil:
+		return getFaultBinary()
+	}
+	return getProductionBinary()
+}
+
 // buildBinary expects the working directory to be that of a package directly under test/.
 func buildBinary(name, tags string) (string, error) {
 	if *prebuiltDirectory != "" {

@@ -14,7 +14,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,8 +25,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 )
 
+// DeadTimeout is the --dead-timeout of shortIntervalFlags.
+const DeadTimeout = 10 * time.Second
+
 // shortIntervalFlags make a cluster converge in seconds.
-var shortIntervalFlags = []string{"--epoch-interval=1s", "--reclaim-delay=0s", "--dead-timeout=10s"}
+var shortIntervalFlags = []string{"--epoch-interval=1s", "--reclaim-delay=0s", "--dead-timeout=" + DeadTimeout.String()}
 
 // Config configures Start.
 type Config struct {
@@ -35,6 +40,8 @@ type Config struct {
 	HasDefaultIntervals bool
 	// Faults, if not nil, selects the binary with fault injection instead of the production one.
 	Faults *faultinject.Config
+	// Binary, if not empty, is the absolute path of another release to run.
+	Binary string
 }
 
 // Cluster is a running cluster. The test fails if a node exits without being told to.
@@ -48,16 +55,14 @@ type Cluster struct {
 	binary string
 	secret string
 	token  string
+	// hostCount includes discarded hosts, so that no name or address is reused by accident.
+	hostCount int
 }
 
 // Start creates a cluster and waits until all of its nodes are ready.
 func Start(t testing.TB, config Config) *Cluster {
 	t.Helper()
-	getBinary := getProductionBinary
-	if config.Faults != nil {
-		getBinary = getFaultBinary
-	}
-	binary, err := getBinary()
+	binary, err := config.getBinary()
 	require.NoError(t, err)
 	if !config.HasDefaultIntervals {
 		config.ServeFlags = slices.Concat(shortIntervalFlags, config.ServeFlags)
@@ -67,16 +72,10 @@ func Start(t testing.TB, config Config) *Cluster {
 	require.NoError(t, err)
 	t.Cleanup(c.close)
 	for range cmp.Or(config.NodeCount, 4) {
-		c.appendNode()
+		c.AddHost()
 	}
 	c.StartNodes()
-	var output []byte
-	WaitUntil(t, func() (err error) {
-		output, err = c.RunCommand("init", "--peer", c.Nodes[0].PeerAddress)
-		c.Nodes[0].requireRunning()
-		return err
-	})
-	c.token = strings.TrimSpace(string(output))
+	c.token = c.Nodes[0].CreateCluster()
 	for _, node := range c.Nodes {
 		node.Token = c.token
 	}
@@ -84,12 +83,14 @@ func Start(t testing.TB, config Config) *Cluster {
 	return c
 }
 
-func (c *Cluster) appendNode() *Node {
-	number, subnet := len(c.Nodes)+1, HashContent([]byte(c.secret))
-	ip, host := fmt.Sprintf("127.%d.%d.%d", 1+subnet[0]%254, subnet[1], number), fmt.Sprint("node-", number)
+// AddHost returns a node with a new host name, a new address and no disk. It does not start it.
+func (c *Cluster) AddHost() *Node {
+	c.hostCount++
+	subnet, name := HashContent([]byte(c.secret)), fmt.Sprint("node-", c.hostCount)
+	ip := fmt.Sprintf("127.%d.%d.%d", 1+subnet[0]%254, subnet[1], c.hostCount)
 	node := &Node{
-		Endpoint: Endpoint{URL: "http://" + ip + ":13000", Token: c.token}, Host: host, PeerAddress: ip + ":13001",
-		DataDirectory: filepath.Join(c.Directory, host), cluster: c,
+		Endpoint: Endpoint{URL: "http://" + ip + ":13000", Token: c.token}, PeerAddress: ip + ":13001",
+		Name: name, Host: name, DataDirectory: filepath.Join(c.Directory, name), cluster: c,
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node
@@ -97,9 +98,23 @@ func (c *Cluster) appendNode() *Node {
 
 // AddNode starts an empty node on a new host.
 func (c *Cluster) AddNode() *Node {
-	node := c.appendNode()
+	node := c.AddHost()
 	node.Start()
 	return node
+}
+
+// DiscardHost kills node, erases its disk and removes it from Nodes. It tells no other node.
+func (c *Cluster) DiscardHost(node *Node) {
+	node.Kill()
+	node.EraseDisk()
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(other *Node) bool { return other == node })
+}
+
+// InstallCurrentBinary makes later starts and commands use the production binary of this source tree.
+func (c *Cluster) InstallCurrentBinary() {
+	binary, err := getProductionBinary()
+	require.NoError(c.t, err)
+	c.binary = binary
 }
 
 func (c *Cluster) close() {
@@ -115,11 +130,24 @@ func (c *Cluster) close() {
 }
 
 // StartNodes starts every node that is down.
-func (c *Cluster) StartNodes() {
+func (c *Cluster) StartNodes() { c.StartNodesExcept() }
+
+// StartNodesExcept starts every node that is down and not in excluded.
+func (c *Cluster) StartNodesExcept(excluded ...*Node) {
 	for _, node := range c.Nodes {
-		if !node.IsRunning() {
+		if !node.IsRunning() && !slices.Contains(excluded, node) {
 			node.Start()
 		}
+	}
+}
+
+// StopNodes sends SIGTERM to all nodes at once, and requires exit code 0.
+func (c *Cluster) StopNodes() {
+	for _, node := range c.Nodes {
+		node.sendSignal(syscall.SIGTERM)
+	}
+	for _, node := range c.Nodes {
+		require.Zero(c.t, node.WaitForExit(), node.ReadLogTail())
 	}
 }
 

@@ -8,8 +8,46 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 )
+
+// Disk is a data directory that no node uses.
+type Disk struct{ path string }
+
+func (c *Cluster) newDisk() Disk { return Disk{filepath.Join(c.t.TempDir(), "disk")} }
+
+// EraseDisk removes the data directory of a node that is down.
+func (n *Node) EraseDisk() { require.NoError(n.cluster.t, os.RemoveAll(n.DataDirectory)) }
+
+// DetachDisk takes the data directory from a node that is down.
+func (n *Node) DetachDisk() Disk {
+	disk := n.cluster.newDisk()
+	require.NoError(n.cluster.t, os.Rename(n.DataDirectory, disk.path))
+	return disk
+}
+
+// AttachDisk replaces the data directory of a node that is down.
+func (n *Node) AttachDisk(disk Disk) {
+	n.EraseDisk()
+	require.NoError(n.cluster.t, os.Rename(disk.path, n.DataDirectory))
+}
+
+// CopyDisk copies the data directory. It pauses a running node meanwhile.
+func (n *Node) CopyDisk() Disk {
+	if n.IsRunning() {
+		n.Pause()
+		defer n.Resume()
+	}
+	t, disk := n.cluster.t, n.cluster.newDisk()
+	// Another thread may still be finishing a system call that removes a file.
+	WaitUntil(t, func() error {
+		require.NoError(t, os.RemoveAll(disk.path))
+		return os.CopyFS(disk.path, os.DirFS(n.DataDirectory))
+	})
+	return disk
+}
 
 // MeasureBlobBytes returns the size of the files of all blob stores, as `du --apparent-size` does.
 func (c *Cluster) MeasureBlobBytes() (total int64) {
@@ -75,6 +113,6 @@ func (n *Node) CorruptContent(content []byte, offset int64) {
 				return err
 			}
 		}
-		return Checkf(len(n.FindReplicas(content)) == 0, "%s still has an intact replica", n.Host)
+		return Checkf(len(n.FindReplicas(content)) == 0, "%s still has an intact replica", n.Name)
 	})
 }

@@ -2,11 +2,11 @@ package testcluster
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/rpc"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,28 +20,34 @@ import (
 // Node is one host of a Cluster. Only the methods of Endpoint are safe for concurrent use.
 type Node struct {
 	Endpoint
-	Host          string
-	PeerAddress   string
+	Name          string
 	DataDirectory string
+	// Host, Zone and PeerAddress are the flags of the next Start.
+	Host        string
+	Zone        string
+	PeerAddress string
 
 	cluster *Cluster
 	// process is nil once the test has accounted for its exit.
 	process *exec.Cmd
 	exited  chan struct{}
 	faults  faultinject.Settings
+	// logOffset is where the output of the last process starts.
+	logOffset int64
 }
 
 // Start starts the process, and does not wait until it is ready.
 func (n *Node) Start() {
 	c := n.cluster
-	require.Nil(c.t, n.process, "%s is running or has exited unexpectedly:\n%s", n.Host, n.readLogTail())
+	require.Nil(c.t, n.process, "%s is running or has exited unexpectedly:\n%s", n.Name, n.ReadLogTail())
 	var peers []string
 	for _, peer := range c.Nodes {
 		peers = append(peers, peer.PeerAddress)
 	}
 	process := c.newProcess(slices.Concat([]string{
-		"serve", "--data", n.DataDirectory, "--host", n.Host, "--listen", strings.TrimPrefix(n.URL, "http://"),
-		"--peer-listen", n.PeerAddress, "--join", strings.Join(peers, ","),
+		"serve", "--data", n.DataDirectory, "--host", n.Host, "--zone", n.Zone,
+		"--listen", strings.TrimPrefix(n.URL, "http://"), "--peer-listen", n.PeerAddress,
+		"--join", strings.Join(peers, ","),
 	}, c.config.ServeFlags)...)
 	if c.config.Faults != nil {
 		config := *c.config.Faults
@@ -54,6 +60,8 @@ func (n *Node) Start() {
 	log, err := os.OpenFile(n.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(c.t, err)
 	defer log.Close()
+	n.logOffset, err = log.Seek(0, io.SeekEnd)
+	require.NoError(c.t, err)
 	process.Stdout, process.Stderr, process.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(c.t, process.Start())
 	exited := make(chan struct{})
@@ -64,12 +72,24 @@ func (n *Node) Start() {
 	}()
 }
 
+// CreateCluster runs `dedupvol init` on a started, empty node, and returns the first token.
+func (n *Node) CreateCluster() string {
+	var output []byte
+	WaitUntil(n.cluster.t, func() (err error) {
+		output, err = n.cluster.RunCommand("init", "--peer", n.PeerAddress)
+		n.requireRunning()
+		return err
+	})
+	return strings.TrimSpace(string(output))
+}
+
 func (n *Node) getLogPath() string    { return n.DataDirectory + ".log" }
 func (n *Node) getSocketPath() string { return n.DataDirectory + ".socket" }
 
-func (n *Node) readLogTail() string {
+// ReadLogTail returns the end of the output of the last process.
+func (n *Node) ReadLogTail() string {
 	log, _ := os.ReadFile(n.getLogPath()) // absent before the first start
-	return string(log[max(len(log)-5000, 0):])
+	return string(log[max(int64(len(log))-5000, n.logOffset):])
 }
 
 // IsRunning reports whether the node has a process, which may be paused.
@@ -84,7 +104,7 @@ func (n *Node) IsRunning() bool {
 
 func (n *Node) requireRunning() {
 	if !n.IsRunning() {
-		n.cluster.t.Fatalf("%s has exited unexpectedly:\n%s", n.Host, n.readLogTail())
+		n.cluster.t.Fatalf("%s has exited unexpectedly:\n%s", n.Name, n.ReadLogTail())
 	}
 }
 
@@ -109,7 +129,7 @@ func (n *Node) Kill() {
 		return
 	}
 	if n.process.Process.Kill() != nil {
-		n.cluster.t.Errorf("%s has exited unexpectedly:\n%s", n.Host, n.readLogTail())
+		n.cluster.t.Errorf("%s has exited unexpectedly:\n%s", n.Name, n.ReadLogTail())
 	}
 	n.WaitForExit()
 }
@@ -117,25 +137,43 @@ func (n *Node) Kill() {
 // Stop ends the process with SIGTERM, and requires exit code 0.
 func (n *Node) Stop() {
 	n.sendSignal(syscall.SIGTERM)
-	require.Zero(n.cluster.t, n.WaitForExit(), n.readLogTail())
+	require.Zero(n.cluster.t, n.WaitForExit(), n.ReadLogTail())
 }
 
 // WaitForExit returns the exit code of a process that is expected to end.
 func (n *Node) WaitForExit() int {
 	n.cluster.t.Helper()
-	WaitUntil(n.cluster.t, func() error { return Checkf(!n.IsRunning(), "%s is still running", n.Host) })
+	WaitUntil(n.cluster.t, func() error { return Checkf(!n.IsRunning(), "%s is still running", n.Name) })
 	code := n.process.ProcessState.ExitCode()
 	n.process = nil
 	return code
 }
 
+// RequireFailure waits until the process exits with code 1 and an error that matches pattern.
+func (n *Node) RequireFailure(pattern string) {
+	n.cluster.t.Helper()
+	require.Equal(n.cluster.t, 1, n.WaitForExit(), n.ReadLogTail())
+	require.Regexp(n.cluster.t, pattern, n.ReadLogTail())
+}
+
 // Pause sends SIGSTOP and waits until the kernel reports the process as stopped.
 func (n *Node) Pause() {
-	n.sendSignal(syscall.SIGSTOP)
+	n.TryPause()
+	n.requireRunning()
+}
+
+// TryPause is Pause for a process that may exit at any time. It returns false if it has.
+func (n *Node) TryPause() bool {
+	_ = n.process.Process.Signal(syscall.SIGSTOP) // fails only after the exit
 	WaitUntil(n.cluster.t, func() error {
-		stat, err := n.InspectProcess().Stat()
-		return Checkf(stat.State == "T", "%s has state %q (%v)", n.Host, stat.State, err)
+		var stat procfs.ProcStat
+		process, err := procfs.NewProc(n.process.Process.Pid)
+		if err == nil {
+			stat, err = process.Stat()
+		}
+		return Checkf(stat.State == "T" || !n.IsRunning(), "%s has state %q (%v)", n.Name, stat.State, err)
 	})
+	return n.IsRunning()
 }
 
 // Resume sends SIGCONT.
@@ -146,26 +184,6 @@ func (n *Node) InspectProcess() procfs.Proc {
 	process, err := procfs.NewProc(n.process.Process.Pid)
 	require.NoError(n.cluster.t, err)
 	return process
-}
-
-// EraseDisk removes the data directory of a node that is down.
-func (n *Node) EraseDisk() { require.NoError(n.cluster.t, os.RemoveAll(n.DataDirectory)) }
-
-// SnapshotDisk copies the data directory of a running node. Call restore while the node is down.
-func (n *Node) SnapshotDisk() (restore func()) {
-	t := n.cluster.t
-	snapshot := filepath.Join(t.TempDir(), "snapshot")
-	n.Pause()
-	// Another thread may still be finishing a system call that removes a file.
-	WaitUntil(t, func() error {
-		require.NoError(t, os.RemoveAll(snapshot))
-		return os.CopyFS(snapshot, os.DirFS(n.DataDirectory))
-	})
-	n.Resume()
-	return func() {
-		n.EraseDisk()
-		require.NoError(t, os.Rename(snapshot, n.DataDirectory))
-	}
 }
 
 // SetFaults replaces the injected faults. They persist across restarts.
@@ -193,7 +211,7 @@ func (n *Node) WaitForReport(condition func(faultinject.Report) bool) (report fa
 	n.cluster.t.Helper()
 	WaitUntil(n.cluster.t, func() error {
 		report = n.GetReport()
-		return Checkf(condition(report), "unexpected report of %s: %+v", n.Host, report)
+		return Checkf(condition(report), "unexpected report of %s: %+v", n.Name, report)
 	})
 	return report
 }

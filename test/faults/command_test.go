@@ -1,0 +1,109 @@
+package faults_test
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+)
+
+var commandFaults = []fault{
+	{"remove a host between seal and Commit", (*harness).removeDuringSave},
+	{"declare a killed node lost", func(h *harness) { h.declareLostByMistake("kill") }},
+	{"declare a paused node lost", func(h *harness) { h.declareLostByMistake("pause") }},
+	{"refused commands and a canceled drain", (*harness).runRefusedCommands},
+}
+
+func (h *harness) removeDuringSave() {
+	// A save misses the breakpoint if the drain has made its coordinator the index leader.
+	testcluster.WaitUntil(h.t, func() error {
+		return testcluster.Checkf(h.tryRemovalDuringSave(), "no save reached the breakpoint before Commit")
+	})
+	h.waitForRepair()
+}
+
+// tryRemovalDuringSave drains the second host of an upload, lets the upload seal there, and runs
+// `node remove` before Commit lists that blob. It reports whether the save was suspended meanwhile.
+func (h *harness) tryRemovalDuringSave() bool {
+	path := fmt.Sprint("removal/", h.random.Uint64())
+	content := testcluster.GenerateContent(path, 6<<20)
+	fingerprint := testcluster.HashContent(content)
+	coordinator := h.chooseOtherNode(findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:])))
+	save := startUpload(h.t, coordinator, path, content)
+	require.NoError(h.t, save.sendBytes(5<<20))
+	holders := h.WaitForHolders(content[:1<<20], 2)
+	victim := holders[slices.IndexFunc(holders, func(node *testcluster.Node) bool { return node != coordinator })]
+	id := victim.GetReport().Node.String()
+
+	h.RetryCommand("node", "drain", id)
+	h.WaitForStatus(func(status schema.Status) bool {
+		require.NoError(h.t, save.sendBytes(1<<10)) // a stalled body would time out
+		return slices.ContainsFunc(status.Nodes, func(node schema.Node) bool {
+			return node.ID == id && node.ReplicaCount == 0 && node.BlobCount == 0
+		})
+	})
+	breakpoint := faultinject.Breakpoint{Step: faultinject.StepCommit, Fingerprint: fingerprint}
+	result, isSuspended := runToBreakpoint(coordinator, breakpoint, save.finishBody)
+	_, removalErr := h.RunCommand("node", "remove", id)
+	coordinator.SetFaults(faultinject.Settings{})
+	saveErr := <-result
+	h.t.Logf("suspended: %t, error of the removal: %v, error of the save: %v", isSuspended, removalErr, saveErr)
+	if isSuspended && removalErr == nil && saveErr == nil {
+		holders = slices.DeleteFunc(h.ListHolders(content), func(node *testcluster.Node) bool { return node == victim })
+		require.GreaterOrEqual(h.t, len(holders), 2, "members with a copy of the acknowledged file")
+	}
+
+	if removalErr != nil {
+		h.RetryCommand("node", "remove", id)
+	}
+	victim.WaitForExit()
+	if saveErr == nil {
+		testcluster.WaitUntil(h.t, func() error { return coordinator.VerifyFile(h.t.Context(), path, content) })
+	}
+	testcluster.WaitUntil(h.t, func() error { return coordinator.DeletePrefix(h.t.Context(), path) })
+	h.rejoinExpelledNode(victim)
+	return isSuspended
+}
+
+// rejoinExpelledNode requires that node refuses its disk, and then follows the advice in that error.
+func (h *harness) rejoinExpelledNode(node *testcluster.Node) {
+	node.Start()
+	node.RequireFailure("empty")
+	node.EraseDisk()
+	node.Start()
+}
+
+// declareLostByMistake brings a node back after the operator has declared its disk lost.
+func (h *harness) declareLostByMistake(failure string) {
+	victim := h.chooseVictim()
+	id := victim.GetReport().Node
+	restore := hostFailures[failure](h.Cluster, victim)
+	h.RetryCommand("recover", "declare-lost", id.String())
+	h.load.WaitForWrites(20)
+	restore()
+	victim.RequireFailure("lost")
+	h.rejoinExpelledNode(victim)
+	h.FollowStatus(id)
+	h.waitForRepair()
+}
+
+func (h *harness) runRefusedCommands() {
+	victim := h.chooseVictim()
+	id := victim.GetReport().Node.String()
+	for expected, arguments := range map[string][]string{
+		"is active":  {"node", "remove", id},
+		"is running": {"recover", "declare-lost", id},
+		"already":    {"init", "--peer", victim.PeerAddress},
+	} {
+		_, err := h.RunCommand(arguments...)
+		require.ErrorContains(h.t, err, expected)
+	}
+	h.RetryCommand("node", "drain", id)
+	h.holdFault()
+	h.RetryCommand("node", "drain", "--cancel", id)
+}
