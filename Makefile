@@ -52,6 +52,25 @@ acceptance:
 soak:
 	go test ./test/faults -v -count=1 -timeout 0 -run TestSoak -soak-faults 1000 $(SOAK_FLAGS)
 
+# For a machine without Go: copy bin/soak there, and run in it
+#   ./faults.test -prebuilt "$PWD" -test.v -test.timeout 0 -test.run TestSoak -soak-faults 1000
+.PHONY: build-soak
+build-soak:
+	CGO_ENABLED=0 go build -o bin/soak/dedupvol ./cmd/dedupvol
+	CGO_ENABLED=0 go build -tags faultinject -o bin/soak/dedupvol-faultinject ./cmd/dedupvol
+	CGO_ENABLED=0 go test -c -o bin/soak/ ./test/faults ./test/upgrade
+
+# Builds RELEASED_COMMIT from the git history, unless RELEASED_BINARY names an existing file.
+RELEASED_COMMIT := ad0dd7d
+RELEASED_BINARY := bin/released/$(RELEASED_COMMIT)/dedupvol
+.PHONY: test-upgrade
+test-upgrade: $(RELEASED_BINARY)
+	go test ./test/upgrade -v -count=1 -timeout 30m -released $(abspath $(RELEASED_BINARY))
+
+bin/released/%/dedupvol:
+	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
+		CGO_ENABLED=0 go build -C "$$source" -o $(abspath $@) ./cmd/dedupvol
+
 .PHONY: measure-faults
 measure-faults:
 	go test ./test/faults -run '^$$' -bench . -benchtime 1x -count 3 -timeout 0

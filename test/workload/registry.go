@@ -54,17 +54,31 @@ func (r *registry) sendRequest(ctx context.Context, method, target string, body 
 	return response, err
 }
 
-func (r *registry) uploadBlob(ctx context.Context, pushed *image, blob Content) error {
+// beginUpload sends the first half of blob. location is empty if no upload was acknowledged.
+func (r *registry) beginUpload(ctx context.Context, pushed *image, blob Content) (location string, err error) {
 	response, err := r.sendRequest(ctx, http.MethodPost, pushed.repositoryURL+"/blobs/uploads/", nil)
 	if err != nil {
-		return err
+		return "", err
 	}
-	location, content := response.Header.Get("Location"), blob.Generate()
-	if response, err = r.sendRequest(ctx, http.MethodPatch, location, content[:blob.Size/2]); err == nil {
-		response, err = r.sendRequest(ctx, http.MethodPut, fmt.Sprint(location, "?digest=sha256:", blob.Hash()), content[blob.Size/2:])
+	location = response.Header.Get("Location")
+	response, err = r.sendRequest(ctx, http.MethodPatch, location, blob.Generate()[:blob.Size/2])
+	r.workload.checkUploadIsKnown(location, response)
+	return location, err
+}
+
+func (r *registry) completeUpload(ctx context.Context, location string, blob Content) error {
+	target := fmt.Sprint(location, "?digest=sha256:", blob.Hash())
+	response, err := r.sendRequest(ctx, http.MethodPut, target, blob.Generate()[blob.Size/2:])
+	r.workload.checkUploadIsKnown(location, response)
+	return err
+}
+
+func (r *registry) uploadBlob(ctx context.Context, pushed *image, blob Content) error {
+	location, err := r.beginUpload(ctx, pushed, blob)
+	if err == nil {
+		err = r.completeUpload(ctx, location, blob)
 	}
-	if err != nil {
-		r.workload.checkUploadIsKnown(location, response)
+	if err != nil && location != "" {
 		pushed.uploadURLs = append(pushed.uploadURLs, location)
 	}
 	return err

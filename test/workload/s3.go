@@ -35,7 +35,11 @@ func (d *s3Driver) sendOperation(ctx context.Context, operation Operation) reply
 		method = http.MethodDelete
 	}
 	if operation.Variant == variantMultipart && operation.Content.Size > 0 {
-		return d.uploadParts(ctx, operation)
+		upload, err := d.uploadParts(ctx, operation)
+		if err != nil {
+			return reply{outcome: history.Refused, err: err}
+		}
+		return d.completeUpload(ctx, operation, upload)
 	}
 	return newReply(d.sendRequest(ctx, method, operation.Path, operation.Content.Generate(), listHeaders(operation)...))
 }
@@ -65,27 +69,34 @@ const s3PartSize = 5 << 20
 type multipartUpload struct {
 	Key      string
 	UploadID string `xml:"UploadId"`
+	partsXML string
 }
 
 func (u multipartUpload) formatTarget() string {
 	return Prefix + u.Key + "?uploadId=" + url.QueryEscape(u.UploadID)
 }
 
-func (d *s3Driver) uploadParts(ctx context.Context, operation Operation) reply {
-	var upload multipartUpload
-	if err := d.fetchXML(ctx, http.MethodPost, operation.Path+"?uploads", &upload, tagHeader, operation.Value.Tag); err != nil {
-		return reply{outcome: history.Refused, err: err}
+// uploadParts begins an upload and sends all of its parts.
+func (d *s3Driver) uploadParts(ctx context.Context, operation Operation) (upload multipartUpload, err error) {
+	err = d.fetchXML(ctx, http.MethodPost, operation.Path+"?uploads", &upload, tagHeader, operation.Value.Tag)
+	if err != nil {
+		return upload, err
 	}
-	var parts []byte
 	for index, part := range slices.Collect(slices.Chunk(operation.Content.Generate(), s3PartSize)) {
-		response, err := d.sendRequest(ctx, http.MethodPut, fmt.Sprint(upload.formatTarget(), "&partNumber=", index+1), part)
+		target := fmt.Sprint(upload.formatTarget(), "&partNumber=", index+1)
+		response, err := d.sendRequest(ctx, http.MethodPut, target, part)
 		if err != nil {
 			d.workload.checkUploadIsKnown(upload.formatTarget(), response)
-			return reply{outcome: history.Refused, err: err}
+			return upload, err
 		}
-		parts = fmt.Appendf(parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, response.Header.Get("ETag"))
+		upload.partsXML += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>",
+			index+1, response.Header.Get("ETag"))
 	}
-	body := []byte("<CompleteMultipartUpload>" + string(parts) + "</CompleteMultipartUpload>")
+	return upload, nil
+}
+
+func (d *s3Driver) completeUpload(ctx context.Context, operation Operation, upload multipartUpload) reply {
+	body := []byte("<CompleteMultipartUpload>" + upload.partsXML + "</CompleteMultipartUpload>")
 	endpoint, start := chooseEndpoint(d.workload.config.Endpoints), time.Now()
 	response, err := sendSignedRequest(ctx, endpoint, http.MethodPost, upload.formatTarget(), body, listHeaders(operation)...)
 	if err == nil && !bytes.Contains(response.Body, []byte("</CompleteMultipartUploadResult>")) {

@@ -2,9 +2,12 @@ package workload
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/test/testcluster"
@@ -50,6 +53,32 @@ func (l *clockJumpLog) canExpireCompletion(endpointURL string, start time.Time) 
 		lifetime := completionKeyLifetime - jump.offset
 		return jump.endpointURL == endpointURL && (jump.end.IsZero() || jump.end.After(start)) && (lifetime <= 0 || lifetime > volume.MaxKeyLifetime)
 	})
+}
+
+// OpenUploads begins an S3 multipart upload and a registry upload. complete finishes both, requires
+// their bytes and deletes them. Both calls need a healthy cluster.
+func (w *Workload) OpenUploads() (complete func()) {
+	t, ctx := w.t, w.t.Context()
+	operation := NewPut(Prefix+"open-upload", Content{Seed: 2, Size: s3PartSize + 5000})
+	operation.Value.Tag = "open"
+	upload, err := w.s3.uploadParts(ctx, operation)
+	require.NoError(t, err)
+	pushed := &image{repositoryURL: "/v2/" + operation.Path, layer: Content{Seed: 3, Size: 3 << 20}}
+	location, err := w.registry.beginUpload(ctx, pushed, pushed.layer)
+	require.NoError(t, err)
+
+	return func() {
+		endpoint := chooseEndpoint(w.config.Endpoints)
+		require.NoError(t, w.s3.completeUpload(ctx, operation, upload).err)
+		require.NoError(t, endpoint.VerifyFile(ctx, operation.Path, operation.Content.Generate()))
+		require.NoError(t, endpoint.DeleteFile(ctx, operation.Path))
+
+		require.NoError(t, w.registry.completeUpload(ctx, location, pushed.layer))
+		response, err := w.registry.sendRequest(ctx, http.MethodGet, pushed.formatBlobURL(pushed.layer), nil)
+		require.NoError(t, err)
+		require.Equal(t, pushed.layer.Hash(), testcluster.HashContent(response.Body))
+		require.NoError(t, w.registry.deleteImage(ctx, pushed))
+	}
 }
 
 // checkUploadIsKnown fails the test if response, from S3 or the registry, denies the open upload at target.

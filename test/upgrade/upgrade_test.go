@@ -1,0 +1,99 @@
+// Package upgrade_test upgrades a loaded cluster of the previous release to this source tree.
+package upgrade_test
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/testsupport/history"
+	"github.com/wutong-build/dedupvol/test/testcluster"
+	"github.com/wutong-build/dedupvol/test/workload"
+)
+
+var releasedBinary = flag.String("released", "", "absolute `path` of the binary of the previous release")
+
+func TestUpgrade(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("run `make test-upgrade`")
+	}
+	for _, variant := range []struct {
+		name            string
+		endNodes        func(*testcluster.Cluster)
+		killsFirstStart bool
+	}{
+		{"stop", (*testcluster.Cluster).StopNodes, false},
+		{"stop and kill the first start", (*testcluster.Cluster).StopNodes, true},
+		{"crash and kill the first start", (*testcluster.Cluster).KillNodes, true},
+	} {
+		t.Run(variant.name, func(t *testing.T) {
+			config := testcluster.Config{Binary: *releasedBinary, ServeFlags: []string{"--split-rows=400"}}
+			cluster := testcluster.Start(t, config)
+			load := workload.Start(t, workload.Config{
+				Endpoints: cluster.ListEndpoints(), Seed: 1, Delay: 20 * time.Millisecond,
+				LogDirectory: cluster.Directory,
+			})
+			completeUploads := load.OpenUploads()
+			load.WaitForWrites(1000)
+			cluster.WaitForStatus(func(status schema.Status) bool { return len(status.Shards) > 3 })
+			require.Positive(t, load.GetCounts()["oci push before delete"], "acknowledged images")
+
+			cluster.InstallCurrentBinary()
+			start := time.Now()
+			variant.endNodes(cluster)
+			stopDuration := time.Since(start)
+			if variant.killsFirstStart {
+				killDuringMigration(t, cluster)
+			}
+			cluster.StartNodes()
+			waitForSave(t, cluster, load)
+			t.Logf("downtime: %.2f s from the signal to the first save, of which %.2f s until the last exit",
+				time.Since(start).Seconds(), stopDuration.Seconds())
+
+			cluster.WaitUntilHealthy()
+			completeUploads()
+			load.WaitForWrites(300)
+			load.Verify()
+			cluster.WaitForBlobBytes(0)
+			status := cluster.WaitUntilHealthy()
+			require.Zero(t, status.FileCount)
+			require.Zero(t, status.LogicalBytes)
+			require.Zero(t, status.DistinctBytes)
+		})
+	}
+}
+
+// killDuringMigration kills each node alone, at another delay after it has changed its format
+// version. It then kills all of them while they replay their logs and elect leaders.
+func killDuringMigration(t *testing.T, cluster *testcluster.Cluster) {
+	for index, node := range cluster.Nodes {
+		path := filepath.Join(node.DataDirectory, "FORMAT")
+		released, err := os.ReadFile(path)
+		require.NoError(t, err)
+		node.Start()
+		require.Eventually(t, func() bool {
+			current, err := os.ReadFile(path)
+			return err == nil && !bytes.Equal(current, released)
+		}, time.Minute, time.Millisecond, "%s keeps %q", node.Name, released)
+		time.Sleep(time.Duration(index*index) * 10 * time.Millisecond)
+		node.Kill()
+	}
+	cluster.StartNodes()
+	time.Sleep(time.Second)
+	cluster.KillNodes()
+}
+
+func waitForSave(t *testing.T, cluster *testcluster.Cluster, load *workload.Workload) {
+	driver := workload.NewHTTPDriver(cluster.ListEndpoints()...)
+	save := workload.NewPut(workload.Prefix+"first", workload.Content{Seed: 4, Size: 5000})
+	testcluster.WaitUntil(t, func() error {
+		outcome := load.ExecuteOperation(driver, save)
+		return testcluster.Checkf(outcome == history.Succeeded, "the first save is %s", outcome)
+	})
+}
