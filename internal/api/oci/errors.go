@@ -31,6 +31,7 @@ var (
 	errChunkOutOfOrder     = newProtocolError("BLOB_UPLOAD_INVALID", "chunk is out of order", api.ErrRangeNotSatisfiable)
 	errDigestInvalid       = newProtocolError("DIGEST_INVALID", "invalid digest", core.ErrInvalid)
 	errManifestBlobUnknown = newProtocolError("MANIFEST_BLOB_UNKNOWN", "manifest references unknown content", core.ErrInvalid)
+	errManifestInUse       = newProtocolError("UNSUPPORTED", "manifest is in use", api.ErrMethodNotAllowed)
 	errManifestInvalid     = newProtocolError("MANIFEST_INVALID", "invalid manifest", core.ErrInvalid)
 	errManifestUnknown     = newProtocolError("MANIFEST_UNKNOWN", "manifest unknown", core.ErrNotFound)
 	errNameInvalid         = newProtocolError("NAME_INVALID", "invalid repository name", core.ErrInvalid)

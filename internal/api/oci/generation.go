@@ -36,12 +36,15 @@ func (r repository) loadGeneration(ctx context.Context, file core.File) (generat
 	return generation{r, file.Attributes.Metadata[keyGeneration], m}, err
 }
 
-// mapOwnedPaths maps each pin to the descriptors of its blob, and the referrer entry to nil.
+// mapOwnedPaths maps each pin to the descriptors of its blob, and the parent and referrer entries to nil.
 func (g generation) mapOwnedPaths() map[core.Path][]imagespec.Descriptor {
 	owned := map[core.Path][]imagespec.Descriptor{}
 	for _, blob := range g.manifest.listBlobs() {
 		path := g.joinPath("blobs", blob.Digest.String(), "pin-"+g.id)
 		owned[path] = append(owned[path], blob)
+	}
+	for _, child := range g.manifest.children {
+		owned[g.getParentEntryPath(child.Digest)] = nil
 	}
 	if subject := g.manifest.Subject; subject != nil {
 		owned[g.joinPath("referrers", subject.Digest.String(), g.manifest.digest.String(), g.id)] = nil
@@ -65,14 +68,11 @@ func (g generation) newTarget(path core.Path, precondition core.Precondition) vo
 // storeManifest makes one attempt to commit m. It returns core.ErrPrecondition if a concurrent
 // push, delete or sweep interfered, in which case the caller looks again.
 func (r repository) storeManifest(ctx context.Context, m *manifest) error {
-	g := generation{r, rand.Text(), m}
-	err := runParallel(m.Manifests, func(_ int, child imagespec.Descriptor) error {
-		file, err := r.statManifest(ctx, child.Digest)
-		return checkReference(child, file, err)
-	})
+	m, err := r.classifyItems(ctx, m)
 	if err != nil {
 		return err
 	}
+	g := generation{r, rand.Text(), m}
 
 	// Every path starts as an expiring placeholder, and all later writes are conditional on it. So
 	// once resolveIntent has deleted a path, no delayed write can recreate it without an expiry.
@@ -92,8 +92,19 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) error {
 		if err != nil {
 			return err
 		}
-		return r.linkContent(ctx, g.newTarget(reservation.Path, core.Precondition{Ref: reservation.Ref}), intent)
+		err = runParallel(m.children, func(_ int, child imagespec.Descriptor) error { return r.retainChild(ctx, child) })
+		if err != nil {
+			return err
+		}
+		return g.commitManifest(ctx, reservation, intent)
 	})
+}
+
+// commitManifest replaces previous, the file at the manifest's path, with the content of intent.
+func (g generation) commitManifest(ctx context.Context, previous, intent core.File) error {
+	target := g.newTarget(previous.Path, core.Precondition{Ref: previous.Ref})
+	target.Attributes.Metadata[keyHasParentEntries] = "true"
+	return g.linkContent(ctx, target, intent)
 }
 
 // reserveManifest returns the file at a manifest's path: either the committed manifest, or a
@@ -128,11 +139,7 @@ func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []
 	if findErr != nil {
 		return nil // an omitted foreign layer
 	}
-	err := g.linkContent(ctx, target, blob)
-	if errors.Is(err, core.ErrContentMissing) {
-		return fmt.Errorf("%w: %w", errManifestBlobUnknown, err)
-	}
-	return err
+	return wrapLostReference(g.linkContent(ctx, target, blob))
 }
 
 // checkReference validates descriptor against the result of looking up its digest.
@@ -148,18 +155,36 @@ func checkReference(descriptor imagespec.Descriptor, file core.File, lookupErr e
 	return lookupErr
 }
 
-// deleteManifest removes a manifest, then its pins, its referrer entry and its tags.
+// deleteManifest removes a manifest, then its owned paths and its tags. It returns errManifestInUse
+// if an index lists the manifest.
 func (r repository) deleteManifest(ctx context.Context, file core.File) error {
+	if err := r.upgradeIndexes(ctx); err != nil {
+		return err
+	}
+	for {
+		err := r.deleteManifestVersion(ctx, file)
+		if !isConflict(err) {
+			return err
+		}
+		if file, err = r.statManifest(ctx, getDigest(file)); err != nil {
+			return err
+		}
+	}
+}
+
+// deleteManifestVersion fails if the manifest was rewritten since file was read. That read must
+// precede the search for parents: see retainChild.
+func (r repository) deleteManifestVersion(ctx context.Context, file core.File) error {
+	if err := r.checkNoParent(ctx, getDigest(file)); err != nil {
+		return err
+	}
 	g, err := r.loadGeneration(ctx, file)
-	if err == nil {
-		err = g.runWithIntent(ctx, func(core.File) error {
-			return r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
-		})
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrPrecondition) {
-		return fmt.Errorf("%w: %s was deleted concurrently", errManifestUnknown, getDigest(file))
-	}
-	return err
+	return g.runWithIntent(ctx, func(core.File) error {
+		return r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
+	})
 }
 
 // runWithIntent records an intent, runs change and resolves the intent whatever the result. The
@@ -176,14 +201,33 @@ func (g generation) runWithIntent(ctx context.Context, change func(intent core.F
 		return err
 	}
 	changeErr := change(intent.File)
-	if err := g.resolveIntent(ctx, intent.File); err != nil && changeErr == nil {
+	resolve := g.resolveIntent
+	if errors.Is(changeErr, core.ErrOutcomeUnknown) {
+		resolve = g.abortIntent
+	}
+	if err := resolve(ctx, intent.File); err != nil && changeErr == nil {
 		return fmt.Errorf("%w: clean up after changing manifest %s: %s", core.ErrOutcomeUnknown, g.manifest.digest, err.Error())
 	}
 	return changeErr
 }
 
-// resolveIntent removes the generation's paths unless it is live, and then the intent. It is safe at
-// any time: a push that is still running fails its preconditions and starts a new generation.
+// abortIntent resolves an intent whose change may still apply. A delete that applied afterwards
+// would leave owned paths that nothing names.
+func (g generation) abortIntent(ctx context.Context, intent core.File) error {
+	switch file, err := g.fenceDeletes(ctx, g.manifest.digest); {
+	case errors.Is(err, core.ErrContentMissing):
+		// A lost manifest cannot be rewritten, so its intent stays until it is restored or deleted.
+		if file.Attributes.Metadata[keyGeneration] == g.id {
+			return nil
+		}
+	case err != nil && !errors.Is(err, errManifestUnknown):
+		return err
+	}
+	return g.resolveIntent(ctx, intent)
+}
+
+// resolveIntent removes the generation's paths unless it is live, and then the intent. A push that
+// is still running fails its preconditions and starts a new generation.
 func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 	isLive, err := g.fenceCommit(ctx)
 	if err != nil {
@@ -208,7 +252,8 @@ func (g generation) deleteOwnedPaths(ctx context.Context) error {
 	if g.manifest.content != nil {
 		return g.visitOwnedPaths(deletePath)
 	}
-	for directory, suffix := range map[string]string{"blobs": "/pin-" + g.id, "referrers": "/" + g.id} {
+	suffixes := map[string]string{"blobs": "/pin-" + g.id, "parents": "/" + g.id, "referrers": "/" + g.id}
+	for directory, suffix := range suffixes {
 		for file, err := range walkFiles(ctx, g.volume, core.ListRequest{Prefix: g.joinPath(directory, "")}) {
 			if strings.HasSuffix(string(file.Path), suffix) {
 				err = deletePath(file.Path, nil)
@@ -219,6 +264,21 @@ func (g generation) deleteOwnedPaths(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// fenceDeletes rewrites a manifest, which fails every delete that has read it so far, and confirms its bytes.
+func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
+	file, err := r.statManifest(ctx, manifestDigest)
+	if err != nil {
+		return file, err
+	}
+	target := volume.Target{Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{Ref: file.Ref}}
+	err = r.linkContent(ctx, target, file)
+	if errors.Is(err, core.ErrPrecondition) {
+		// A version that another request has written since is an equally good fence.
+		return r.statManifest(ctx, manifestDigest)
+	}
+	return file, err
 }
 
 // fenceCommit reports whether the generation is live. After false, it never will be: its commit is

@@ -208,6 +208,17 @@ func TestSweepDuringPush(t *testing.T) {
 	}
 }
 
+func TestSweepDuringDelete(t *testing.T) {
+	runAtEachWrite(t, func(image testImage, writeIndex int) (*interruptedVolume, bool) {
+		require.Equal(t, http.StatusCreated, image.pushManifest())
+		paused, interrupted := image.withInterruption(writeIndex, image.sweepIntents)
+		crashing, _ := paused.withInterruption(writeIndex+1, crashNode)
+		crashing.deleteManifest()
+		require.NoError(t, interrupted.err)
+		return interrupted, image.verifyAndDelete()
+	})
+}
+
 func TestConcurrentPushesAndLayerDelete(t *testing.T) {
 	c := startCluster(t)
 	for round := range 20 {

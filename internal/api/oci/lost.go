@@ -22,7 +22,7 @@ func (c *call) needsUpload(ctx context.Context, file core.File) bool {
 }
 
 // confirmManifest completes a repeated push of m, which is committed as file. It restores the bytes
-// of m if they are lost, and fails if those of a blob are.
+// of m if they are lost, and fails if those of a blob or a child are.
 func (r repository) confirmManifest(ctx context.Context, m *manifest, file core.File) error {
 	if r.volume.CheckContent(ctx, file.Fingerprint) != nil {
 		// The save of the intent replaces the replicas.
@@ -31,17 +31,35 @@ func (r repository) confirmManifest(ctx context.Context, m *manifest, file core.
 			return err
 		}
 	}
+	m, err := r.classifyItems(ctx, m)
+	if err != nil {
+		return err
+	}
+	err = runParallel(m.children, func(_ int, descriptor imagespec.Descriptor) error {
+		child, err := r.statManifest(ctx, descriptor.Digest)
+		if err := checkReference(descriptor, child, err); err != nil {
+			return err
+		}
+		return wrapLostReference(r.volume.CheckContent(ctx, child.Fingerprint))
+	})
+	if err != nil {
+		return err
+	}
 	return runParallel(m.listBlobs(), func(_ int, descriptor imagespec.Descriptor) error {
 		blob, err := r.findBlob(ctx, descriptor.Digest)
-		if err == nil {
-			err = r.volume.CheckContent(ctx, blob.Fingerprint)
-		}
-		switch {
-		case errors.Is(err, errBlobUnknown): // an omitted foreign layer, or a delete that follows this push
+		if errors.Is(err, errBlobUnknown) { // an omitted foreign layer, or a delete that follows this push
 			return nil
-		case errors.Is(err, core.ErrContentMissing):
-			return fmt.Errorf("%w: %w", errManifestBlobUnknown, err)
+		} else if err != nil {
+			return err
 		}
-		return err
+		return wrapLostReference(r.volume.CheckContent(ctx, blob.Fingerprint))
 	})
+}
+
+// wrapLostReference turns the loss of content that a manifest references into the refusal of its push.
+func wrapLostReference(err error) error {
+	if errors.Is(err, core.ErrContentMissing) {
+		return fmt.Errorf("%w: %w", errManifestBlobUnknown, err)
+	}
+	return err
 }

@@ -31,6 +31,9 @@ type manifest struct {
 
 	digest  digest.Digest
 	content []byte
+	// children and indexedBlobs are the items of Manifests that may be manifests and that may be blobs.
+	// An item of unknown media type is in both until classifyItems has looked it up.
+	children, indexedBlobs []imagespec.Descriptor
 }
 
 // elementCount sums the lengths of the JSON arrays that are decoded into it: a key may be repeated.
@@ -76,15 +79,18 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 			return nil, fmt.Errorf("%w: descriptor digest %.200q: %w", errManifestInvalid, descriptor.Digest, err)
 		}
 	}
+	m.children = m.Manifests
+	m.indexedBlobs = slices.DeleteFunc(slices.Clone(m.Manifests), hasManifestType)
 	return m, nil
 }
 
-// listBlobs returns the config and the layers.
+// listBlobs returns the config, the layers and the blobs that an index lists.
 func (m *manifest) listBlobs() []imagespec.Descriptor {
-	if m.Config.Digest == "" {
-		return m.Layers
+	blobs := slices.Concat(m.Layers, m.indexedBlobs)
+	if m.Config.Digest != "" {
+		blobs = append(blobs, m.Config)
 	}
-	return append([]imagespec.Descriptor{m.Config}, m.Layers...)
+	return blobs
 }
 
 // isForeign reports whether clients may omit a layer from a push.

@@ -64,7 +64,7 @@ func TestInvalidManifestIsRefused(t *testing.T) {
 	layer := describeContent(image.layer)
 	c.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", url, encodeLayers(describeContent([]byte("other layer"))))
 	c.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", url,
-		fmt.Appendf(nil, `{"schemaVersion":2,"manifests":[{"digest":%q}]}`, layer.Digest), "Content-Type", imagespec.MediaTypeImageIndex)
+		fmt.Appendf(nil, `{"schemaVersion":2,"manifests":[{"digest":%q}]}`, digest.FromString("absent")), "Content-Type", imagespec.MediaTypeImageIndex)
 	c.requireError(400, "MANIFEST_INVALID", "PUT", url, encodeLayers(layer, imagespec.Descriptor{Digest: layer.Digest, Size: 1}))
 	c.requireError(400, "MANIFEST_INVALID", "PUT", url, encodeLayers(imagespec.Descriptor{Digest: "sha256:../x"}))
 	c.requireError(400, "MANIFEST_INVALID", "PUT", url, encodeLayers(slices.Repeat([]imagespec.Descriptor{layer}, maxDescriptorCount+1)...))
@@ -141,6 +141,7 @@ func TestExcessDescriptorsAreRefusedBeforeDecoding(t *testing.T) {
 func FuzzParseManifest(f *testing.F) {
 	f.Add(encodeManifest(f, imagespec.Manifest{Subject: new(describeContent(nil))}, []byte("config"), []byte("layer")))
 	f.Add([]byte(`{"schemaVersion":2,"layers":[{"digest":"sha256:a/b"}]}`))
+	f.Add(encodeIndex(f, describeContent(nil)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		m, err := parseManifest(content, digest.FromBytes(content), imagespec.MediaTypeImageManifest)
 		if err != nil {
@@ -148,7 +149,7 @@ func FuzzParseManifest(f *testing.F) {
 			return
 		}
 		for path := range (generation{repository{name: "app"}, "ID", m}).mapOwnedPaths() {
-			require.Regexp(t, `^app:(blobs|referrers)(/sha\d+:[0-9a-f]{64,128})+/(pin-)?ID$`, string(path[len(rootPrefix):]))
+			require.Regexp(t, `^app:(blobs|parents|referrers)(/sha\d+:[0-9a-f]{64,128})+/(pin-)?ID$`, string(path[len(rootPrefix):]))
 		}
 	})
 }

@@ -35,6 +35,8 @@ const (
 	keyOffset      = "offset"
 	keyPlaceholder = "placeholder"
 	keyRepository  = "repository"
+	// keyHasParentEntries marks a manifest that wrote the parent entries of its children, if it has any.
+	keyHasParentEntries = "has-parent-entries"
 )
 
 var namePattern = regexp.MustCompile(`^[a-z0-9]+(([._/]|__|-+)[a-z0-9]+)*$`)
@@ -95,7 +97,16 @@ func (r repository) linkContent(ctx context.Context, target volume.Target, sourc
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.
 func (r repository) deleteIfCurrent(ctx context.Context, file core.File) error {
 	err := r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
-	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrPrecondition) {
+	return ignoreConflict(err)
+}
+
+// isConflict reports whether err means that another request has changed or deleted a path.
+func isConflict(err error) bool {
+	return errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrPrecondition)
+}
+
+func ignoreConflict(err error) error {
+	if isConflict(err) {
 		return nil
 	}
 	return err

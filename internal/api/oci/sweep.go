@@ -57,7 +57,7 @@ func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error 
 		}
 		g, err := repository{h.config.Volume, intent.Attributes.Metadata[keyRepository]}.loadGeneration(ctx, intent)
 		if err == nil {
-			err = g.resolveIntent(ctx, intent)
+			err = g.abortIntent(ctx, intent)
 		}
 		if err != nil && !errors.Is(err, core.ErrNotFound) {
 			lastErr = err

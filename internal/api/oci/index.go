@@ -1,0 +1,87 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/opencontainers/go-digest"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Clients transfer an item of an index as a manifest if it has one of these media types, and otherwise as a blob.
+var (
+	imageTypes = []string{imagespec.MediaTypeImageManifest, "application/vnd.docker.distribution.manifest.v2+json"}
+	indexTypes = []string{imagespec.MediaTypeImageIndex, "application/vnd.docker.distribution.manifest.list.v2+json"}
+)
+
+func hasManifestType(item imagespec.Descriptor) bool {
+	return slices.Contains(imageTypes, item.MediaType) || slices.Contains(indexTypes, item.MediaType)
+}
+
+// classifyItems returns a copy of m whose children and indexedBlobs reflect what the repository stores.
+func (r repository) classifyItems(ctx context.Context, m *manifest) (*manifest, error) {
+	isChild, isBlob := make([]bool, len(m.Manifests)), make([]bool, len(m.Manifests))
+	err := runParallel(m.Manifests, func(index int, item imagespec.Descriptor) (err error) {
+		isChild[index], isBlob[index], err = r.classifyItem(ctx, item)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	classified := *m
+	classified.children, classified.indexedBlobs = nil, nil
+	for index, item := range m.Manifests {
+		if isChild[index] {
+			classified.children = append(classified.children, item)
+		}
+		if isBlob[index] {
+			classified.indexedBlobs = append(classified.indexedBlobs, item)
+		}
+	}
+	return &classified, nil
+}
+
+// classifyItem looks up an item of unknown media type, because a manifest can be pushed with any type.
+func (r repository) classifyItem(ctx context.Context, item imagespec.Descriptor) (isChild, isBlob bool, err error) {
+	if hasManifestType(item) {
+		return true, false, nil
+	}
+	if _, err := r.statManifest(ctx, item.Digest); errors.Is(err, errManifestUnknown) {
+		return false, true, nil
+	} else if err != nil {
+		return false, false, err
+	}
+	if _, err = r.findBlob(ctx, item.Digest); errors.Is(err, errBlobUnknown) {
+		return true, false, nil
+	}
+	return true, true, err
+}
+
+func (g generation) getParentEntryPath(childDigest digest.Digest) core.Path {
+	return g.joinPath("parents", childDigest.String(), g.id)
+}
+
+// retainChild follows the write of a child's parent entry. A delete that missed the entry read the
+// child before that. So it has either happened, and the index is refused, or it is fenced here.
+func (r repository) retainChild(ctx context.Context, child imagespec.Descriptor) error {
+	file, err := r.fenceDeletes(ctx, child.Digest)
+	return wrapLostReference(checkReference(child, file, err))
+}
+
+// checkNoParent returns errManifestInUse if a manifest has a parent entry.
+func (r repository) checkNoParent(ctx context.Context, manifestDigest digest.Digest) error {
+	request := core.ListRequest{Prefix: r.joinPath("parents", manifestDigest.String(), ""), Limit: 8}
+	for entry, err := range walkFiles(ctx, r.volume, request) {
+		if err != nil {
+			return err
+		}
+		if !isPlaceholder(entry) {
+			return fmt.Errorf("%w: %s is listed by index %s", errManifestInUse, manifestDigest, getDigest(entry))
+		}
+	}
+	return nil
+}
