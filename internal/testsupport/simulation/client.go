@@ -76,7 +76,7 @@ func (s *simulation) runWrite(request history.Request, attempt func(context.Cont
 	finish, outcome := s.recorder.BeginOperation(request), history.Refused
 	for ; attemptCount > 0 && (outcome == history.Refused || outcome == history.Unknown); attemptCount-- {
 		// The request ends on the node before the client gives up, at that time, or long after.
-		timeout, coordinator := drawClientTimeout(), choose(s.hosts...)
+		timeout, coordinator := drawClientTimeout(), choose(s.instances...)
 		ctx, cancel := context.WithCancel(context.Background())
 		time.AfterFunc(choose(drawDuration(time.Millisecond, timeout), timeout, time.Minute, time.Minute), cancel)
 		err = coordinator.callNodeWithTimeout(ctx, timeout, func(ctx context.Context, n *node.Node) error { return attempt(ctx, n, idempotency) })
@@ -107,7 +107,7 @@ func (s *simulation) putFile(path core.Path) error {
 		}
 		start := time.Now()
 		result, err := n.Volume.Put(ctx, put)
-		if err == nil {
+		if err == nil && drawBool(durabilityCheckRate) {
 			s.checkDurability(result.File, start)
 		}
 		return err
@@ -134,7 +134,7 @@ func (s *simulation) deleteFile(path core.Path) error {
 
 // copyFile records one write for each version of the source that the node tries to link.
 func (s *simulation) copyFile(path core.Path) error {
-	return choose(s.hosts...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) error {
+	return choose(s.instances...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) error {
 		finish := func(history.Outcome, history.Value) {}
 		_, err := n.Volume.Copy(ctx, choose(s.paths...), func(source core.File) (volume.Target, error) {
 			finish(history.Refused, history.Value{})
@@ -143,7 +143,7 @@ func (s *simulation) copyFile(path core.Path) error {
 			return target, nil
 		})
 		if errors.Is(err, core.ErrCorrupt) {
-			s.reportViolation("a copy found its source lost: %v", err)
+			s.reportLoss("a copy found its source lost: %v", err)
 		}
 		if errors.Is(err, core.ErrNotFound) {
 			finish(history.Refused, history.Value{}) // The source is absent.
@@ -157,7 +157,7 @@ func (s *simulation) copyFile(path core.Path) error {
 // linkFile saves by hash the content that another node has just found at some path.
 func (s *simulation) linkFile(path core.Path) error {
 	var source core.File
-	err := choose(s.hosts...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
+	err := choose(s.instances...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
 		source, err = n.Volume.Stat(ctx, choose(s.paths...))
 		return err
 	})
@@ -172,7 +172,7 @@ func (s *simulation) linkFile(path core.Path) error {
 		if errors.Is(err, core.ErrContentMissing) && !errors.Is(err, volume.ErrUnconfirmed) {
 			s.startCheck(func(ctx context.Context, n *node.Node) error {
 				if isStillLinked(ctx, n, source) {
-					s.reportViolation("a link missed stored content: path %s: %v", source.Path, err)
+					s.reportLoss("a link missed stored content: path %s: %v", source.Path, err)
 				}
 				return nil
 			})
@@ -183,7 +183,7 @@ func (s *simulation) linkFile(path core.Path) error {
 
 // runRead returns nil if the read has found the file or its absence.
 func (s *simulation) runRead(path core.Path, read func(context.Context, *node.Node) (core.File, error)) error {
-	finish, coordinator := s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)}), choose(s.hosts...)
+	finish, coordinator := s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)}), choose(s.instances...)
 	var file core.File
 	err := coordinator.callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
 		file, err = read(ctx, n)
@@ -204,14 +204,16 @@ func (s *simulation) getFile(path core.Path) error {
 			return volume.Range{Offset: offset, Length: file.Size - offset}, nil
 		})
 		if errors.Is(err, core.ErrCorrupt) {
-			s.reportViolation("a read found a file lost: %v", err)
-		} else if err != nil {
+			s.reportLoss("a read found a file lost: %v", err)
+		}
+		if err != nil {
 			return file, err
 		}
 		defer reader.Close()
 		data, err := io.ReadAll(reader)
-		index := slices.IndexFunc(s.contents, func(content []byte) bool { return sha256.Sum256(content) == file.Fingerprint })
-		if index < 0 || !bytes.HasPrefix(s.contents[index][offset:], data) || err == nil && int(offset)+len(data) != len(s.contents[index]) {
+		content, isKnown := s.allContents[file.Fingerprint]
+		isTruncated := err == nil && int(offset)+len(data) != len(content)
+		if !isKnown || isTruncated || !bytes.HasPrefix(content[offset:], data) {
 			s.reportViolation("a read returned wrong bytes: path %s, offset %d", path, offset)
 		}
 		return file, err

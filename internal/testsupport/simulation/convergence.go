@@ -14,9 +14,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-const convergenceTimeout = 5 * time.Minute
+const (
+	convergenceTimeout = 5 * time.Minute
+	// operatorDelay is how long the operator waits for a condition before reading the status.
+	operatorDelay = 2 * time.Second
+)
 
-// waitUntil polls check until it returns nil. A healthy cluster must get there unaided.
+// waitUntil polls check until it returns nil.
 func (s *simulation) waitUntil(condition string, check func() error) {
 	for start, err := time.Now(), check(); err != nil; err = check() {
 		s.logger.Info("waiting", "until", condition, "error", err)
@@ -28,9 +32,42 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 }
 
 func (s *simulation) waitForConvergence() {
-	s.waitUntil("the cluster is ready", s.checkReadiness)
-	s.waitUntil("fsck is clean", s.runFsck)
-	s.victim.hasBitRot = false
+	s.operateUntil("one twin has exited", s.checkTwins)
+	s.operateUntil("the cluster is ready", s.checkReadiness)
+	for _, id := range s.drainedNodes {
+		s.operateUntil("the drained node is removed", func() error { return s.drainAndRemoveNode(id) })
+		s.operateUntil("the cluster is ready", s.checkReadiness)
+	}
+	s.operateUntil("hosts and zones are distinct", func() error { return s.callAnyNode(s.checkPlacement) })
+	s.operateUntil("fsck is clean", s.runFsck)
+	s.operateUntil("the status is healthy", s.checkStatus)
+	s.hasBitRot, s.victim.disk.isCloned = false, false
+}
+
+// operateUntil is waitUntil with an operator who follows the status meanwhile.
+func (s *simulation) operateUntil(condition string, check func() error) {
+	start := time.Now()
+	s.waitUntil(condition, func() error {
+		if time.Since(start) > operatorDelay {
+			s.followStatus()
+		}
+		return check()
+	})
+}
+
+func (s *simulation) checkTwins() error {
+	if twin := s.victim.twin; twin != nil {
+		return fmt.Errorf("%s and %s both run node %s", s.victim.name, twin.name, twin.disk.node)
+	}
+	return nil
+}
+
+func (s *simulation) checkStatus() error {
+	problems, err := s.listProblems()
+	if len(problems) > 0 {
+		return fmt.Errorf("%v", problems)
+	}
+	return err
 }
 
 type storedReplica struct {
@@ -42,19 +79,21 @@ type storedReplica struct {
 func (s *simulation) checkReadiness() error {
 	var ids []core.NodeID
 	isStored := map[storedReplica]bool{}
-	for _, h := range s.hosts {
-		if h.process == nil || h.process.node == nil {
-			return errNodeDown
+	for _, i := range s.instances {
+		n := i.getNode()
+		if n == nil {
+			return fmt.Errorf("%s: %w", i.name, errNodeDown)
 		}
-		ids = append(ids, h.process.node.ID())
-		for _, status := range h.process.node.Shards.ListStatuses() {
-			replica, _ := status.Descriptor.FindReplica(h.process.node.ID())
+		ids = append(ids, n.ID())
+		for _, status := range n.Shards.ListStatuses() {
+			replica, _ := status.Descriptor.FindReplica(n.ID())
 			isStored[storedReplica{status.Descriptor.ID, replica.ID}] = true
 		}
 	}
-	for _, h := range s.hosts {
-		if err := h.callNode(func(ctx context.Context, n *node.Node) error { return checkNode(ctx, n, ids, isStored) }); err != nil {
-			return fmt.Errorf("%s: %w", h.name, err)
+	for _, i := range s.instances {
+		err := i.callNode(func(ctx context.Context, n *node.Node) error { return checkNode(ctx, n, ids, isStored) })
+		if err != nil {
+			return fmt.Errorf("%s: %w", i.name, err)
 		}
 	}
 	return nil
@@ -79,7 +118,7 @@ func checkNode(ctx context.Context, n *node.Node, ids []core.NodeID, isStored ma
 }
 
 func (s *simulation) runFsck() error {
-	return choose(s.hosts...).callNode(func(ctx context.Context, n *node.Node) error {
+	return s.callAnyNode(func(ctx context.Context, n *node.Node) error {
 		report, err := n.Fsck.Run(ctx, true)
 		if err == nil && !report.Converged {
 			return fmt.Errorf("%v", report.Problems)
@@ -93,12 +132,12 @@ func (s *simulation) runFsck() error {
 func (s *simulation) checkEverythingIsReclaimed() {
 	s.waitUntil("a save succeeds", func() error { return s.putFile(choose(s.paths...)) })
 	s.waitUntil("everything is reclaimed", func() error {
-		if err := choose(s.hosts...).callNode(deleteAllFiles); err != nil {
+		if err := s.callAnyNode(deleteAllFiles); err != nil {
 			return err
 		}
-		for _, h := range s.hosts {
-			if paths := h.listBlobFiles(); len(paths) > 0 {
-				return fmt.Errorf("%s still has %v", h.name, paths)
+		for _, i := range s.instances {
+			if paths := i.disk.listBlobFiles(); len(paths) > 0 {
+				return fmt.Errorf("%s still has %v", i.name, paths)
 			}
 		}
 		return s.runFsck()

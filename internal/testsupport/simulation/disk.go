@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"io"
 	"math/rand/v2"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
@@ -18,77 +21,112 @@ const (
 	diskCapacity      = 1 << 30
 )
 
-// disk is the storage of a host, and its current faults.
+// disk is the storage of one data directory, and its current faults.
 type disk struct {
 	files *vfs.MemFS
+	// node is the ID that the last start found in files, or zero.
+	node core.NodeID
 	// images are earlier states of files, all with the same node ID.
 	images        []*vfs.MemFS
 	stalledUntil  time.Time
 	fullUntil     time.Time
 	failsNextSync bool
-	replacedAt    time.Time
-	// hasBitRot is set until the cluster has converged.
-	hasBitRot bool
-	// hasInjectedError excuses a fatal error of the current process.
-	hasInjectedError bool
+	// isCloned excuses an exit and a refusal to start, until the cluster has converged.
+	isCloned bool
+	// hasDamagedMetadata excuses a refusal to start, until a start succeeds.
+	hasDamagedMetadata bool
 }
+
+func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
 
 // mountedDisk is the vfs.FS of one process.
 type mountedDisk struct {
 	vfs.FS
-	host *host
+	*disk
+	process *process
 }
 
-func (h *host) mountDisk() vfs.FS {
-	return mountedDisk{errorfs.Wrap(h.files, errorfs.InjectorFunc(h.interceptOperation)), h}
+func (d *disk) mount(p *process) vfs.FS {
+	mounted := &mountedDisk{disk: d, process: p}
+	mounted.FS = errorfs.Wrap(d.files, errorfs.InjectorFunc(mounted.interceptOperation))
+	return mounted
 }
 
 // Lock does nothing, because a killed process never releases a lock of vfs.MemFS.
-func (mountedDisk) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+func (*mountedDisk) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-func (d mountedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (d *mountedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	// The disk may also fill up between this call and a write.
-	if time.Now().Before(d.host.fullUntil) && drawBool(0.5) {
-		return vfs.DiskUsage{TotalBytes: diskCapacity, AvailBytes: uint64(d.host.tunables.Blob.ReserveBytes)}, nil
+	if time.Now().Before(d.fullUntil) && drawBool(0.5) {
+		reserveBytes := d.process.instance.tunables.Blob.ReserveBytes
+		return vfs.DiskUsage{TotalBytes: diskCapacity, AvailBytes: uint64(reserveBytes)}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: diskCapacity, AvailBytes: diskCapacity}, nil
 }
 
-func (h *host) interceptOperation(operation errorfs.Op) error {
+func (d *mountedDisk) interceptOperation(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
-		h.offerStep()
-		time.Sleep(max(time.Until(h.stalledUntil), 0) + rand.N(h.syncLatency))
-		if h.failsNextSync {
-			h.failsNextSync, h.hasInjectedError = false, true
+		d.process.instance.offerStep()
+		time.Sleep(max(time.Until(d.stalledUntil), 0) + rand.N(d.process.instance.syncLatency))
+		if d.failsNextSync {
+			d.failsNextSync, d.process.hasInjectedError = false, true
 			return syscall.EIO
 		}
 	case errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
 		// The metadata store writes to the reserve.
-		if time.Now().Before(h.fullUntil) && strings.HasPrefix(operation.Path, blobDirectory) {
+		if time.Now().Before(d.fullUntil) && strings.HasPrefix(operation.Path, blobDirectory) {
 			return syscall.ENOSPC
 		}
 	}
 	return nil
 }
 
-// cutPower drops all unsynced pages and directory entries, or else a random half of the pages. It
-// never reorders the changes to a directory, which Pebble relies on and ext4 and XFS guarantee.
-func (h *host) cutPower() {
-	h.killProcess()
+// dropUnsyncedWrites drops all unsynced pages and directory entries, or else a random half of the pages.
+// It never reorders the changes to a directory, which Pebble relies on and ext4 and XFS guarantee.
+func (d *disk) dropUnsyncedWrites() {
 	config := vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	if drawBool(0.3) {
 		config.UnsyncedDataPercent = 50
-		h.visitTree("/", func(path string, info vfs.FileInfo) {
+		d.visitTree("/", func(path string, info vfs.FileInfo) {
 			if info.IsDir() {
-				h.syncPath(path)
+				d.syncPath(path)
 			}
 		})
 	}
-	h.files = h.files.CrashClone(config)
+	d.files = d.files.CrashClone(config)
 }
 
-func (d *disk) saveImage() { d.images = append(d.images, d.files.CrashClone(vfs.CrashCloneCfg{})) }
+// saveImage does not record an image that may lack the node ID.
+func (d *disk) saveImage() *vfs.MemFS {
+	image := d.files.CrashClone(vfs.CrashCloneCfg{})
+	if d.node != 0 && !d.hasDamagedMetadata {
+		d.images = append(d.images, image)
+	}
+	return image
+}
+
+func (d *disk) removeMetadata() { must(0, d.files.RemoveAll(metadataDirectory)) }
+
+// truncateNewestLog durably cuts the metadata store's newest write-ahead log at a random offset.
+func (d *disk) truncateNewestLog() {
+	var newest string
+	d.visitTree(metadataDirectory, func(path string, _ vfs.FileInfo) {
+		if strings.HasSuffix(path, ".log") {
+			newest = max(newest, path)
+		}
+	})
+	if newest == "" {
+		return
+	}
+	data := must(d.files.UnsafeGetFileDataBuffer(newest))
+	data = bytes.Clone(bytes.TrimRight(data, "\x00")) // A log may be padded with zeros.
+	file := must(d.files.Create(newest, vfs.WriteCategoryUnspecified))
+	must(file.Write(data[:rand.IntN(len(data)+1)]))
+	must(0, file.Close())
+	d.syncPath(newest)
+	d.syncPath(metadataDirectory)
+}
 
 // visitTree visits path, if it exists, and everything below it.
 func (d *disk) visitTree(path string, visit func(string, vfs.FileInfo)) {

@@ -14,43 +14,43 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
 
-const maxHostCount = 7
-
-// fault breaks something, and repairs it before it returns. Faults overlap.
+// fault breaks something. When it returns, every instance has a running process. Faults overlap.
 type fault struct {
 	name   string
-	inject func(target *host)
+	inject func(target *instance)
 }
 
-var allFaults = []fault{
-	{"kill", func(h *host) { h.restartAfter(h.killProcess) }},
-	{"power cut", func(h *host) { h.restartAfter(h.cutPower) }},
-	{"power cut of all hosts", cutAllPower},
+// infrastructureFaults happen in a cluster that is operated correctly.
+var infrastructureFaults = []fault{
+	{"kill", func(i *instance) { i.restartAfter(i.killProcess) }},
+	{"power cut", func(i *instance) {
+		cyclePower(i.selectInstances(func(other *instance) bool { return other.machine == i.machine }))
+	}},
+	{"power cut of all hosts", func(i *instance) { cyclePower(i.instances) }},
 	{"graceful restart", restartGracefully},
-	{"pause", pauseProcess},
+	{"pause", func(i *instance) { i.pauseProcess(choose(drawFaultDuration(), drawFaultDuration(), 11*time.Second)) }},
+	{"repeated pauses of the control leader", pauseControlLeaderRepeatedly},
+	{"saves stalled across a fence and a split", splitDuringSaves},
 	{"partition", partitionNetwork},
 	{"lossy network", degradeNetwork},
-	{"stalled disk", func(h *host) { holdUntil(&h.stalledUntil) }},
-	{"full disk", func(h *host) { holdUntil(&h.fullUntil) }},
-	{"failed fsync", func(h *host) { setTemporarily(&h.failsNextSync, true) }},
-	{"clock jump", func(h *host) {
-		offset := drawDuration(time.Second, 1000*time.Hour)
-		setTemporarily(&h.victim.clockOffset, choose(offset, -offset))
-	}},
-	{"old disk", restoreAnyImage},
+	{"stalled disk", func(i *instance) { holdUntil(&i.disk.stalledUntil) }},
+	{"full disk", func(i *instance) { holdUntil(&i.disk.fullUntil) }},
+	{"failed fsync", func(i *instance) { setTemporarily(&i.disk.failsNextSync, true) }},
+	{"clock jump", onVictim(shiftClock)},
+	{"old disk", onVictim(restoreAnyImage)},
 	{"old disk beside a lagging host", restoreImageBesideLaggingHost},
-	{"empty disk", func(h *host) { h.victim.replaceDisk(vfs.NewCrashableMem(), nil) }},
-	{"bit rot", func(h *host) { h.victim.corruptBlobs() }},
-	{"join", joinHost},
-	{"drain", drainHost},
+	{"empty disk", onVictim(func(i *instance) { i.restartAfter(i.eraseDisk) })},
+	{"bit rot", onVictim(corruptBlobs)},
+	{"join", func(i *instance) { i.joinHost(i.allocateName("address")) }},
+	{"drain", drainNode},
 }
 
-// injectFaults starts faults until ctx ends, and returns when all are repaired.
+// injectFaults starts faults until ctx ends, and waits for them.
 func (s *simulation) injectFaults(ctx context.Context) {
 	var running sync.WaitGroup
 	for core.Sleep(ctx, rand.N(2*s.faultInterval)) {
 		// Waiting for some calls and fsyncs lands the fault in the middle of an operation.
-		target, chosen := choose(s.hosts...), choose(s.faults...)
+		target, chosen := choose(s.instances...), choose(s.faults...)
 		for range rand.IntN(30) {
 			select {
 			case target = <-s.steps:
@@ -60,6 +60,29 @@ func (s *simulation) injectFaults(ctx context.Context) {
 		s.logger.Info("injecting fault", "fault", chosen.name, "target", target.name)
 		recordMark("fault: " + chosen.name)
 		running.Go(func() { chosen.inject(target) })
+	}
+	running.Wait()
+}
+
+// onVictim directs a fault to the round's victim.
+func onVictim(inject func(victim *instance)) func(*instance) {
+	return func(target *instance) {
+		if target.victim.mayLoseDisk() {
+			inject(target.victim)
+		}
+	}
+}
+
+// mayLoseDisk keeps the faults within the promise of one lost or rolled-back disk at a time.
+func (i *instance) mayLoseDisk() bool {
+	return i == i.victim && i.twin == nil && i.unmountedDisk == nil && !i.isDiscarded()
+}
+
+// runOnEach runs action concurrently for all instances, and waits.
+func runOnEach(instances []*instance, action func(*instance)) {
+	var running sync.WaitGroup
+	for _, i := range instances {
+		running.Go(func() { action(i) })
 	}
 	running.Wait()
 }
@@ -77,148 +100,145 @@ func setTemporarily[T any](field *T, value T) {
 	*field = *new(T)
 }
 
-func (h *host) restartAfter(stop func()) {
-	stop()
+func (i *instance) startAfterDelay() {
 	time.Sleep(drawFaultDuration())
-	h.startProcess()
+	i.startProcess()
 }
 
-func cutAllPower(target *host) {
-	var restarts sync.WaitGroup
-	for _, h := range target.hosts {
-		restarts.Go(func() { h.restartAfter(h.cutPower) })
-	}
-	restarts.Wait()
+func (i *instance) restartAfter(stop func()) {
+	stop()
+	i.startAfterDelay()
 }
 
-func restartGracefully(h *host) {
-	p := h.process
+func cyclePower(instances []*instance) {
+	runOnEach(instances, func(i *instance) { i.restartAfter(i.cutPower) })
+}
+
+func restartGracefully(i *instance) {
+	p := i.process
 	if p == nil || p.isClosing {
 		return
 	}
 	// As after SIGTERM, a process that takes too long is killed.
-	_ = h.callNode(func(ctx context.Context, n *node.Node) error {
+	p.isClosing = true
+	_ = i.callNode(func(ctx context.Context, n *node.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		p.isClosing = true
 		time.Sleep(time.Millisecond) // for the checks in progress
 		n.Drain(ctx)
 		return n.Close()
 	})
-	h.restartAfter(h.killProcess)
+	i.restartAfter(i.killProcess)
 }
 
-func pauseProcess(h *host) {
-	if p := h.process; p != nil {
+func (i *instance) pauseProcess(duration time.Duration) {
+	if p := i.process; p != nil {
+		i.logger.Info("process paused", "at", i.name, "duration", duration)
 		p.IsStopped = true
-		time.Sleep(choose(drawFaultDuration(), drawFaultDuration(), 11*time.Second))
-		p.IsStopped = p != h.process
+		time.Sleep(duration)
+		p.IsStopped = p != i.process
 		scheduler.ResumeProcesses()
 	}
 }
 
-// partitionNetwork cuts off target and perhaps other hosts: in one direction or both, and on all
-// routes or some.
-func partitionNetwork(target *host) {
-	target.isolateHosts(choose("both", "both", "in", "out"), choose(1, 1, 0.5), drawFaultDuration(), target, choose(target, choose(target.hosts...)))
+func pauseControlLeaderRepeatedly(i *instance) {
+	for range 3 {
+		i.pauseControlLeader(drawDuration(700*time.Millisecond, 2*time.Second))
+		time.Sleep(drawDuration(200*time.Millisecond, 2*time.Second))
+	}
 }
 
-func (s *simulation) isolateHosts(direction string, routeProbability float64, duration time.Duration, isolated ...*host) {
+// shiftClock spares a machine with two nodes, which could be a majority of a shard's voters.
+func shiftClock(i *instance) {
+	if !i.sharesHost() {
+		offset := drawDuration(time.Second, 1000*time.Hour)
+		setTemporarily(&i.machine.clockOffset, choose(offset, -offset))
+	}
+}
+
+// partitionNetwork cuts off target and perhaps another instance: in one direction or both, and on all
+// routes or some.
+func partitionNetwork(target *instance) {
+	direction, second := choose("both", "both", "in", "out"), choose(target, choose(target.instances...))
+	target.isolateInstances(direction, choose(1, 1, 0.5), drawFaultDuration(), target, second)
+}
+
+// isolateInstances blocks the given fraction of the routes between the isolated addresses and the rest.
+func (s *simulation) isolateInstances(direction string, fraction float64, period time.Duration, isolated ...*instance) {
 	var routes [][2]string
 	for _, inside := range isolated {
-		for _, outside := range s.hosts {
-			if slices.Contains(isolated, outside) || !drawBool(routeProbability) {
+		for _, outside := range s.instances {
+			if slices.Contains(isolated, outside) || !drawBool(fraction) {
 				continue
 			}
 			if direction != "in" {
-				routes = append(routes, [2]string{inside.name, outside.name})
+				routes = append(routes, [2]string{inside.address, outside.address})
 			}
 			if direction != "out" {
-				routes = append(routes, [2]string{outside.name, inside.name})
+				routes = append(routes, [2]string{outside.address, inside.address})
 			}
 		}
 	}
+	s.logger.Info("routes blocked", "routes", routes, "duration", period)
 	for _, route := range routes {
 		s.network.SetBlocked(route[0], route[1], true)
 		defer s.network.SetBlocked(route[0], route[1], false)
 	}
-	time.Sleep(duration)
+	time.Sleep(period)
 }
 
-func degradeNetwork(h *host) {
-	faults := h.healthyNetwork
+func degradeNetwork(i *instance) {
+	faults := i.healthyNetwork
 	faults.LossRate, faults.DuplicationRate = choose(0, 0.01, 0.1), choose(0, 0.1, 0.5)
 	faults.LongDelayRate, faults.LongDelay = choose(0.01, 0.05, 0.2), drawDuration(100*time.Millisecond, 6*time.Second)
-	h.network.SetFaults(faults)
+	i.network.SetFaults(faults)
 	time.Sleep(time.Second + drawFaultDuration())
-	h.network.SetFaults(h.healthyNetwork)
+	i.network.SetFaults(i.healthyNetwork)
 }
 
-func restoreAnyImage(target *host) {
-	target.victim.saveImage()
+func restoreAnyImage(i *instance) {
+	i.disk.saveImage()
 	time.Sleep(drawFaultDuration() / 2)
-	target.victim.restoreImage(rand.IntN(max(len(target.victim.images), 1)))
+	if len(i.disk.images) > 0 {
+		i.restoreImage(choose(i.disk.images...))
+		i.startAfterDelay()
+	}
 }
 
 // restoreImageBesideLaggingHost leaves two hosts together that both lack acknowledged writes.
-func restoreImageBesideLaggingHost(lagging *host) {
-	victim, index := lagging.victim, len(lagging.victim.images)
-	victim.saveImage()
-	lagging.isolateHosts("both", 1, drawDuration(500*time.Millisecond, 3*time.Second), lagging)
+func restoreImageBesideLaggingHost(lagging *instance) {
+	victim := lagging.victim
+	image := victim.disk.saveImage()
+	lagging.isolateInstances("both", 1, drawDuration(500*time.Millisecond, 3*time.Second), lagging)
+	victim.restoreImage(image)
 	var restart sync.WaitGroup
-	restart.Go(func() { victim.restoreImage(index) })
-	lagging.isolateHosts("both", 1, 4*time.Second, lagging, victim)
+	restart.Go(victim.startAfterDelay)
+	lagging.isolateInstances("both", 1, 4*time.Second, lagging, victim)
 	restart.Wait()
 }
 
-// restoreImage does nothing if the image was discarded with its disk.
-func (h *host) restoreImage(index int) {
-	if index < len(h.images) {
-		h.replaceDisk(h.images[index].CrashClone(vfs.CrashCloneCfg{}), h.images[:index+1])
+// restoreImage kills the process and rolls its disk back, unless image was discarded with its disk.
+func (i *instance) restoreImage(image *vfs.MemFS) {
+	if index := slices.Index(i.disk.images, image); index >= 0 && i.mayLoseDisk() {
+		i.logger.Info("disk rolled back", "at", i.name)
+		i.killProcess()
+		i.disk.files, i.disk.images = image.CrashClone(vfs.CrashCloneCfg{}), i.disk.images[:index+1]
+		i.lastLossAt = time.Now()
 	}
 }
 
-func (h *host) replaceDisk(files *vfs.MemFS, images []*vfs.MemFS) {
-	h.logger.Info("disk replaced", "at", h.name)
-	h.files, h.images, h.replacedAt = files, images, time.Now()
-	h.restartAfter(h.killProcess)
+// eraseDisk kills the process and gives the instance an empty disk.
+func (i *instance) eraseDisk() {
+	i.logger.Info("disk erased", "at", i.name)
+	i.killProcess()
+	i.disk, i.lastLossAt = newDisk(), time.Now()
 }
 
-func (h *host) corruptBlobs() {
-	for _, path := range h.listBlobFiles() {
+func corruptBlobs(i *instance) {
+	for _, path := range i.disk.listBlobFiles() {
 		if drawBool(0.5) {
-			h.flipBit(path)
-			h.hasBitRot = true
+			i.disk.flipBit(path)
+			i.hasBitRot = true
 		}
 	}
-}
-
-func joinHost(h *host) {
-	if h.hostCount < min(h.initialHostCount+2, maxHostCount) {
-		h.addHost()
-	}
-}
-
-// drainHost leaves three hosts that have joined, because a cluster of two survives no lost disk.
-func drainHost(h *host) {
-	if h.drained == nil && h.joinedHostCount > 3 {
-		h.drained = h
-		// removeDrainedHost repeats a call that fails.
-		_ = h.callNode(func(ctx context.Context, n *node.Node) error { return n.DrainMember(ctx, n.ID()) })
-	}
-}
-
-// removeDrainedHost discards the host and its disk as soon as the cluster allows it.
-func (s *simulation) removeDrainedHost() {
-	id := s.drained.process.node.ID()
-	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool { return h == s.drained })
-	s.waitUntil("the drained host is removed", func() error {
-		return choose(s.hosts...).callNode(func(ctx context.Context, n *node.Node) error {
-			_ = n.DrainMember(ctx, id) // RemoveMember fails unless this or an earlier call succeeded.
-			return n.RemoveMember(ctx, id)
-		})
-	})
-	s.drained.killProcess()
-	s.drained = nil
-	recordMark("drained host removed")
 }

@@ -33,8 +33,8 @@ func (s *simulation) monitorInvariants(ctx context.Context) {
 }
 
 // startCheck runs check on any node. If it fails to get an answer, it has shown nothing.
-func (s *simulation) startCheck(check func(context.Context, *node.Node) error) {
-	go func() { _ = choose(s.hosts...).callNode(check) }()
+func (s *simulation) startCheck(check nodeFunction) {
+	go func() { _ = s.callAnyNode(check) }()
 }
 
 func isStillLinked(ctx context.Context, n *node.Node, file core.File) bool {
@@ -42,7 +42,7 @@ func isStillLinked(ctx context.Context, n *node.Node, file core.File) bool {
 	return err == nil && current.Ref == file.Ref
 }
 
-// checkLink requires that the link at path has its ref, and its entry all the blobs that it lists.
+// checkLink requires that the link at path has its ref, and checks its entry.
 func (s *simulation) checkLink(ctx context.Context, n *node.Node, path core.Path) error {
 	file, err := n.Volume.Stat(ctx, path)
 	if err != nil || file.Size == 0 {
@@ -51,30 +51,41 @@ func (s *simulation) checkLink(ctx context.Context, n *node.Node, path core.Path
 	client := index.NewClient(n.Router)
 	missing, _ := client.FindMissingRefs(ctx, []index.Ref{{Fingerprint: file.Fingerprint, ID: file.Ref, Path: path}})
 	if len(missing) > 0 && isStillLinked(ctx, n, file) {
-		s.reportViolation("a link has no ref: path %s, write %s", path, toValue(file))
+		s.reportLoss("a link has no ref: path %s, write %s", path, toValue(file))
 	}
-	entry, err := client.Lookup(ctx, file.Fingerprint)
-	for _, h := range s.hosts {
+	return s.checkEntry(ctx, client, file.Fingerprint)
+}
+
+// checkEntry requires that an entry lists no removed node, and only blobs that exist.
+func (s *simulation) checkEntry(ctx context.Context, client *index.Client, fingerprint core.Fingerprint) error {
+	removedBeforeLookup := s.removedNodes
+	entry, err := client.Lookup(ctx, fingerprint)
+	for _, replica := range entry.Replicas {
+		if slices.Contains(removedBeforeLookup, replica.Node) {
+			s.reportLoss("an entry lists a removed node: %s on %s", fingerprint, replica.Node)
+		}
+	}
+	for _, i := range s.instances {
 		for _, replica := range entry.Replicas {
-			if !h.hasLostBlob(replica, file.Fingerprint) {
+			if !i.hasLostBlob(replica, fingerprint) {
 				continue
 			}
-			if current, _ := client.Lookup(ctx, file.Fingerprint); slices.Contains(current.Replicas, replica) {
-				s.reportViolation("an entry lists a lost blob: %s of %s on %s", replica.Blob, file.Fingerprint, h.name)
+			if current, _ := client.Lookup(ctx, fingerprint); slices.Contains(current.Replicas, replica) {
+				s.reportLoss("an entry lists a lost blob: %s of %s on %s", replica.Blob, fingerprint, i.name)
 			}
 		}
 	}
 	return err
 }
 
-// hasLostBlob reports whether replica belongs on the host and is missing without an injected cause.
-func (h *host) hasLostBlob(replica core.Location, fingerprint core.Fingerprint) bool {
+// hasLostBlob reports whether replica belongs on the instance and is missing without an injected cause.
+func (i *instance) hasLostBlob(replica core.Location, fingerprint core.Fingerprint) bool {
 	defer scheduler.SwapProcess(scheduler.SwapProcess(nil))
-	p := h.process
-	if h == h.victim || p == nil || p.node == nil || p.node.ID() != replica.Node {
+	p := i.process
+	if i == i.victim || i.twin != nil || p == nil || p.node == nil || p.node.ID() != replica.Node {
 		return false
 	}
-	return blob.IsLost(h.callNode(func(_ context.Context, n *node.Node) error {
+	return blob.IsLost(i.callNode(func(_ context.Context, n *node.Node) error {
 		if p.isClosing {
 			return nil
 		}
@@ -82,33 +93,55 @@ func (h *host) hasLostBlob(replica core.Location, fingerprint core.Fingerprint) 
 	}))
 }
 
-// checkDurability requires that two hosts would have the content of a save that is being
-// acknowledged, if all lost their power now. Damage that the save could not have noticed is excused.
+// checkDurability requires that members on two machines would have the content of a save that is being
+// acknowledged, if all lost their power now. What happened to a disk after start is excused.
 func (s *simulation) checkDurability(file core.File, start time.Time) {
-	if file.Size == 0 || !drawBool(durabilityCheckRate) {
+	if file.Size == 0 {
 		return
 	}
 	defer scheduler.SwapProcess(scheduler.SwapProcess(nil))
-	var images []*vfs.MemFS
-	holderCount := 0
-	for _, h := range s.hosts {
-		if h.hasBitRot || h.replacedAt.After(start) {
-			holderCount++
-		} else {
-			images = append(images, h.files.CrashClone(vfs.CrashCloneCfg{}))
-		}
-	}
-	for _, image := range images {
-		if holderCount < index.MinReplicaCount && s.hasContent(image, file.Fingerprint) {
-			holderCount++
-		}
-	}
+	holderCount := s.countHolders(file.Fingerprint, start)
 	s.startCheck(func(ctx context.Context, n *node.Node) error {
 		if holderCount < index.MinReplicaCount && isStillLinked(ctx, n, file) {
-			s.reportViolation("an acknowledged save is not durable on two hosts: path %s, write %s", file.Path, toValue(file))
+			s.reportLoss("an acknowledged save is not on two machines: path %s, write %s", file.Path, toValue(file))
 		}
 		return nil
 	})
+}
+
+// holder is the durable state of a disk, and where it was at that time.
+type holder struct {
+	image   vfs.FS
+	node    core.NodeID
+	machine *machine
+}
+
+// countHolders counts distinct members on distinct machines, up to index.MinReplicaCount.
+func (s *simulation) countHolders(fingerprint core.Fingerprint, start time.Time) int {
+	var candidates, holders []holder
+	isVictimExcused := s.hasBitRot || !s.lastLossAt.Before(start)
+	if isVictimExcused {
+		holders = append(holders, holder{})
+	}
+	for _, i := range s.instances {
+		if i == s.victim && isVictimExcused || i.disk.hasDamagedMetadata || slices.Contains(s.removedNodes, i.disk.node) {
+			continue
+		}
+		candidate := holder{i.disk.files.CrashClone(vfs.CrashCloneCfg{}), i.disk.node, i.machine}
+		if i.movedAt.After(start) {
+			candidate.machine = &machine{}
+		}
+		candidates = append(candidates, candidate)
+	}
+	for _, candidate := range candidates {
+		isCounted := slices.ContainsFunc(holders, func(counted holder) bool {
+			return counted.node == candidate.node || counted.machine == candidate.machine
+		})
+		if len(holders) < index.MinReplicaCount && !isCounted && s.hasContent(candidate.image, fingerprint) {
+			holders = append(holders, candidate)
+		}
+	}
+	return len(holders)
 }
 
 // hasContent recovers the blob store in image and reports whether it has a blob of fingerprint.

@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"context"
 	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
@@ -14,40 +17,84 @@ import (
 
 const blockSize = 256
 
+// disturbance injects the faults of one round, whose load ends with ctx.
+type disturbance func(s *simulation, ctx context.Context)
+
 // scenario holds the parameters of one seed. They vary widely, and each seed enables only some
 // kinds of fault, because a bug that needs one kind repeated is hidden by a mixture of all.
 type scenario struct {
-	initialHostCount, clientCount, roundCount int
-	roundDuration, thinkTime, faultInterval   time.Duration
-	syncLatency                               time.Duration
-	healthyNetwork                            rpctest.Faults
+	initialHostCount, clientCount           int
+	roundDuration, thinkTime, faultInterval time.Duration
+	syncLatency                             time.Duration
+	healthyNetwork                          rpctest.Faults
 	// tunables makes in seconds what takes a production cluster hours and gigabytes.
 	tunables node.Config
+	zones    []string
+	rounds   []disturbance
 	faults   []fault
 	paths    []core.Path
-	contents [][]byte
+	// contents are those that the clients save. allContents also has those of stalled saves.
+	contents    [][]byte
+	allContents map[core.Fingerprint][]byte
 }
 
 func drawScenario() *scenario {
 	s := &scenario{
-		initialHostCount: choose(3, 3, 4, 4, 5, 6), clientCount: 2 + rand.IntN(4), roundCount: choose(1, 1, 2),
-		roundDuration: drawDuration(5*time.Second, 12*time.Second), thinkTime: drawDuration(60*time.Millisecond, 600*time.Millisecond),
-		faultInterval: drawDuration(500*time.Millisecond, 3*time.Second), syncLatency: drawDuration(500*time.Microsecond, 20*time.Millisecond),
-		healthyNetwork: rpctest.Faults{MinDelay: 50 * time.Microsecond, MaxDelay: drawDuration(200*time.Microsecond, 8*time.Millisecond)},
-		tunables:       drawTunables(),
+		initialHostCount: choose(3, 3, 4, 4, 5, 6),
+		clientCount:      2 + rand.IntN(4),
+		roundDuration:    drawDuration(5*time.Second, 12*time.Second),
+		thinkTime:        drawDuration(60*time.Millisecond, 600*time.Millisecond),
+		faultInterval:    drawDuration(500*time.Millisecond, 3*time.Second),
+		syncLatency:      drawDuration(500*time.Microsecond, 20*time.Millisecond),
+		healthyNetwork: rpctest.Faults{
+			MinDelay: 50 * time.Microsecond, MaxDelay: drawDuration(200*time.Microsecond, 8*time.Millisecond),
+		},
+		tunables:    drawTunables(),
+		zones:       choose([]string{""}, []string{"zone-a", "zone-b", "zone-c"}[:choose(2, 3)]),
+		rounds:      slices.Repeat([]disturbance{(*simulation).injectFaults}, choose(1, 1, 2)),
+		faults:      drawFaults(),
+		allContents: map[core.Fingerprint][]byte{},
 	}
-	for _, index := range rand.Perm(len(allFaults))[:2+rand.IntN(len(allFaults)-1)] {
-		s.faults = append(s.faults, allFaults[index])
+	if drawBool(0.03) { // A large cluster costs several times the CPU.
+		s.initialHostCount = 7 + rand.IntN(8)
+	}
+	if drawBool(0.06) {
+		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
+	} else if drawBool(0.02) {
+		s.rounds[0], s.tunables.DeadTimeout = (*simulation).killNodeBesidePausingLeader, 15*time.Second
 	}
 	for index := range choose(2, 4, 12) {
 		s.paths = append(s.paths, core.Path(fmt.Sprintf("build/%02d", index)))
 	}
 	for range choose(2, 4, 16) {
-		content := make([]byte, choose(rand.IntN(2), 1+rand.IntN(blockSize), 1+rand.IntN(blockSize), blockSize*rand.IntN(4), rand.IntN(8*blockSize)))
-		cryptorand.Read(content)
-		s.contents = append(s.contents, content)
+		smallSize := 1 + rand.IntN(blockSize)
+		size := choose(rand.IntN(2), smallSize, smallSize, blockSize*rand.IntN(4), rand.IntN(8*blockSize))
+		s.contents = append(s.contents, s.createContent(size))
 	}
 	return s
+}
+
+func drawFaults() (enabled []fault) {
+	all := slices.Concat(infrastructureFaults, operatorFaults)
+	candidates := choose(infrastructureFaults, infrastructureFaults, operatorFaults, all, all)
+	for _, index := range rand.Perm(len(candidates))[:2+rand.IntN(len(candidates)-1)] {
+		enabled = append(enabled, candidates[index])
+	}
+	return enabled
+}
+
+func (s *scenario) createContent(size int) []byte {
+	content := make([]byte, size)
+	cryptorand.Read(content)
+	s.allContents[sha256.Sum256(content)] = content
+	return content
+}
+
+// replacePaths makes the clients continue on paths that have never been written.
+func (s *scenario) replacePaths() {
+	for index := range s.paths {
+		s.paths[index] += ".new"
+	}
 }
 
 func drawTunables() (c node.Config) {
@@ -60,8 +107,10 @@ func drawTunables() (c node.Config) {
 	}
 	c.Database.CacheBytes, c.Database.MemTableBytes = 1<<20, choose[uint64](64<<10, 256<<10)
 	c.Shard.ResultRetention, c.Shard.MaxLogBytes = choose(2*time.Second, time.Minute), choose(4<<10, 256<<10)
-	c.Blob.BlockSize, c.Blob.SegmentSize, c.Blob.ReserveBytes, c.Blob.ScrubInterval = blockSize, 8*blockSize, 1<<20, choose(3*time.Second, time.Minute)
+	c.Blob.BlockSize, c.Blob.SegmentSize, c.Blob.ReserveBytes = blockSize, 8*blockSize, 1<<20
+	c.Blob.ScrubInterval = choose(3*time.Second, time.Minute)
 	c.Content.CacheBytes = choose[int64](0, 8<<10)
-	c.Maintenance.ReclaimDelay, c.Maintenance.AuditInterval = choose(0, 0, time.Second), choose(4*time.Second, 24*time.Hour, 24*time.Hour)
+	c.Maintenance.ReclaimDelay = choose(0, 0, time.Second)
+	c.Maintenance.AuditInterval = choose(4*time.Second, 24*time.Hour, 24*time.Hour)
 	return c
 }

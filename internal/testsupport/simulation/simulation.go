@@ -17,10 +17,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
@@ -28,23 +31,38 @@ import (
 
 type simulation struct {
 	*scenario
-	network  *rpctest.Network
-	hosts    []*host
-	recorder history.Recorder
-	logger   *slog.Logger
-	start    time.Time
+	round
+	network   *rpctest.Network
+	instances []*instance
+	rootToken auth.Token
+	recorder  history.Recorder
+	logger    *slog.Logger
+	start     time.Time
 	// trace hashes every request and message in the order of delivery.
 	trace hash.Hash32
+	// steps receives an instance at each of its calls and fsyncs, while a fault waits for one.
+	steps chan *instance
 
-	// victim is the one host whose disk and clock may be damaged in the current round.
-	victim *host
-	// drained is the host that the operator has begun to drain in the current round, if any.
-	drained *host
-	// joinedHostCount is the number of hosts at the start of the current round.
-	joinedHostCount int
-	// steps receives a host at each of its calls and fsyncs, while a fault waits for one.
-	steps                 chan *host
-	hostCount, writeCount int
+	// expelledNodes holds the nodes whose removal was requested, and removedNodes those for which it
+	// was acknowledged.
+	expelledNodes         map[core.NodeID]bool
+	removedNodes          []core.NodeID
+	nameCounts            map[string]int
+	joinCount, writeCount int
+}
+
+// round holds what the faults have done since the cluster last converged.
+type round struct {
+	// victim is the one instance whose disk and clock may be damaged.
+	victim *instance
+	// lastLossAt is when the victim last lost durable writes.
+	lastLossAt time.Time
+	hasBitRot  bool
+	// spareHostCount keeps three of the round's first hosts, because two survive no lost disk.
+	spareHostCount int
+	drainedNodes   []core.NodeID
+	// mayHaveLostData is set once more disks were destroyed than the promises cover.
+	mayHaveLostData bool
 }
 
 // Run simulates one seed, prints the verdict as the last line and exits the program.
@@ -54,12 +72,14 @@ func Run(seed uint64, logLevel slog.Level) {
 	preemptionPercent := []uint32{0, 1, 10}[digest[0]%3]
 	scheduler.RunBubble(rand.NewPCG(seed, 0).Uint64(), preemptionPercent, func() {
 		s := &simulation{
-			scenario: drawScenario(), network: rpctest.NewNetwork(seed), trace: crc32.NewIEEE(), start: time.Now(), steps: make(chan *host),
+			scenario: drawScenario(), network: rpctest.NewNetwork(seed), rootToken: node.NewRootToken(),
+			trace: crc32.NewIEEE(), start: time.Now(), steps: make(chan *instance),
+			expelledNodes: map[core.NodeID]bool{}, nameCounts: map[string]int{},
 			logger: slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
 		}
 		s.createCluster()
-		for range s.roundCount {
-			s.runRound()
+		for _, disturb := range s.rounds {
+			s.runRound(disturb)
 		}
 		s.checkEverythingIsReclaimed()
 		fmt.Printf("passed: %d operations in %s, trace %08x%08x\n",
@@ -85,26 +105,33 @@ func (s *simulation) reportViolation(format string, args ...any) {
 	os.Exit(1)
 }
 
+// reportLoss is reportViolation for the promises that a destroyed quorum voids.
+func (s *simulation) reportLoss(format string, args ...any) {
+	if !s.mayHaveLostData {
+		s.reportViolation(format, args...)
+	}
+}
+
 // recordMark reports that the run has reached something that the simulation is meant to cover.
 func recordMark(name string) { fmt.Println("mark:", name) }
 
 func (s *simulation) createCluster() {
 	s.network.SetFaults(s.healthyNetwork)
 	for range s.initialHostCount {
-		s.addHost()
+		s.addInstance(s.allocateName("address"), newDisk())
 	}
-	token := node.NewRootToken()
 	s.waitUntil("the cluster is created", func() error {
-		return s.hosts[0].callNode(func(ctx context.Context, n *node.Node) error { return n.Init(ctx, token) })
+		return s.instances[0].callNode(func(ctx context.Context, n *node.Node) error { return n.Init(ctx, s.rootToken) })
 	})
 	s.waitUntil("the cluster is ready", s.checkReadiness)
 }
 
 // runRound runs clients under faults, and then requires that the cluster repairs itself.
-func (s *simulation) runRound() {
-	s.victim, s.joinedHostCount = choose(s.hosts...), len(s.hosts)
+func (s *simulation) runRound(disturb disturbance) {
+	hostCount, _ := countDomains(s.instances)
+	s.round = round{victim: choose(s.instances...), spareHostCount: hostCount - 3, lastLossAt: s.lastLossAt}
 	s.logger.Info("round starts", "victim", s.victim.name)
-	s.victim.saveImage()
+	s.victim.disk.saveImage()
 	ctx, cancel := context.WithTimeout(context.Background(), s.roundDuration)
 	defer cancel()
 	var activities sync.WaitGroup
@@ -112,19 +139,29 @@ func (s *simulation) runRound() {
 		activities.Go(func() { s.runClient(ctx) })
 	}
 	activities.Go(func() { s.monitorInvariants(ctx) })
-	activities.Go(func() { s.injectFaults(ctx) })
+	activities.Go(func() { disturb(s, ctx) })
 	activities.Wait()
 
 	s.logger.Info("faults have ended")
 	s.waitForConvergence()
-	if s.drained != nil {
-		s.removeDrainedHost()
-		s.waitForConvergence()
+	s.readAllPaths()
+	if s.mayHaveLostData {
+		s.replacePaths() // All promises hold again, but the histories of the old paths have gaps.
 	}
+	s.checkHistory()
+}
+
+func (s *simulation) readAllPaths() {
 	for _, path := range s.paths {
 		s.waitUntil("every path is readable", func() error { return s.getFile(path) })
 	}
-	if err := history.CheckLinearizability(s.recorder.ListOperations()); err != nil {
+}
+
+func (s *simulation) checkHistory() {
+	operations := slices.DeleteFunc(s.recorder.ListOperations(), func(operation history.Operation) bool {
+		return !slices.Contains(s.paths, core.Path(operation.Path))
+	})
+	if err := history.CheckLinearizability(operations); err != nil {
 		s.reportViolation("%v", err)
 	}
 }
