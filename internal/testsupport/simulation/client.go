@@ -25,12 +25,20 @@ const (
 
 func (s *simulation) runClient(ctx context.Context) {
 	for core.Sleep(ctx, choose(0, rand.N(4*s.thinkTime))) {
-		operation := choose(s.putFile, s.putFile, s.putFile, s.putFile, s.copyFile, s.linkFile, s.deleteFile, s.deleteFile, s.getFile, s.getFile, s.listFile)
+		operation := choose(
+			s.putFile, s.putFile, s.putFile, s.putFile, s.copyFile, s.linkFile,
+			s.deleteFile, s.deleteFile, s.getFile, s.getFile, s.listFile,
+		)
 		_ = operation(choose(s.paths...)) // The history holds the outcome.
 	}
 }
 
 func drawClientTimeout() time.Duration { return drawDuration(200*time.Millisecond, 4*time.Second) }
+
+// sendRequest runs request until it returns or the client gives up.
+func (i *instance) sendRequest(request nodeFunction) error {
+	return i.callNodeWithTimeout(context.Background(), drawClientTimeout(), request)
+}
 
 func toValue(file core.File) history.Value {
 	return history.Value{Fingerprint: file.Fingerprint.String(), Tag: file.Attributes.Metadata[tagKey]}
@@ -52,10 +60,13 @@ func classifyError(err error) history.Outcome {
 }
 
 // drawWrite returns the same write as the history and as the volume see it.
-func (s *simulation) drawWrite(kind history.Kind, path core.Path, fingerprint core.Fingerprint) (history.Request, volume.Target) {
+func (s *simulation) drawWrite(
+	kind history.Kind, path core.Path, fingerprint core.Fingerprint,
+) (history.Request, volume.Target) {
 	s.writeCount++
 	tag := strconv.Itoa(s.writeCount)
-	request := history.Request{Kind: kind, Path: string(path), Value: history.Value{Fingerprint: fingerprint.String(), Tag: tag}}
+	value := history.Value{Fingerprint: fingerprint.String(), Tag: tag}
+	request := history.Request{Kind: kind, Path: string(path), Value: value}
 	target := volume.Target{Path: path, Attributes: core.Attributes{Metadata: map[string]string{tagKey: tag}}}
 	if drawBool(0.15) {
 		expected := core.Fingerprint(sha256.Sum256(choose(s.contents...)))
@@ -66,8 +77,10 @@ func (s *simulation) drawWrite(kind history.Kind, path core.Path, fingerprint co
 	return request, target
 }
 
+type writeAttempt func(context.Context, *node.Node, volume.Idempotency) error
+
 // runWrite makes one attempt, or several through any nodes under one idempotency key.
-func (s *simulation) runWrite(request history.Request, attempt func(context.Context, *node.Node, volume.Idempotency) error) (err error) {
+func (s *simulation) runWrite(request history.Request, attempt writeAttempt) (err error) {
 	idempotency, attemptCount := volume.Idempotency{}, 1
 	if drawBool(0.7) {
 		expiry := time.Now().Add(choose(2*time.Second, time.Minute))
@@ -79,7 +92,9 @@ func (s *simulation) runWrite(request history.Request, attempt func(context.Cont
 		timeout, coordinator := drawClientTimeout(), choose(s.instances...)
 		ctx, cancel := context.WithCancel(context.Background())
 		time.AfterFunc(choose(drawDuration(time.Millisecond, timeout), timeout, time.Minute, time.Minute), cancel)
-		err = coordinator.callNodeWithTimeout(ctx, timeout, func(ctx context.Context, n *node.Node) error { return attempt(ctx, n, idempotency) })
+		err = coordinator.callNodeWithTimeout(ctx, timeout, func(ctx context.Context, n *node.Node) error {
+			return attempt(ctx, n, idempotency)
+		})
 		s.logger.Info("write", "at", coordinator.name, "request", request, "key", idempotency.Key, "error", err)
 		if latest := classifyError(err); latest != history.Refused {
 			outcome = latest
@@ -95,7 +110,8 @@ func (s *simulation) putFile(path core.Path) error {
 	fingerprint := core.Fingerprint(sha256.Sum256(content))
 	request, target := s.drawWrite(history.Put, path, fingerprint)
 	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
-		put := volume.PutRequest{Target: target, Body: bytes.NewReader(content), Size: choose(int64(len(content)), core.UnknownSize)}
+		size := choose(int64(len(content)), core.UnknownSize)
+		put := volume.PutRequest{Target: target, Body: bytes.NewReader(content), Size: size}
 		put.Idempotency = idempotency
 		if drawBool(0.6) {
 			put.Fingerprint, put.MaySkipBody = fingerprint, drawBool(0.7)
@@ -134,7 +150,7 @@ func (s *simulation) deleteFile(path core.Path) error {
 
 // copyFile records one write for each version of the source that the node tries to link.
 func (s *simulation) copyFile(path core.Path) error {
-	return choose(s.instances...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) error {
+	return choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
 		finish := func(history.Outcome, history.Value) {}
 		_, err := n.Volume.Copy(ctx, choose(s.paths...), func(source core.File) (volume.Target, error) {
 			finish(history.Refused, history.Value{})
@@ -157,7 +173,7 @@ func (s *simulation) copyFile(path core.Path) error {
 // linkFile saves by hash the content that another node has just found at some path.
 func (s *simulation) linkFile(path core.Path) error {
 	var source core.File
-	err := choose(s.instances...).callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
+	err := choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) (err error) {
 		source, err = n.Volume.Stat(ctx, choose(s.paths...))
 		return err
 	})
@@ -166,8 +182,8 @@ func (s *simulation) linkFile(path core.Path) error {
 	}
 	request, target := s.drawWrite(history.Put, path, source.Fingerprint)
 	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
-		link := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size, Claimant: choose("", string(path))}
-		link.Idempotency = idempotency
+		link := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
+		link.Idempotency, link.Claimant = idempotency, choose("", string(path))
 		_, err := n.Volume.Link(ctx, link)
 		if errors.Is(err, core.ErrContentMissing) && !errors.Is(err, volume.ErrUnconfirmed) {
 			s.startCheck(func(ctx context.Context, n *node.Node) error {
@@ -183,9 +199,10 @@ func (s *simulation) linkFile(path core.Path) error {
 
 // runRead returns nil if the read has found the file or its absence.
 func (s *simulation) runRead(path core.Path, read func(context.Context, *node.Node) (core.File, error)) error {
-	finish, coordinator := s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)}), choose(s.instances...)
+	finish := s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)})
+	coordinator := choose(s.instances...)
 	var file core.File
-	err := coordinator.callNodeWithTimeout(context.Background(), drawClientTimeout(), func(ctx context.Context, n *node.Node) (err error) {
+	err := coordinator.sendRequest(func(ctx context.Context, n *node.Node) (err error) {
 		file, err = read(ctx, n)
 		return err
 	})

@@ -109,7 +109,9 @@ func checkNode(ctx context.Context, n *node.Node, ids []core.NodeID, isStored ma
 		isUnsettled := func(replica shard.Replica) bool {
 			return replica.IsLearner || !isStored[storedReplica{status.Descriptor.ID, replica.ID}]
 		}
-		if replicas := status.Descriptor.Replicas; status.IsRecovering || len(replicas) < balance.SmallClusterVoters || slices.ContainsFunc(replicas, isUnsettled) {
+		replicas := status.Descriptor.Replicas
+		isShort := len(replicas) < balance.SmallClusterVoters
+		if status.IsRecovering || isShort || slices.ContainsFunc(replicas, isUnsettled) {
 			return fmt.Errorf("shard %s is not settled: recovering %t, frozen %t, leader %s, replicas %v",
 				status.Descriptor.ID, status.IsRecovering, status.IsFrozen, status.Leader, replicas)
 		}
@@ -148,7 +150,8 @@ func deleteAllFiles(ctx context.Context, n *node.Node) error {
 	listing, err := n.Volume.List(ctx, core.ListRequest{})
 	for _, file := range listing.Files {
 		// The key shows that one wrong clock has not made the namespace refuse keys.
-		idempotency := volume.Idempotency{Key: file.Ref.String(), Expires: core.NewTimestamp(time.Now().Add(time.Minute))}
+		expiry := core.NewTimestamp(time.Now().Add(time.Minute))
+		idempotency := volume.Idempotency{Key: file.Ref.String(), Expires: expiry}
 		err = errors.Join(err, n.Volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Idempotency: idempotency}))
 	}
 	return err

@@ -152,6 +152,7 @@ func pauseControlLeaderRepeatedly(i *instance) {
 func shiftClock(i *instance) {
 	if !i.sharesHost() {
 		offset := drawDuration(time.Second, 1000*time.Hour)
+		i.hasClockJumped = true
 		setTemporarily(&i.machine.clockOffset, choose(offset, -offset))
 	}
 }

@@ -64,10 +64,9 @@ func (s *simulation) killNodeBesidePausingLeader(context.Context) {
 }
 
 func (s *simulation) pauseControlLeader(duration time.Duration) {
+	leadsControl := func(status shard.Status) bool { return status.IsLeader && status.Descriptor.Kind == shard.Control }
 	leaders := s.selectInstances(func(i *instance) bool {
-		return i.getNode() != nil && slices.ContainsFunc(i.getNode().Shards.ListStatuses(), func(status shard.Status) bool {
-			return status.IsLeader && status.Descriptor.Kind == shard.Control
-		})
+		return i.getNode() != nil && slices.ContainsFunc(i.getNode().Shards.ListStatuses(), leadsControl)
 	})
 	runOnEach(leaders, func(i *instance) { i.pauseProcess(duration) })
 }

@@ -124,7 +124,8 @@ func (s *simulation) countHolders(fingerprint core.Fingerprint, start time.Time)
 		holders = append(holders, holder{})
 	}
 	for _, i := range s.instances {
-		if i == s.victim && isVictimExcused || i.disk.hasDamagedMetadata || slices.Contains(s.removedNodes, i.disk.node) {
+		isRemoved := slices.Contains(s.removedNodes, i.disk.node)
+		if i == s.victim && isVictimExcused || i.disk.hasDamagedMetadata || isRemoved {
 			continue
 		}
 		candidate := holder{i.disk.files.CrashClone(vfs.CrashCloneCfg{}), i.disk.node, i.machine}
@@ -151,7 +152,8 @@ func (s *simulation) hasContent(image vfs.FS, fingerprint core.Fingerprint) bool
 	db := must(database.Open(config.Database))
 	config.Blob.FS, config.Blob.Directory, config.Blob.Logger, config.Blob.DB = image, blobDirectory, logger, db
 	store := must(blob.Open(config.Blob))
-	isPresent := slices.ContainsFunc(must(store.Scan(blob.Key{Fingerprint: fingerprint}, 100)), func(info blob.Info) bool {
+	infos := must(store.Scan(blob.Key{Fingerprint: fingerprint}, 100))
+	isPresent := slices.ContainsFunc(infos, func(info blob.Info) bool {
 		return info.Key.Fingerprint == fingerprint && store.CheckPresence(info.Key) == nil
 	})
 	return must(isPresent, errors.Join(store.Close(), db.Close()))

@@ -168,15 +168,16 @@ func (i *instance) discardRemoved() {
 // handleRefusedStart does what the error of node.Open advises, if the operator has given it a cause.
 func (i *instance) handleRefusedStart(err error) {
 	i.logger.Info("start refused", "at", i.name, "error", err)
+	isSuperseded := errors.Is(err, node.ErrSuperseded)
 	switch {
 	case i.expelledNodes[i.disk.node]:
 		recordMark("removed node refused to start")
 		i.discardRemoved()
-	case i.twin != nil:
+	case isSuperseded && i.twin != nil:
 		recordMark("twin refused to start")
 		i.twin.disk.isCloned = false // The survivor has no cause to exit.
 		i.discard()
-	case i.disk.isCloned || i.disk.hasDamagedMetadata:
+	case isSuperseded && i.disk.isCloned, i.disk.hasDamagedMetadata:
 		recordMark("refused directory emptied")
 		i.eraseDisk()
 		i.startProcess()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,10 +81,13 @@ func (p *process) runNode(config node.Config) {
 	i.network.Attach(i.address, p)
 
 	scheduler.SwapProcess(&p.Process)
-	err = opened.WaitForExpulsion(context.Background())
+	err = opened.WaitForEviction(context.Background())
 	scheduler.SwapProcess(nil)
 	config.Logger.Info("process exits", "error", err)
-	if !i.expelledNodes[opened.ID()] && !i.disk.isCloned {
+	// Without its last incarnation or a right clock, a start can rank below an earlier one.
+	mayBeSuperseded := i.disk.isCloned || i == i.victim && i.hasClockJumped
+	isExpected := i.expelledNodes[opened.ID()] || mayBeSuperseded && errors.Is(err, node.ErrSuperseded)
+	if !isExpected {
 		i.reportViolation("a node exited without cause: %s: %v", i.name, err)
 	}
 	restartGracefully(i)

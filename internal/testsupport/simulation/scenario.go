@@ -17,8 +17,8 @@ import (
 
 const blockSize = 256
 
-// disturbance injects the faults of one round, whose load ends with ctx.
-type disturbance func(s *simulation, ctx context.Context)
+// disturbance injects the faults of one round, whose load ends with the context.
+type disturbance func(*simulation, context.Context)
 
 // scenario holds the parameters of one seed. They vary widely, and each seed enables only some
 // kinds of fault, because a bug that needs one kind repeated is hidden by a mixture of all.

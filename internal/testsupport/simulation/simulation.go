@@ -49,6 +49,7 @@ type simulation struct {
 	removedNodes          []core.NodeID
 	nameCounts            map[string]int
 	joinCount, writeCount int
+	hasClockJumped        bool
 }
 
 // round holds what the faults have done since the cluster last converged.
