@@ -84,7 +84,8 @@ func (s *simulation) runWrite(request history.Request, attempt writeAttempt) (er
 	idempotency, attemptCount := volume.Idempotency{}, 1
 	if drawBool(0.7) {
 		expiry := time.Now().Add(choose(2*time.Second, time.Minute))
-		idempotency, attemptCount = volume.Idempotency{Key: request.Value.Tag, Expires: core.NewTimestamp(expiry)}, maxAttempts
+		idempotency = volume.Idempotency{Key: request.Value.Tag, Expires: core.NewTimestamp(expiry)}
+		attemptCount = maxAttempts
 	}
 	finish, outcome := s.recorder.BeginOperation(request), history.Refused
 	for ; attemptCount > 0 && (outcome == history.Refused || outcome == history.Unknown); attemptCount-- {
@@ -144,7 +145,8 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 func (s *simulation) deleteFile(path core.Path) error {
 	request, target := s.drawWrite(history.Delete, path, core.Fingerprint{})
 	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
-		return n.Volume.Delete(ctx, volume.DeleteRequest{Path: path, Precondition: target.Precondition, Idempotency: idempotency})
+		deletion := volume.DeleteRequest{Path: path, Precondition: target.Precondition, Idempotency: idempotency}
+		return n.Volume.Delete(ctx, deletion)
 	})
 }
 
@@ -244,7 +246,8 @@ func (s *simulation) listFile(path core.Path) error {
 		if err != nil {
 			return core.File{}, err
 		}
-		if index := slices.IndexFunc(listing.Files, func(file core.File) bool { return file.Path == path }); index >= 0 {
+		index := slices.IndexFunc(listing.Files, func(file core.File) bool { return file.Path == path })
+		if index >= 0 {
 			return listing.Files[index], nil
 		}
 		return core.File{}, core.ErrNotFound

@@ -121,9 +121,8 @@ func (s *simulation) createCluster() {
 	for range s.initialHostCount {
 		s.addInstance(s.allocateName("address"), newDisk())
 	}
-	s.waitUntil("the cluster is created", func() error {
-		return s.instances[0].callNode(func(ctx context.Context, n *node.Node) error { return n.Init(ctx, s.rootToken) })
-	})
+	initialize := func(ctx context.Context, n *node.Node) error { return n.Init(ctx, s.rootToken) }
+	s.waitUntil("the cluster is created", func() error { return s.instances[0].callNode(initialize) })
 	s.waitUntil("the cluster is ready", s.checkReadiness)
 }
 
