@@ -21,7 +21,7 @@ type retiredNodes struct {
 	Nodes []core.NodeID
 }
 
-var retireCommand = shard.NewCommand[retiredNodes, shard.Key](shard.Index, 30)
+var retireCommand = shard.NewCommand[retiredNodes, shard.Key](shard.Index, 40)
 
 // RetireNodes makes every index shard refuse, with core.ErrFenced and for good, the commands that
 // would list a further blob on one of nodes.
