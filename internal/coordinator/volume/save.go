@@ -139,6 +139,9 @@ func (s *save) sealUpload(ctx context.Context) (err error) {
 func (s *save) linkPath(ctx context.Context) (core.File, error) {
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.ref.Epoch)
 	file := core.File{Fingerprint: s.content.Fingerprint, Size: s.content.Size, Ref: s.ref.ID, Attributes: s.target.Attributes, MD5: s.content.MD5}
+	if s.target.omitsMD5 {
+		file.MD5 = core.MD5{}
+	}
 	linked, err := s.namespace.Link(ctx, header, file, s.target.Precondition)
 	isRepeat := err == nil && linked.Ref != s.ref.ID
 	if isRejected := errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrFenced); (isRepeat || isRejected) && file.Size > 0 {
