@@ -60,7 +60,7 @@ func forEachProtocol(t *testing.T, test func(f *fixture)) {
 }
 
 func newHandler(cluster *nodetest.Cluster, volume api.Volume) http.Handler {
-	return s3.NewHandler(s3.Config{Volume: volume, Tokens: cluster.Nodes[0].Mirror, Budget: &api.BodyBudget{}, Logger: slog.New(slog.DiscardHandler)})
+	return s3.NewHandler(s3.Config{Volume: volume, Tokens: cluster.Nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func startEndpoint(t *testing.T, protocol string) *fixture {

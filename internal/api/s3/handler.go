@@ -25,7 +25,6 @@ const statePrefix = core.HiddenPrefix + "s3/"
 type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
-	Budget *api.BodyBudget
 	Logger *slog.Logger
 }
 
@@ -46,7 +45,6 @@ type call struct {
 	ctx     context.Context
 	writer  http.ResponseWriter
 	request *http.Request
-	memory  api.Reservation
 	query   url.Values
 	bucket  string
 	key     string
@@ -56,7 +54,6 @@ type call struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{handler: h, ctx: r.Context(), writer: w, request: r}
-	defer c.memory.Release()
 	w.Header()["X-Amz-Request-Id"] = w.Header()[api.RequestIDHeader]
 	c.continueEmptyBody()
 	if err := c.serveRequest(); err != nil {
@@ -76,7 +73,9 @@ func (c *call) serveRequest() (err error) {
 	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, time.Now()); err != nil {
 		return err
 	}
-	c.memory = api.Reservation{Budget: c.Budget, TokenID: c.token.ID}
+	if err := api.Admit(c.ctx, c.token); err != nil {
+		return err
+	}
 	c.moveQueryHeaders()
 	if err := c.parseResource(); err != nil {
 		return err

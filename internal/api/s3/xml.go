@@ -29,7 +29,7 @@ func (c *call) decodeXML(openBody func(io.Reader) (*payload, error), document an
 	if err != nil {
 		return err
 	}
-	data, err := c.memory.ReadBody(body, body.size, xmlLimit)
+	data, err := api.ReadBody(c.ctx, body, body.size, xmlLimit)
 	if err != nil {
 		return err
 	}
