@@ -18,11 +18,12 @@ func NewMachine(tasks ...shard.Task) *shard.Machine {
 		},
 	}
 	claims := &claimTable{claims: map[shard.Key]*claim{}}
-	addRefCommand.Handle(machine, claims.applyAddRef)
+	addRefCommand.Handle(machine, refuseRetiredNodes(claims.applyAddRef))
 	confirmRefCommand.Handle(machine, applyConfirmRef)
 	releaseRefCommand.Handle(machine, applyReleaseRef)
 	reclaimCommand.Handle(machine, applyReclaim)
-	setReplicasCommand.Handle(machine, applySetReplicas)
+	setReplicasCommand.Handle(machine, refuseRetiredNodes(applySetReplicas))
+	retireCommand.Handle(machine, applyRetire)
 	requestRepairCommand.Handle(machine, applyRequestRepair)
 	finishRepairCommand.Handle(machine, applyFinishRepair)
 	recordMD5Command.Handle(machine, applyRecordMD5)
