@@ -49,7 +49,7 @@ var (
 	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
 	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
 	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
-	recordMD5Command     = shard.NewCommand[recordMD5Request, codec.Empty](shard.Index, 30)
+	recordMD5Command     = shard.NewCommand[recordMD5Request, codec.Empty](shard.Index, 31)
 	lookupQuery          = shard.NewQuery[codec.Empty, Entry](shard.Index, 8)
 	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
