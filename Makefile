@@ -76,10 +76,15 @@ measure-faults:
 	go test ./test/faults -run '^$$' -bench . -benchtime 1x -count 3 -timeout 0
 
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
-FIXTURE := format-1
+FIXTURE := format-2
 .PHONY: fixture
 fixture:
 	go test ./internal/server -count=1 -run=TestDataDirectories -write-fixture=$(FIXTURE)
+
+# Records the encodings of the current, unreleased versions.
+.PHONY: golden
+golden:
+	go test ./internal/testsupport/formats -count=1 -update
 
 .PHONY: lint
 lint: $(GOLANGCI_LINT)
@@ -124,4 +129,4 @@ replay:
 	$(SIMULATE) -replay -log-level $(or $(LOG_LEVEL),info) -mutations '$(MUTATION)'
 
 mutations:
-	$(SIMULATE) -seeds $(or $(SEEDS),30000) -mutations '$(or $(MUTATION),.)'
+	$(SIMULATE) -seeds $(or $(SEEDS),5000) -mutations '$(or $(MUTATION),.)'

@@ -49,7 +49,7 @@ func (n *Node) CopyDisk() Disk {
 	return disk
 }
 
-// MeasureBlobBytes returns the size of the files of all blob stores, as `du --apparent-size` does.
+// MeasureBlobBytes returns the size of the files of all blob stores, without their holes.
 func (c *Cluster) MeasureBlobBytes() (total int64) {
 	for _, node := range c.Nodes {
 		total += faultinject.SumFileSizes(filepath.Join(node.DataDirectory, "blobs"))

@@ -20,12 +20,12 @@ type faultyFS struct {
 	mu sync.Mutex
 }
 
-// SumFileSizes returns the total size of the files under directory. It skips a file that is removed
-// during the scan.
+// SumFileSizes returns the total size of the files under directory, without their holes. It skips a
+// file that is removed during the scan.
 func SumFileSizes(directory string) (total int64) {
 	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
-			total += info.Size()
+			total += min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*512)
 		}
 		return nil
 	})
