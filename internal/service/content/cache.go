@@ -61,16 +61,19 @@ func getCacheCost(block *buffer) int64 { return int64(len(block.data)) + cacheEn
 func newBlockCache(capacity int64) *blockCache {
 	c := &blockCache{capacity: capacity, flights: map[blockKey]*flight{}}
 	// NewLRU fails only for a size below 1.
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, entry cacheEntry) { c.size -= getCacheCost(entry.block) })
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, entry cacheEntry) {
+		c.size -= getCacheCost(entry.block)
+	})
 	c.history, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, cost int64) { c.historySize -= cost })
 	return c
 }
 
 // fetchCachedBlock is fetchBlock through the cache.
 func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, error) {
-	cache, key := f.service.cache, blockKey{fingerprint: f.layout.Fingerprint, size: f.layout.Size, index: index}
+	cache, key := f.downloader.cache, blockKey{fingerprint: f.layout.Fingerprint, size: f.layout.Size, index: index}
 	if key.size > cache.capacity {
-		cache.evictBlock(blockKey{key.fingerprint, key.size, index - cache.capacity/cacheWindowDivisor/f.layout.BlockSize})
+		windowBlockCount := cache.capacity / cacheWindowDivisor / f.layout.BlockSize
+		cache.evictBlock(blockKey{key.fingerprint, key.size, index - windowBlockCount})
 	}
 	start := time.Now()
 	block, isLeader := cache.lookUpBlock(ctx, key, true)

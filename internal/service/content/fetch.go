@@ -26,7 +26,7 @@ var errNoReplicas = fmt.Errorf("%w: the list of replicas is empty", core.ErrCont
 // fetcher gets the verified blocks of some content from its replicas. Each block fails over and is
 // hedged by itself. It is safe for concurrent use.
 type fetcher struct {
-	service     *Service
+	downloader  *downloader
 	layout      blob.Layout
 	replicas    atomic.Pointer[[]core.Location]
 	refresh     func(context.Context) (core.Content, error) // may be nil
@@ -37,9 +37,9 @@ type fetcher struct {
 	cacher core.NodeID
 }
 
-func (s *Service) newFetcher(content core.Content, refresh func(context.Context) (core.Content, error)) *fetcher {
+func (d *downloader) newFetcher(content core.Content, refresh func(context.Context) (core.Content, error)) *fetcher {
 	f := &fetcher{
-		service: s, layout: s.store.GetLayout(content.Fingerprint, content.Size),
+		downloader: d, layout: d.store.GetLayout(content.Fingerprint, content.Size),
 		refresh: refresh, refreshLock: make(chan struct{}, 1),
 	}
 	f.replicas.Store(&content.Replicas)
@@ -48,15 +48,15 @@ func (s *Service) newFetcher(content core.Content, refresh func(context.Context)
 
 // fetchBlock returns encoded block index, verified.
 func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*buffer, error) {
-	s := f.service
-	defer s.readLatency.recordSince(time.Now())
+	d := f.downloader
+	defer d.readLatency.recordSince(time.Now())
 	return replicaOperation[*buffer]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*buffer, error) {
 			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher}
-			block, err := s.fetchVerifiedBlock(ctx, node, request)
+			block, err := d.fetchVerifiedBlock(ctx, node, request)
 			if errors.Is(err, core.ErrCorrupt) {
 				request.Verify, request.Cacher = true, 0
-				return s.fetchVerifiedBlock(ctx, node, request)
+				return d.fetchVerifiedBlock(ctx, node, request)
 			}
 			return block, err
 		},
@@ -90,7 +90,9 @@ func (o replicaOperation[Result]) runOnReplicas(ctx context.Context, f *fetcher)
 	return result, err
 }
 
-func (o replicaOperation[Result]) tryReplicas(ctx context.Context, f *fetcher, replicas []core.Location, timeout time.Duration) (result Result, err error) {
+func (o replicaOperation[Result]) tryReplicas(
+	ctx context.Context, f *fetcher, replicas []core.Location, timeout time.Duration,
+) (result Result, err error) {
 	if len(replicas) == 0 {
 		return result, errNoReplicas
 	}
@@ -98,12 +100,13 @@ func (o replicaOperation[Result]) tryReplicas(ctx context.Context, f *fetcher, r
 	defer cancel()
 	results, err := hedge[Result]{
 		requiredCount: 1,
-		delay:         f.service.readLatency.getHedgeDelay(),
-		selectNode:    f.service.placement.newReadSelector(replicas),
+		delay:         f.downloader.readLatency.getHedgeDelay(),
+		selectNode:    f.downloader.placement.newReadSelector(replicas),
 		attempt: func(ctx context.Context, node core.NodeID) (result Result, err error) {
 			for _, replica := range replicas { // a node may hold a corrupt blob and its replacement
 				if replica.Node == node {
-					if result, err = o.attempt(ctx, node, blob.Key{Fingerprint: f.layout.Fingerprint, ID: replica.Blob}); !blob.IsLost(err) {
+					key := blob.Key{Fingerprint: f.layout.Fingerprint, ID: replica.Blob}
+					if result, err = o.attempt(ctx, node, key); !blob.IsLost(err) {
 						break
 					}
 				}
@@ -111,7 +114,7 @@ func (o replicaOperation[Result]) tryReplicas(ctx context.Context, f *fetcher, r
 			return result, err
 		},
 		discard: o.discard,
-	}.runAttempts(ctx, f.service.peers)
+	}.runAttempts(ctx, f.downloader.peers)
 	if err != nil {
 		return result, err
 	}

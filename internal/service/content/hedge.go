@@ -83,7 +83,9 @@ func (h hedge[Result]) runAttempts(ctx context.Context, peers *peerTable) ([]Res
 	return results, nil
 }
 
-func (h hedge[Result]) runAttempt(ctx context.Context, peers *peerTable, node core.NodeID, outcomes chan<- outcome[Result]) {
+func (h hedge[Result]) runAttempt(
+	ctx context.Context, peers *peerTable, node core.NodeID, outcomes chan<- outcome[Result],
+) {
 	result, err := h.attempt(ctx, node)
 	peers.addLoad(node, -1)
 	select {

@@ -55,7 +55,7 @@ func TestUploadWithoutPipelineSurvivesHostFault(t *testing.T) {
 					ctx, controller := startLimitedRequest(t, 0)
 					body := newInterruptedBody(data, largeSize/2, func() {
 						synctest.Wait()
-						peerUsage := c.nodes[1].peerMemory.controller.GetUsage()
+						peerUsage := c.nodes[1].server.memory.controller.GetUsage()
 						require.EqualValues(t, streamCost, peerUsage.ReservedBytes, "a stalled upload holds no block there")
 						injectFault(c, c.nodes[1])
 					})
@@ -66,7 +66,7 @@ func TestUploadWithoutPipelineSurvivesHostFault(t *testing.T) {
 					upload.Close()
 					synctest.Wait()
 					require.Zero(t, controller.GetUsage())
-					require.Zero(t, c.nodes[2].peerMemory.controller.GetUsage())
+					require.Zero(t, c.nodes[2].server.memory.controller.GetUsage())
 				})
 			})
 		}

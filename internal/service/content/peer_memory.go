@@ -17,9 +17,6 @@ var peerLimits = admission.Limits{RequestCount: math.MaxInt32, MemoryBytes: 64 <
 // memory only until it is written, so a stalled client holds none here.
 type peerMemory struct{ controller *admission.Controller }
 
-// AbortTransfer implements admission.Client, for a peer that stalls in the middle of a block.
-func (s serverStream) AbortTransfer() { go s.Close() }
-
 // reserveStream reserves streamCost until ctx ends. After a refusal, the sender chooses another host.
 func (p peerMemory) reserveStream(ctx context.Context, account string, stream serverStream) error {
 	ctx, request := p.controller.StartRequest(ctx, stream, 0)

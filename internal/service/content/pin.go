@@ -17,7 +17,7 @@ type pin struct {
 func (f *fetcher) pinReplica(ctx context.Context) (release func(), err error) {
 	pinned, err := replicaOperation[pin]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (pin, error) {
-			release, err := f.service.pinBlob(ctx, node, key)
+			release, err := f.downloader.pinBlob(ctx, node, key)
 			return pin{location: core.Location{Node: node, Blob: key.ID}, release: release}, err
 		},
 		discard: func(late pin) { late.release() },
@@ -27,18 +27,18 @@ func (f *fetcher) pinReplica(ctx context.Context) (release func(), err error) {
 }
 
 // pinBlob returns once node has pinned the blob. The pin outlives ctx.
-func (s *Service) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (release func(), err error) {
-	if !s.group.Enter() {
+func (d *downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (release func(), err error) {
+	if !d.group.Enter() {
 		return nil, core.ErrStopped
 	}
-	defer s.group.Leave()
-	if node == s.self {
-		reader, err := s.store.OpenReader(key)
+	defer d.group.Leave()
+	if node == d.self {
+		reader, err := d.store.OpenReader(key)
 		return reader.Close, err
 	}
-	pinCtx, cancel := context.WithCancel(s.group.Context())
+	pinCtx, cancel := context.WithCancel(d.group.Context())
 	defer context.AfterFunc(ctx, cancel)()
-	stream, err := openStream(pinCtx, s, pinMethod, node, &key)
+	stream, err := openStream(pinCtx, d.host, pinMethod, node, &key)
 	if err != nil {
 		cancel()
 		return nil, err
@@ -51,17 +51,4 @@ func (s *Service) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (
 		}
 	}(err)
 	return cancel, err
-}
-
-// servePin acknowledges the pin with an empty frame, and holds it while empty frames arrive.
-func (s *Service) servePin(_ context.Context, key *blob.Key, stream serverStream) error {
-	reader, err := s.store.OpenReader(*key)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for err = stream.SendData(nil); err == nil; _, err = stream.ReceiveData(nil) {
-		stream.extendDeadline()
-	}
-	return err
 }

@@ -69,7 +69,8 @@ func (p *placement) newWriteSelector(size int64, preferred []core.NodeID, keep [
 // newUploadSelector is newWriteSelector with a preference for the local disk, if it is healthy.
 func (p *placement) newUploadSelector(size int64) nodeSelector {
 	var preferred []core.NodeID
-	if state := p.peers.getState(p.self); p.getMember(p.self).Role == core.Active && !state.isSlow() && !state.isFull() {
+	state := p.peers.getState(p.self)
+	if p.getMember(p.self).Role == core.Active && !state.isSlow() && !state.isFull() {
 		preferred = append(preferred, p.self)
 	}
 	return p.newWriteSelector(size, preferred, nil)
@@ -93,7 +94,8 @@ func (p *placement) chooseNode(size int64, holders []core.Member, tried []core.N
 		}
 	}
 	if len(choices) > 0 {
-		return slices.MaxFunc(choices, func(a, b *core.Member) int { return cmp.Compare(p.getWeight(a), p.getWeight(b)) }).ID, true
+		compareWeights := func(a, b *core.Member) int { return cmp.Compare(p.getWeight(a), p.getWeight(b)) }
+		return slices.MaxFunc(choices, compareWeights).ID, true
 	}
 	// The view may be stale, so even a node that appears to be dead or full is tried before a refusal.
 	members, _ := p.members.ListMembers()
@@ -114,7 +116,8 @@ func (p *placement) chooseNode(size int64, holders []core.Member, tried []core.N
 // getPenalty counts the reasons to expect that member fails to store size bytes.
 func (p *placement) getPenalty(member *core.Member, size int64) int {
 	state := p.peers.getState(member.ID)
-	return countTrue(!member.AcceptsReplicas(), state.isSlow(), state.isFull(), member.CapacityBytes > 0 && member.FreeBytes < max(size, 1))
+	lacksSpace := member.CapacityBytes > 0 && member.FreeBytes < max(size, 1)
+	return countTrue(!member.AcceptsReplicas(), state.isSlow(), state.isFull(), lacksSpace)
 }
 
 func (p *placement) getWeight(member *core.Member) float64 {

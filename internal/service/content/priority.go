@@ -20,7 +20,7 @@ const (
 // bulkGate slows large transfers while small saves queue up, whichever resource they compete for.
 // See journal/burst-latency.md.
 type bulkGate struct {
-	turn chan struct{}
+	permit chan struct{}
 
 	mu        sync.Mutex
 	saveCount int
@@ -30,12 +30,12 @@ type bulkGate struct {
 
 // PrioritizeSave gives a save priority over large transfers until the caller calls finish. upload is
 // nil in a save by hash. A large upload gets no priority.
-func (s *Service) PrioritizeSave(upload *Upload) (finish func()) {
+func (u *uploader) PrioritizeSave(upload *Upload) (finish func()) {
 	if upload != nil && upload.memory == nil {
 		return func() {}
 	}
-	s.bulk.addSaves(1)
-	return func() { s.bulk.addSaves(-1) }
+	u.bulk.addSaves(1)
+	return func() { u.bulk.addSaves(-1) }
 }
 
 func (g *bulkGate) addSaves(delta int) {
@@ -50,8 +50,8 @@ func (g *bulkGate) addSaves(delta int) {
 	}
 }
 
-// waitForTurn returns when the caller may move one block, or when ctx ends.
-func (g *bulkGate) waitForTurn(ctx context.Context) {
+// waitForPermit returns when the caller may move one block, or when ctx ends.
+func (g *bulkGate) waitForPermit(ctx context.Context) {
 	g.mu.Lock()
 	cleared := g.cleared
 	g.mu.Unlock()
@@ -59,9 +59,9 @@ func (g *bulkGate) waitForTurn(ctx context.Context) {
 		return
 	}
 	select {
-	case g.turn <- struct{}{}:
+	case g.permit <- struct{}{}:
 		core.Sleep(ctx, bulkInterval)
-		<-g.turn
+		<-g.permit
 	case <-cleared:
 	case <-time.After(maxBulkDelay):
 	case <-ctx.Done():

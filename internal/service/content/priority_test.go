@@ -11,12 +11,12 @@ import (
 
 func TestBulkGatePacesBlocksOnlyDuringBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := bulkGate{turn: make(chan struct{}, 1)}
+		gate := bulkGate{permit: make(chan struct{}, 1)}
 		timeBlocks := func(blockCount int) time.Duration {
 			start := time.Now()
 			var transfers sync.WaitGroup
 			for range blockCount {
-				transfers.Go(func() { gate.waitForTurn(t.Context()) })
+				transfers.Go(func() { gate.waitForPermit(t.Context()) })
 			}
 			transfers.Wait()
 			return time.Since(start)

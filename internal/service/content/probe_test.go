@@ -15,10 +15,10 @@ func TestProbeWaits(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.preferSecondNode()
 		content := c.saveData(c.generateData(smallSize))
-		requireProbe := func(enough int, duration time.Duration, expected ...Presence) {
+		requireProbe := func(requiredHostCount int, duration time.Duration, expected ...Presence) {
 			t.Helper()
 			start := time.Now()
-			require.Equal(t, expected, c.nodes[2].Probe(t.Context(), content, enough))
+			require.Equal(t, expected, c.nodes[2].Probe(t.Context(), content, requiredHostCount))
 			require.Equal(t, duration, time.Since(start))
 		}
 		requireProbe(2, 0, Present, Present)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -19,21 +20,35 @@ const (
 	maxReadaheadDepth = 16
 )
 
+// downloader reads verified content from its replicas.
+type downloader struct {
+	*host
+	cache       *blockCache
+	bulk        *bulkGate
+	readLatency latencyEstimator
+	// readaheadCount is the number of open reads of several blocks.
+	readaheadCount atomic.Int64
+}
+
 // Open returns the verified bytes [offset, offset+length) of content; the result is also an
 // io.WriterTo. It returns once the first block is verified, and the read then survives a deletion.
 // refresh, which may be nil, supplies current locations when those in content fail. The error is
 // core.ErrContentMissing if every replica definitely lacks a block. ctx covers the whole read.
-func (s *Service) Open(ctx context.Context, content core.Content, offset, length int64, refresh func(context.Context) (core.Content, error)) (io.ReadCloser, error) {
+func (d *downloader) Open(
+	ctx context.Context, content core.Content, offset, length int64,
+	refresh func(context.Context) (core.Content, error),
+) (io.ReadCloser, error) {
 	if offset < 0 || length < 0 || length > content.Size-offset {
-		return nil, fmt.Errorf("%w: offset %d and length %d are outside content of %d bytes", core.ErrInvalid, offset, length, content.Size)
+		return nil, fmt.Errorf("%w: offset %d and length %d are outside content of %d bytes",
+			core.ErrInvalid, offset, length, content.Size)
 	}
-	fetcher := s.newFetcher(content, refresh)
+	fetcher := d.newFetcher(content, refresh)
 	r := &reader{layout: fetcher.layout, offset: offset, end: offset + length}
 	if length == 0 {
 		return r, nil
 	}
-	if s.cache.capacity > 0 {
-		fetcher.cacher = s.self
+	if d.cache.capacity > 0 {
+		fetcher.cacher = d.self
 	}
 	var err error
 	firstIndex, endIndex := offset/r.layout.BlockSize, (r.end-1)/r.layout.BlockSize+1
@@ -114,7 +129,7 @@ type blockFetchFunc func(ctx context.Context, index int64) (*buffer, error)
 type blockIterator struct {
 	ctx        context.Context
 	fetchBlock blockFetchFunc
-	service    *Service
+	downloader *downloader
 	// The blocks before nextIndex are returned or in flight.
 	nextIndex, endIndex int64
 	inFlight            []chan outcome[*buffer]
@@ -127,9 +142,11 @@ type blockIterator struct {
 	blockCost   int64
 }
 
-func openBlockIterator(ctx context.Context, f *fetcher, fetchBlock blockFetchFunc, firstIndex, endIndex int64) (*blockIterator, error) {
+func openBlockIterator(
+	ctx context.Context, f *fetcher, fetchBlock blockFetchFunc, firstIndex, endIndex int64,
+) (*blockIterator, error) {
 	iterator := &blockIterator{
-		ctx: ctx, fetchBlock: fetchBlock, service: f.service, nextIndex: firstIndex, endIndex: endIndex,
+		ctx: ctx, fetchBlock: fetchBlock, downloader: f.downloader, nextIndex: firstIndex, endIndex: endIndex,
 		reservation: admission.NewReservation(ctx), depth: 1, blockCost: getBufferCost(f.layout.GetDataSize(0)),
 	}
 	if endIndex-firstIndex == 1 {
@@ -143,12 +160,12 @@ func openBlockIterator(ctx context.Context, f *fetcher, fetchBlock blockFetchFun
 		iterator.reservation.Release()
 		return nil, err
 	}
-	ctx, cancel := f.service.group.BindContext(ctx)
-	f.service.readaheadCount.Add(1)
+	ctx, cancel := f.downloader.group.BindContext(ctx)
+	f.downloader.readaheadCount.Add(1)
 	iterator.ctx, iterator.release = ctx, func() {
 		cancel()
 		unpin()
-		f.service.readaheadCount.Add(-1)
+		f.downloader.readaheadCount.Add(-1)
 	}
 	return iterator, nil
 }
@@ -161,7 +178,7 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 	if i.release == nil {
 		fetched.result, fetched.err = i.fetchBlock(i.ctx, i.nextIndex)
 	} else {
-		i.service.bulk.waitForTurn(i.ctx)
+		i.downloader.bulk.waitForPermit(i.ctx)
 		i.startReadahead()
 		fetched, i.inFlight = <-i.inFlight[0], i.inFlight[1:]
 	}
@@ -174,7 +191,7 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 
 // adjustDepth moves depth toward the read's share, as far as memory and the blocks in flight allow.
 func (i *blockIterator) adjustDepth() {
-	share := min(max(readaheadBudget/int(i.service.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
+	share := min(max(readaheadBudget/int(i.downloader.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
 	remainingCount := len(i.inFlight) + int(i.endIndex-i.nextIndex)
 	target := max(min(share, remainingCount), len(i.inFlight))
 	for ; i.depth > target; i.depth-- {

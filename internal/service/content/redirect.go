@@ -2,7 +2,6 @@ package content
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -62,31 +61,23 @@ func (r *redirector) routeRequest(key blockKey, peer core.NodeID) (route blockRo
 }
 
 // followRedirect gets a block from one of cachers, or else from the replica on node after all.
-func (s *Service) followRedirect(ctx context.Context, node core.NodeID, cachers []core.NodeID, request blockRequest) (*buffer, error) {
+func (d *downloader) followRedirect(
+	ctx context.Context, node core.NodeID, cachers []core.NodeID, request blockRequest,
+) (*buffer, error) {
 	request.Cacher = 0
 	cacheRequest := request
 	cacheRequest.IsCacheOnly = true
 	for _, cacher := range cachers {
-		if s.peers.getState(cacher).isSlow() {
+		if d.peers.getState(cacher).isSlow() {
 			continue
 		}
 		// The cacher may still be fetching the block. The timeout also breaks a cycle of such waits.
 		cacheCtx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
-		block, err := s.requestBlock(cacheCtx, cacher, cacheRequest)
+		block, err := d.requestBlock(cacheCtx, cacher, cacheRequest)
 		cancel()
 		if err == nil {
 			return block, nil
 		}
 	}
-	return s.requestBlock(ctx, node, request)
-}
-
-// readCachedBlock serves a redirected peer. It waits for a fetch in progress, but starts none.
-func (s *Service) readCachedBlock(ctx context.Context, key blockKey) (*buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
-	defer cancel()
-	if block, _ := s.cache.lookUpBlock(ctx, key, false); block != nil {
-		return block, nil
-	}
-	return nil, fmt.Errorf("%w: block %d of content %s is not cached", core.ErrUnavailable, key.index, key.fingerprint)
+	return d.requestBlock(ctx, node, request)
 }

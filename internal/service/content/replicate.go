@@ -8,32 +8,46 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
+// replicator makes other hosts copy stored content.
+type replicator struct {
+	*host
+	uploader *uploader
+}
+
 // Replicate creates one verified, durable, pending copy of content on a host that has none of keep.
 // That host pulls each block from any replica that has it intact. The error is
 // core.ErrContentMissing if every replica definitely lacks some block, and otherwise
 // core.ErrNoSpace or core.ErrUnavailable.
-func (s *Service) Replicate(ctx context.Context, content core.Content, keep []core.Location) (core.Location, core.Epoch, error) {
-	return s.replicateContent(ctx, pullSource{Content: content}, keep)
+func (r *replicator) Replicate(
+	ctx context.Context, content core.Content, keep []core.Location,
+) (core.Location, core.Epoch, error) {
+	return r.replicateContent(ctx, pullSource{Content: content}, keep)
 }
 
 // ReplicateInBackground is Replicate at a rate that leaves the target's disk to client traffic.
-func (s *Service) ReplicateInBackground(ctx context.Context, content core.Content, keep []core.Location) (core.Location, core.Epoch, error) {
-	return s.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep)
+func (r *replicator) ReplicateInBackground(
+	ctx context.Context, content core.Content, keep []core.Location,
+) (core.Location, core.Epoch, error) {
+	return r.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep)
 }
 
-func (s *Service) replicateContent(ctx context.Context, source pullSource, keep []core.Location) (core.Location, core.Epoch, error) {
-	copyBlob := s.copyLargeBlob
-	if s.isSmall(source.Content.Size) {
-		copyBlob = s.copySmallBlob
+func (r *replicator) replicateContent(
+	ctx context.Context, source pullSource, keep []core.Location,
+) (core.Location, core.Epoch, error) {
+	copyBlob := r.copyLargeBlob
+	if r.isSmall(source.Content.Size) {
+		copyBlob = r.copySmallBlob
 	}
-	sealed, err := copyBlob(ctx, source, s.placement.newWriteSelector(source.Content.Size, nil, keep))
+	sealed, err := copyBlob(ctx, source, r.placement.newWriteSelector(source.Content.Size, nil, keep))
 	if err != nil {
 		return core.Location{}, 0, fmt.Errorf("replicate content %s: %w", source.Content.Fingerprint, err)
 	}
 	return sealed.location, sealed.epoch, nil
 }
 
-func (s *Service) copySmallBlob(ctx context.Context, source pullSource, selectNode nodeSelector) (sealedBlob, error) {
+func (r *replicator) copySmallBlob(
+	ctx context.Context, source pullSource, selectNode nodeSelector,
+) (sealedBlob, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	outcomes, err := hedge[outcome[sealedBlob]]{
@@ -41,21 +55,23 @@ func (s *Service) copySmallBlob(ctx context.Context, source pullSource, selectNo
 		delay:         maxHedgeDelay,
 		selectNode:    selectNode,
 		attempt: func(ctx context.Context, node core.NodeID) (outcome[sealedBlob], error) {
-			sealed, err := s.putBlob(ctx, node, source.Content.Fingerprint, putRequest{Source: source})
+			sealed, err := r.uploader.putBlob(ctx, node, source.Content.Fingerprint, putRequest{Source: source})
 			if blob.IsLost(err) {
 				return outcome[sealedBlob]{err: err}, nil // final: another target would find the same
 			}
 			return outcome[sealedBlob]{result: sealed}, err
 		},
-	}.runAttempts(ctx, s.peers)
+	}.runAttempts(ctx, r.peers)
 	if err != nil {
 		return sealedBlob{}, err
 	}
 	return outcomes[0].result, outcomes[0].err
 }
 
-func (s *Service) copyLargeBlob(ctx context.Context, source pullSource, selectNode nodeSelector) (sealedBlob, error) {
-	sessions, err := s.openSessions(ctx, 1, source.Content.Size, selectNode)
+func (r *replicator) copyLargeBlob(
+	ctx context.Context, source pullSource, selectNode nodeSelector,
+) (sealedBlob, error) {
+	sessions, err := r.uploader.openSessions(ctx, 1, source.Content.Size, selectNode)
 	if err != nil {
 		return sealedBlob{}, err
 	}

@@ -26,7 +26,7 @@ type sealedBlob struct {
 // An empty body has no blobs.
 func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) {
 	if u.size == 0 {
-		return nil, u.service.endpoint.Epochs().Now(), nil
+		return nil, u.uploader.endpoint.Epochs().Now(), nil
 	}
 	sealBlobs := u.sealSessions
 	if u.memory != nil {
@@ -39,21 +39,21 @@ func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) 
 	if err != nil {
 		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
 	}
-	if sealed[1].location.Node == u.service.self {
+	if sealed[1].location.Node == u.uploader.self {
 		slices.Reverse(sealed)
 	}
 	return []core.Location{sealed[0].location, sealed[1].location}, min(sealed[0].epoch, sealed[1].epoch), nil
 }
 
 func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
-	s, memory := u.service, u.memory
+	memory := u.memory
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	defer s.sealLatency.recordSince(time.Now())
-	selectNode := s.placement.newUploadSelector(u.size)
+	defer u.uploader.sealLatency.recordSince(time.Now())
+	selectNode := u.uploader.placement.newUploadSelector(u.size)
 	return hedge[sealedBlob]{
 		requiredCount: sealCount,
-		delay:         s.sealLatency.getHedgeDelay(),
+		delay:         u.uploader.sealLatency.getHedgeDelay(),
 		selectNode: func(active []core.NodeID) (core.NodeID, bool) {
 			node, ok := selectNode(active)
 			if ok {
@@ -63,15 +63,17 @@ func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 		},
 		attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
 			defer memory.release()
-			return s.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.data})
+			return u.uploader.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.data})
 		},
-	}.runAttempts(ctx, s.peers)
+	}.runAttempts(ctx, u.uploader.peers)
 }
 
 // putBlob creates a small blob on node.
-func (s *Service) putBlob(ctx context.Context, node core.NodeID, fingerprint core.Fingerprint, request putRequest) (sealedBlob, error) {
+func (u *uploader) putBlob(
+	ctx context.Context, node core.NodeID, fingerprint core.Fingerprint, request putRequest,
+) (sealedBlob, error) {
 	request.Fingerprint = fingerprint
-	response, err := putMethod.Call(ctx, s.endpoint, node, &request)
+	response, err := putMethod.Call(ctx, u.endpoint, node, &request)
 	if err != nil {
 		return sealedBlob{}, classifyWriteError(err)
 	}
@@ -94,7 +96,7 @@ func newUnavailableError(err error) error {
 // sealSessions seals the sessions. In place of a failed or slow one, another host pulls the first
 // blob that is sealed. It does so into a session, so that sealing again copies nothing.
 func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
-	s, sessions := u.service, u.sessions
+	sessions := u.sessions
 	var nodes []core.NodeID
 	for _, session := range sessions {
 		nodes = append(nodes, session.node)
@@ -102,7 +104,8 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 	originals := make(chan outcome[sealedBlob], len(sessions))
 	sourceCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	source, sourceErr, sourceReady := core.Content{Fingerprint: u.fingerprint, Size: u.size}, errSessionClosed, make(chan struct{})
+	source := core.Content{Fingerprint: u.fingerprint, Size: u.size}
+	sourceErr, sourceReady := errSessionClosed, make(chan struct{})
 	go func() {
 		defer close(sourceReady)
 		for count := 0; count < len(sessions) && sourceErr != nil; count++ {
@@ -116,12 +119,13 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 	sealed, err := hedge[sealedBlob]{
 		requiredCount: sealCount,
 		delay:         stallDelay,
-		selectNode:    s.placement.newWriteSelector(u.size, nodes, nil),
+		selectNode:    u.uploader.placement.newWriteSelector(u.size, nodes, nil),
 		attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
 			if index := slices.Index(nodes, node); index >= 0 {
 				result, err := sessions[index].sealBlob(ctx, u.fingerprint, u.size)
 				originals <- outcome[sealedBlob]{result: result, err: err}
-				if role := s.placement.getMember(node).Role; err == nil && role != core.Active && role != core.Draining {
+				role := u.uploader.placement.getMember(node).Role
+				if err == nil && role != core.Active && role != core.Draining {
 					// The index would refuse this blob. It still serves as the source of its replacement.
 					err = fmt.Errorf("%w: node %s was removed during the upload", core.ErrUnavailable, node)
 				}
@@ -131,14 +135,14 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 				return sealedBlob{}, fmt.Errorf("%w: %w", errNoSource, sourceErr)
 			}
 			coverage.Mark("seal replaced a failed host")
-			replacement, err := s.openSession(ctx, node, u.size)
+			replacement, err := u.uploader.openSession(ctx, node, u.size)
 			if err != nil {
 				return sealedBlob{}, err
 			}
 			return replacement.copyBlob(ctx, pullSource{Content: source})
 		},
 		discard: func(late sealedBlob) { late.session.close() },
-	}.runAttempts(ctx, s.peers)
+	}.runAttempts(ctx, u.uploader.peers)
 	u.sessions = nil
 	for _, result := range sealed {
 		u.sessions = append(u.sessions, result.session)

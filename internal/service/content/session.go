@@ -43,7 +43,9 @@ type operation struct {
 type executor func(op *operation, reportProgress func() error) (core.Epoch, error)
 
 // openSessions returns sessions on count nodes.
-func (s *Service) openSessions(ctx context.Context, count int, expectedSize int64, selectNode nodeSelector) ([]*session, error) {
+func (u *uploader) openSessions(
+	ctx context.Context, count int, expectedSize int64, selectNode nodeSelector,
+) ([]*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	sessions, err := hedge[*session]{
@@ -51,10 +53,10 @@ func (s *Service) openSessions(ctx context.Context, count int, expectedSize int6
 		delay:         maxHedgeDelay,
 		selectNode:    selectNode,
 		attempt: func(ctx context.Context, node core.NodeID) (*session, error) {
-			return s.openSession(ctx, node, expectedSize)
+			return u.openSession(ctx, node, expectedSize)
 		},
 		discard: (*session).close,
-	}.runAttempts(ctx, s.peers)
+	}.runAttempts(ctx, u.peers)
 	if err != nil {
 		closeSessions(sessions)
 		return nil, err
@@ -63,25 +65,25 @@ func (s *Service) openSessions(ctx context.Context, count int, expectedSize int6
 }
 
 // openSession returns once node has accepted the upload. The session outlives ctx.
-func (s *Service) openSession(ctx context.Context, node core.NodeID, expectedSize int64) (*session, error) {
-	if !s.group.Enter() {
+func (u *uploader) openSession(ctx context.Context, node core.NodeID, expectedSize int64) (*session, error) {
+	if !u.group.Enter() {
 		return nil, core.ErrStopped
 	}
 	opened := &session{node: node, queue: make(chan operation, sessionQueueLength)}
-	opened.ctx, opened.cancel = context.WithCancelCause(s.group.Context())
-	run := s.runRemoteSession
-	if node == s.self {
-		run = s.runLocalSession
+	opened.ctx, opened.cancel = context.WithCancelCause(u.group.Context())
+	run := u.runRemoteSession
+	if node == u.self {
+		run = u.receiver.runLocalSession
 	}
 	request := &uploadRequest{
 		ExpectedSize: expectedSize,
-		BlockSize:    s.store.BlockSize(),
-		Account:      s.self.String() + "/" + admission.GetAccountName(ctx),
+		BlockSize:    u.store.BlockSize(),
+		Account:      u.self.String() + "/" + admission.GetAccountName(ctx),
 	}
-	s.peers.addLoad(node, 1)
+	u.peers.addLoad(node, 1)
 	go func() {
-		defer s.group.Leave()
-		defer s.peers.addLoad(node, -1)
+		defer u.group.Leave()
+		defer u.peers.addLoad(node, -1)
 		opened.cancel(run(opened, request))
 	}()
 	_, err := opened.callCommand(ctx, uploadCommand{Kind: commandPing})
@@ -154,19 +156,8 @@ func (s *session) runOperations(execute executor) error {
 	}
 }
 
-func (s *Service) runLocalSession(local *session, request *uploadRequest) error {
-	writer, err := s.store.CreateWriter(request.ExpectedSize)
-	if err != nil {
-		return err
-	}
-	defer s.closeWriter(writer)
-	return local.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
-		return s.executeOperation(local.ctx, writer, op, reportProgress)
-	})
-}
-
-func (s *Service) runRemoteSession(remote *session, request *uploadRequest) error {
-	stream, err := openStream(remote.ctx, s, uploadMethod, remote.node, request)
+func (u *uploader) runRemoteSession(remote *session, request *uploadRequest) error {
+	stream, err := openStream(remote.ctx, u.host, uploadMethod, remote.node, request)
 	if err != nil {
 		return err
 	}

@@ -13,9 +13,17 @@ import (
 // sealCount is the number of hosts on which a save is durable before it is acknowledged.
 const sealCount = 2
 
+// uploader stores the bodies of clients on the hosts that placement chooses.
+type uploader struct {
+	*host
+	receiver    *receiver
+	bulk        *bulkGate
+	sealLatency latencyEstimator
+}
+
 // Upload is a hashed body whose bytes are held but not durable. It is not safe for concurrent use.
 type Upload struct {
-	service     *Service
+	uploader    *uploader
 	fingerprint core.Fingerprint
 	size        int64
 	isNew       bool
@@ -26,22 +34,20 @@ type Upload struct {
 	reservation admission.Reservation
 }
 
-func (s *Service) isSmall(size int64) bool { return size <= int64(s.store.SmallLimit()) }
-
 // Stage reads body to io.EOF and hashes it. size is its length, or core.UnknownSize. A small body
 // stays in memory; a large one streams to two hosts, unsealed. The caller must close the Upload.
-func (s *Service) Stage(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
-	return s.stageBody(ctx, &Upload{service: s}, body, size)
+func (u *uploader) Stage(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
+	return u.stageBody(ctx, &Upload{uploader: u}, body, size)
 }
 
 // StageNew is Stage for a body that the index was just seen to lack. A large one goes straight to
 // the disks, whereas Stage hopes to discard a duplicate in the page cache.
-func (s *Service) StageNew(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
-	return s.stageBody(ctx, &Upload{service: s, isNew: true}, body, size)
+func (u *uploader) StageNew(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
+	return u.stageBody(ctx, &Upload{uploader: u, isNew: true}, body, size)
 }
 
-func (s *Service) stageBody(ctx context.Context, upload *Upload, body io.Reader, size int64) (*Upload, error) {
-	source := &bodyReader{body: body, declaredSize: size, blockSize: s.store.BlockSize()}
+func (u *uploader) stageBody(ctx context.Context, upload *Upload, body io.Reader, size int64) (*Upload, error) {
+	source := &bodyReader{body: body, declaredSize: size, blockSize: u.store.BlockSize()}
 	if err := source.checkSize(); err != nil {
 		return nil, err
 	}
@@ -54,26 +60,27 @@ func (s *Service) stageBody(ctx context.Context, upload *Upload, body io.Reader,
 }
 
 func (u *Upload) receiveBody(ctx context.Context, source *bodyReader) (err error) {
-	s, size := u.service, source.declaredSize
+	size := source.declaredSize
 	cost := getBufferCost(source.blockSize) + streamCost
-	if size != core.UnknownSize && s.isSmall(size) {
+	if size != core.UnknownSize && u.uploader.isSmall(size) {
 		cost = getBufferCost(int(size))
 	}
 	if err := u.reservation.Grow(ctx, cost); err != nil {
 		return err
 	}
 	var first *buffer
-	if s.isSmall(size) { // includes core.UnknownSize
+	if u.uploader.isSmall(size) { // includes core.UnknownSize
 		if first, err = source.readBlock(); err != nil {
 			return err
 		}
-		if source.isAtEnd && s.isSmall(source.size) {
+		if source.isAtEnd && u.uploader.isSmall(source.size) {
 			u.memory, u.size = shrinkBuffer(first), source.size
 			u.fingerprint = sha256.Sum256(u.memory.data)
 			return nil
 		}
 	}
-	if u.sessions, err = s.openSessions(ctx, sealCount, size, s.placement.newUploadSelector(size)); err != nil {
+	selectNode := u.uploader.placement.newUploadSelector(size)
+	if u.sessions, err = u.uploader.openSessions(ctx, sealCount, size, selectNode); err != nil {
 		return fmt.Errorf("start upload: %w", err)
 	}
 	return u.streamBody(ctx, source, first)

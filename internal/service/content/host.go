@@ -1,0 +1,60 @@
+package content
+
+import (
+	"log/slog"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// host is this node as every part of a Service sees it: its disk, and its view of its peers.
+type host struct {
+	self      core.NodeID
+	store     *blob.Store
+	group     *core.Group // has a member for each use of store
+	endpoint  *rpc.Endpoint
+	peers     *peerTable
+	placement *placement
+	logger    *slog.Logger
+}
+
+func newHost(config Config) *host {
+	self, peers := config.Endpoint.Self(), &peerTable{states: map[core.NodeID]peerState{}}
+	return &host{
+		self:      self,
+		store:     config.Store,
+		group:     core.NewGroup(),
+		endpoint:  config.Endpoint,
+		peers:     peers,
+		placement: &placement{self: self, members: config.Members, peers: peers},
+		logger:    config.Logger,
+	}
+}
+
+func (h *host) isSmall(size int64) bool { return size <= int64(h.store.SmallLimit()) }
+
+func (h *host) getLayout(request *blockRequest) blob.Layout {
+	return h.store.GetLayout(request.Key.Fingerprint, request.Size)
+}
+
+func (h *host) readLocalBlock(request *blockRequest) (*buffer, error) {
+	if !h.group.Enter() {
+		return nil, core.ErrStopped
+	}
+	defer h.group.Leave()
+	reader, err := h.store.OpenReader(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	readBlock := reader.ReadUnverifiedBlock
+	if request.Verify {
+		readBlock = reader.ReadBlock
+	}
+	block := newBuffer(reader.Layout().GetDataSize(0))
+	if block.data, err = readBlock(request.Index, block.data); err != nil {
+		return nil, err
+	}
+	return block, nil
+}
