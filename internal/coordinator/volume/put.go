@@ -59,6 +59,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 		return SaveResult{}, err
 	}
 	stored.Fingerprint, stored.Size = fingerprint, upload.Size()
+	request.omitsMD5 = request.GetMD5 == nil && !request.MaySkipBody
 	if stored.MD5.IsZero() && request.GetMD5 != nil {
 		stored.MD5 = request.GetMD5()
 	}
@@ -120,6 +121,7 @@ func (v *Volume) findContent(ctx context.Context, claim index.Claim) (core.Conte
 func (v *Volume) Copy(ctx context.Context, source core.Path, chooseTarget func(core.File) (Target, error)) (result SaveResult, err error) {
 	err = v.useContent(ctx, source, func(file core.File) error {
 		target, err := chooseTarget(file)
+		target.omitsMD5 = file.MD5.IsZero()
 		if err == nil {
 			result, err = v.Link(ctx, LinkRequest{Target: target, Fingerprint: file.Fingerprint, Size: file.Size})
 		}
