@@ -23,10 +23,16 @@ func WithConnection(ctx context.Context, connection Connection) context.Context 
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
+// GetConnection returns the connection of the request in ctx, or nil.
+func GetConnection(ctx context.Context) Connection {
+	connection, _ := ctx.Value(connectionKey{}).(Connection)
+	return connection
+}
+
 // Admit waits until the request in ctx may use the share of token, which the caller has verified. A
 // front end calls it once, before it does any work. The error is usually core.ErrOverloaded.
 func Admit(ctx context.Context, token *auth.Token) error {
-	if connection, ok := ctx.Value(connectionKey{}).(Connection); ok {
+	if connection := GetConnection(ctx); connection != nil {
 		connection.MarkAuthenticated()
 	}
 	return admission.Admit(ctx, token.ID)

@@ -34,7 +34,7 @@ type caller struct {
 func newCaller(t *testing.T, local *node.Node, token auth.Token, log slog.Handler) caller {
 	var tasks errgroup.Group
 	t.Cleanup(func() { require.NoError(t, tasks.Wait()) })
-	return caller{t, newRootHandler(t.Context(), &tasks, local, gateway.DefaultMaxRequests, slog.New(log)), token}
+	return caller{t, newHandler(t.Context(), &tasks, local, gateway.Limits{}, slog.New(log)), token}
 }
 
 func (c caller) useToken(token auth.Token) caller {

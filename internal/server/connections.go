@@ -42,7 +42,9 @@ type connection struct {
 	conn            net.Conn
 	isAuthenticated atomic.Bool
 
-	// evictionList is nil while the connection serves a request with a token.
+	requestCount int
+	isRemoved    bool
+	// evictionList is nil while an authenticated connection has requests.
 	evictionList *list.List
 	element      *list.Element
 	listedAt     time.Time
@@ -101,6 +103,7 @@ func (t *connectionTable) evictOldest(candidates *list.List) bool {
 
 // removeConnection requires t.mu.
 func (t *connectionTable) removeConnection(removed *connection) {
+	removed.isRemoved = true
 	removed.moveToList(nil)
 	delete(t.connections, removed.conn)
 	select {
@@ -111,17 +114,37 @@ func (t *connectionTable) removeConnection(removed *connection) {
 
 // recordState is the http.Server.ConnState hook.
 func (t *connectionTable) recordState(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateHijacked {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch changed := t.connections[conn]; {
-	case changed == nil:
-	case state == http.StateClosed || state == http.StateHijacked:
-		t.removeConnection(changed)
-	case !changed.isAuthenticated.Load():
-	case state == http.StateIdle:
-		changed.moveToList(&t.idle)
+	if closed := t.connections[conn]; closed != nil {
+		t.removeConnection(closed)
+	}
+}
+
+// trackRequests makes a connection idle as soon as handler returns. http.StateIdle comes only after
+// net/http has drained the body, which a refused client can delay.
+func (t *connectionTable) trackRequests(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if used, ok := api.GetConnection(r.Context()).(*connection); ok {
+			t.addRequests(used, 1)
+			defer t.addRequests(used, -1)
+		}
+		handler.ServeHTTP(w, r)
+	}
+}
+
+func (t *connectionTable) addRequests(used *connection, delta int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch used.requestCount += delta; {
+	case used.isRemoved || !used.isAuthenticated.Load():
+	case used.requestCount == 0:
+		used.moveToList(&t.idle)
 	default:
-		changed.moveToList(nil)
+		used.moveToList(nil)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
@@ -30,18 +31,24 @@ func TestFullTableEvictsUnauthenticatedThenIdleConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		table := newConnectionTable(ctx, 3)
+		finishRequest := map[*closeRecorder]context.CancelFunc{}
 		acceptConnection := func(hasToken bool, expectedWait time.Duration) *closeRecorder {
 			conn, start := &closeRecorder{}, time.Now()
-			requestCtx := table.addConnection(t.Context(), conn)
+			requestCtx, finish := context.WithCancel(table.addConnection(t.Context(), conn))
+			finishRequest[conn] = finish
 			require.Equal(t, expectedWait, time.Since(start))
-			table.recordState(conn, http.StateActive)
-			if hasToken {
-				require.NoError(t, api.Admit(requestCtx, &auth.Token{}))
-			}
+			handler := table.trackRequests(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+				if hasToken {
+					assert.NoError(t, api.Admit(requestCtx, &auth.Token{}))
+				}
+				<-requestCtx.Done()
+			}))
+			go handler(nil, new(http.Request).WithContext(requestCtx))
+			synctest.Wait()
 			return conn
 		}
 		active, idle := acceptConnection(true, 0), acceptConnection(true, 0)
-		table.recordState(idle, http.StateIdle)
+		finishRequest[idle]()
 		anonymous := acceptConnection(false, 0)
 
 		acceptConnection(true, minEvictionAge)

@@ -32,9 +32,9 @@ func isSweepingLeader(status shard.Status) bool {
 	return status.IsLeader && status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
 }
 
-// newRootHandler mounts the front ends, and adds their background work to tasks until ctx ends.
-func newRootHandler(
-	ctx context.Context, tasks *errgroup.Group, local *node.Node, maxRequests int, logger *slog.Logger,
+// newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
+func newHandler(
+	ctx context.Context, tasks *errgroup.Group, local *node.Node, limits gateway.Limits, logger *slog.Logger,
 ) http.Handler {
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
@@ -55,15 +55,15 @@ func newRootHandler(
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return gateway.New(gateway.Config{
-		Native:      native.NewHandler(local.Volume, local.Mirror),
-		OCI:         registry,
-		S3:          s3.NewHandler(s3Config),
-		Admin:       administration,
-		StatusPage:  statuspage.NewHandler(local.Volume, local.Mirror),
-		Traffic:     &local.Control.Traffic,
-		CheckReady:  local.CheckReady,
-		MaxRequests: maxRequests,
-		Registry:    metrics,
-		Logger:      logger,
+		Native:     native.NewHandler(local.Volume, local.Mirror),
+		OCI:        registry,
+		S3:         s3.NewHandler(s3Config),
+		Admin:      administration,
+		StatusPage: statuspage.NewHandler(local.Volume, local.Mirror),
+		Traffic:    &local.Control.Traffic,
+		CheckReady: local.CheckReady,
+		Limits:     limits,
+		Registry:   metrics,
+		Logger:     logger,
 	})
 }

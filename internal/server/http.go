@@ -24,10 +24,11 @@ func newHTTPServer(
 	ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node, tlsConfig *tls.Config,
 ) *http.Server {
 	logger := config.Node.Logger
-	handler := newRootHandler(ctx, tasks, local, config.Node.Volume.MaxRequests, logger)
+	limits := gateway.Limits{MaxRequests: config.Node.Volume.MaxRequests, MaxConnections: config.MaxConnections}
+	handler := newHandler(ctx, tasks, local, limits, logger)
 	connections := newConnectionTable(ctx, config.MaxConnections)
 	return &http.Server{
-		Handler:           limitStalls(handler, api.BodyStallTimeout),
+		Handler:           connections.trackRequests(limitStalls(handler, api.BodyStallTimeout)),
 		TLSConfig:         tlsConfig,
 		ConnState:         connections.recordState,
 		ConnContext:       connections.addConnection,

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// DefaultMaxRequests is the default of Config.MaxRequests.
+	// DefaultMaxRequests is the default of Limits.MaxRequests.
 	DefaultMaxRequests = 2048
 	// HTTP2WindowSize is the flow-control window that the server must use. A client can make it buffer
 	// that much of a body before a front end reads any.
@@ -19,11 +19,23 @@ const (
 	maxScrapeCount = 64
 )
 
+// Limits holds the operator's settings for admission.
+type Limits struct {
+	// MaxRequests bounds the authenticated requests in progress. Zero selects DefaultMaxRequests.
+	MaxRequests int
+	// MaxConnections is the server's limit, or zero if it has none.
+	MaxConnections int
+}
+
 // newController sets the node's budget. With the memory for uploads from peers, the connections and
 // the garbage, it amounts to the 1 GiB of docs/sizing.md.
-func newController(maxRequests int) *admission.Controller {
+func newController(limits Limits) *admission.Controller {
+	requestCount := cmp.Or(limits.MaxRequests, DefaultMaxRequests)
+	// A waiting request occupies a connection that cannot be evicted, so the queues must leave some.
+	spareCount := max(limits.MaxConnections-requestCount, limits.MaxConnections/2)
 	return admission.New(admission.Limits{
-		RequestCount:  cmp.Or(maxRequests, DefaultMaxRequests),
+		RequestCount:  requestCount,
+		WaitingCount:  spareCount * 15 / 16,
 		MemoryBytes:   448 << 20,
 		SmallBytes:    32 << 20,
 		OptionalBytes: 160 << 20,

@@ -32,8 +32,7 @@ type Config struct {
 	S3         http.Handler // every path outside /v1/, /v2/ and /-/
 	// CheckReady answers /-/ready. Clients call it while they wait, so it must be cheap.
 	CheckReady func(context.Context) error
-	// MaxRequests bounds the authenticated requests in progress. Zero selects DefaultMaxRequests.
-	MaxRequests int
+	Limits     Limits
 	// Registry receives the request metrics and is served at /-/metrics.
 	Registry *prometheus.Registry
 	// Traffic, if not nil, counts the requests for files and images.
@@ -50,7 +49,7 @@ type gateway struct {
 
 // New returns the root handler.
 func New(config Config) http.Handler {
-	controller := newController(config.MaxRequests)
+	controller := newController(config.Limits)
 	registerAdmissionMetrics(config.Registry, controller)
 	probes := map[string]http.Handler{
 		"/-/healthy": newProbe(func(context.Context) error { return nil }),

@@ -168,14 +168,17 @@ func TestRequestsThatHoldAllMemoryAndNeedMoreDoNotDeadlock(t *testing.T) {
 
 func TestYieldedSlotsAdmitOthersUntilTooManyRequestsWait(t *testing.T) {
 	runWithController(t, func(t *testing.T, f *fixture) {
-		f.startRequests("storm", 16_000, 0, func(ctx context.Context) error {
+		waitWithoutSlot := func(ctx context.Context) error {
 			if err := YieldSlot(ctx); err != nil {
 				return err
 			}
 			return newWork(time.Hour)(ctx)
-		})
+		}
+		f.startRequests("storm", 15_000, 0, waitWithoutSlot)
 		require.Zero(t, f.measureWait("storm", mebibyte))
-		require.InDelta(t, 1000, f.refusedCount.Load(), 500)
+		require.Zero(t, f.refusedCount.Load())
+		f.startRequests("storm", 1000, 0, waitWithoutSlot)
+		require.Greater(t, f.refusedCount.Load(), int64(500))
 	})
 }
 

@@ -13,7 +13,9 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
+	"math"
 	"sync"
 	"time"
 )
@@ -22,6 +24,9 @@ import (
 type Limits struct {
 	// RequestCount bounds the admitted requests.
 	RequestCount int
+	// WaitingCount bounds the requests that wait for a slot, for memory or after YieldSlot. Zero
+	// leaves them bounded by their memory alone.
+	WaitingCount int
 	// MemoryBytes bounds the memory that requests wait for. No reservation may exceed half of it.
 	MemoryBytes int64
 	// SmallBytes is further memory, which keeps small reservations from waiting behind large ones.
@@ -38,8 +43,8 @@ const (
 	memory
 	smallMemory
 	optionalMemory
-	// waitingMemory is what the waiting requests occupy. It also bounds the length of the queues.
-	waitingMemory
+	waitingRequests
+	waitingMemory // what the waiting requests occupy
 	resourceCount
 
 	queuedResourceCount = memory + 1
@@ -80,11 +85,12 @@ type ceiling struct {
 func New(limits Limits) *Controller {
 	c := &Controller{accounts: map[string]*account{}}
 	c.capacity = amounts{
-		slots:          int64(limits.RequestCount),
-		memory:         limits.MemoryBytes,
-		smallMemory:    limits.SmallBytes,
-		optionalMemory: limits.OptionalBytes,
-		waitingMemory:  limits.MemoryBytes / 2,
+		slots:           int64(limits.RequestCount),
+		memory:          limits.MemoryBytes,
+		smallMemory:     limits.SmallBytes,
+		optionalMemory:  limits.OptionalBytes,
+		waitingRequests: int64(cmp.Or(limits.WaitingCount, math.MaxInt32)),
+		waitingMemory:   limits.MemoryBytes / 2,
 	}
 	for kind := range queuedResourceCount {
 		c.queues[kind] = queue{controller: c, kind: kind, waiters: map[*account]*list.List{}}

@@ -180,18 +180,20 @@ func (r *Request) release(released amounts) {
 	}
 }
 
-// beginWait charges waitingMemory for the request once, however many of its goroutines wait.
+// beginWait counts the request as waiting once, however many of its goroutines wait.
 func (r *Request) beginWait() error {
+	r.waitCount++
+	isCounted := r.waitCount > 1 || r.tryAcquire(waitingRequests, 1)
 	uncharged := requestBytes + r.overheadBytes + r.held[memory] - r.held[waitingMemory]
-	if uncharged > 0 && !r.tryAcquire(waitingMemory, uncharged) {
+	if !isCounted || uncharged > 0 && !r.tryAcquire(waitingMemory, uncharged) {
+		r.endWait()
 		return errQueueFull
 	}
-	r.waitCount++
 	return nil
 }
 
 func (r *Request) endWait() {
 	if r.waitCount--; r.waitCount == 0 {
-		r.addUsage(waitingMemory, -r.held[waitingMemory])
+		r.release(amounts{waitingRequests: r.held[waitingRequests], waitingMemory: r.held[waitingMemory]})
 	}
 }
