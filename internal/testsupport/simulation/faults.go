@@ -39,7 +39,7 @@ var infrastructureFaults = []fault{
 	{"clock jump", onVictim(shiftClock)},
 	{"old disk", onVictim(restoreAnyImage)},
 	{"old disk beside a lagging host", restoreImageBesideLaggingHost},
-	{"empty disk", onVictim(func(i *instance) { i.restartAfter(i.eraseDisk) })},
+	{"empty disk", asNodeLoss(func(i *instance) { i.restartAfter(i.eraseDisk) })},
 	{"bit rot", onVictim(corruptBlobs)},
 	{"join", func(i *instance) { i.joinHost(i.allocateName("address")) }},
 	{"drain", drainNode},
@@ -71,6 +71,23 @@ func onVictim(inject func(victim *instance)) func(*instance) {
 			inject(target.victim)
 		}
 	}
+}
+
+// asNodeLoss is onVictim for a fault that can destroy a node ID.
+func asNodeLoss(inject func(victim *instance)) func(*instance) {
+	return onVictim(func(victim *instance) {
+		if victim.reserveNodeLoss() {
+			inject(victim)
+		}
+	})
+}
+
+// reserveNodeLoss permits one lost node in a round. Without operator faults it permits more: each then
+// has the host and the address of the last, and so replaces it in every shard.
+func (s *simulation) reserveNodeLoss() bool {
+	isPermitted := !s.hasLostNode || !s.hasOperatorFaults
+	s.hasLostNode = true
+	return isPermitted
 }
 
 // mayLoseDisk keeps the faults within the promise of one lost or rolled-back disk at a time.

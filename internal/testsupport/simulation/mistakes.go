@@ -20,9 +20,9 @@ var operatorFaults = []fault{
 	{"old disk beside a reused address", restoreImageBesideReusedAddress},
 	{"cloned disk", func(i *instance) { i.runTwins(func(_, _ *instance) {}) }},
 	{"cloned disk with alternating quorums", func(i *instance) { i.runTwins(alternateQuorums) }},
-	{"unmounted disk", onVictim(unmountDisk)},
-	{"removed metadata", onVictim(func(i *instance) { i.damageMetadata(i.disk.removeMetadata) })},
-	{"truncated log", onVictim(func(i *instance) { i.damageMetadata(i.disk.truncateNewestLog) })},
+	{"unmounted disk", asNodeLoss(unmountDisk)},
+	{"removed metadata", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.removeMetadata) })},
+	{"truncated log", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.truncateNewestLog) })},
 	{"disk moved to a new machine", func(i *instance) { i.moveDisk(i.newMachine()) }},
 	{"disk moved to another member's machine", moveDiskToMember},
 	{"new --host", func(i *instance) { i.relabelMachine(i.allocateName("host"), i.machine.zone) }},
@@ -102,7 +102,7 @@ func (s *simulation) runTwins(disturb func(original, clone *instance)) {
 	original.twin, clone.twin = clone, original
 	time.Sleep(drawDuration(20*time.Millisecond, 2*time.Second))
 	disturb(original, clone)
-	if clone.twin == original && drawBool(0.3) {
+	if clone.twin == original && drawBool(0.3) && s.reserveNodeLoss() {
 		clone.discard()
 	}
 }
@@ -148,13 +148,13 @@ func (i *instance) moveDisk(destination *machine) {
 
 // moveDiskToMember avoids a machine with a wrong clock, which at most one voter may have.
 func moveDiskToMember(i *instance) {
-	if destination := i.shuffleOthers(i)[0].machine; destination.clockOffset == 0 && i.takeSpareHost() {
+	if destination := i.shuffleOthers(i)[0].machine; destination.clockOffset == 0 && i.reserveSpareHost() {
 		i.moveDisk(destination)
 	}
 }
 
 func copyHostLabel(i *instance) {
-	if source := i.shuffleOthers(i)[0].machine; i.takeSpareHost() {
+	if source := i.shuffleOthers(i)[0].machine; i.reserveSpareHost() {
 		i.relabelMachine(source.host, source.zone)
 	}
 }
@@ -168,7 +168,7 @@ func (i *instance) relabelMachine(host, zone string) {
 
 // removeUnderLoad resumes saves that began before a drain as soon as the node is removed.
 func removeUnderLoad(i *instance) {
-	if !i.isMember() || !i.takeSpareHost() {
+	if !i.isMember() || !i.reserveSpareHost() {
 		return
 	}
 	id := i.disk.node

@@ -121,15 +121,15 @@ func deleteLostFiles(ctx context.Context, n *node.Node) error {
 	return err
 }
 
-// takeSpareHost reports whether the cluster can do with one host less, and if so counts on that.
-func (s *simulation) takeSpareHost() bool {
+// reserveSpareHost reports whether the cluster can do with one host less, and if so counts on that.
+func (s *simulation) reserveSpareHost() bool {
 	s.spareHostCount--
 	return s.spareHostCount >= 0
 }
 
 // drainNode leaves the removal, and the repetition of a call that fails, to the end of the round.
 func drainNode(i *instance) {
-	if i.isMember() && i.takeSpareHost() {
+	if i.isMember() && i.reserveSpareHost() {
 		i.drainedNodes = append(i.drainedNodes, i.disk.node)
 		_ = i.callNode(func(ctx context.Context, n *node.Node) error { return n.DrainMember(ctx, n.ID()) })
 	}

@@ -28,11 +28,12 @@ type scenario struct {
 	syncLatency                             time.Duration
 	healthyNetwork                          rpctest.Faults
 	// tunables makes in seconds what takes a production cluster hours and gigabytes.
-	tunables node.Config
-	zones    []string
-	rounds   []disturbance
-	faults   []fault
-	paths    []core.Path
+	tunables          node.Config
+	zones             []string
+	rounds            []disturbance
+	faults            []fault
+	hasOperatorFaults bool
+	paths             []core.Path
 	// contents are those that the clients save. allContents also has those of stalled saves.
 	contents    [][]byte
 	allContents map[core.Fingerprint][]byte
@@ -52,9 +53,10 @@ func drawScenario() *scenario {
 		tunables:    drawTunables(),
 		zones:       choose([]string{""}, []string{"zone-a", "zone-b", "zone-c"}[:choose(2, 3)]),
 		rounds:      slices.Repeat([]disturbance{(*simulation).injectFaults}, choose(1, 1, 2)),
-		faults:      drawFaults(),
 		allContents: map[core.Fingerprint][]byte{},
 	}
+	s.hasOperatorFaults = drawBool(0.6)
+	s.faults = drawFaults(s.hasOperatorFaults)
 	if drawBool(0.03) { // A large cluster costs several times the CPU.
 		s.initialHostCount = 7 + rand.IntN(8)
 	}
@@ -74,9 +76,11 @@ func drawScenario() *scenario {
 	return s
 }
 
-func drawFaults() (enabled []fault) {
-	all := slices.Concat(infrastructureFaults, operatorFaults)
-	candidates := choose(infrastructureFaults, infrastructureFaults, operatorFaults, all, all)
+func drawFaults(hasOperatorFaults bool) (enabled []fault) {
+	candidates := infrastructureFaults
+	if hasOperatorFaults {
+		candidates = choose(operatorFaults, slices.Concat(infrastructureFaults, operatorFaults))
+	}
 	for _, index := range rand.Perm(len(candidates))[:2+rand.IntN(len(candidates)-1)] {
 		enabled = append(enabled, candidates[index])
 	}

@@ -57,8 +57,9 @@ type round struct {
 	// victim is the one instance whose disk and clock may be damaged.
 	victim *instance
 	// lastLossAt is when the victim last lost durable writes.
-	lastLossAt time.Time
-	hasBitRot  bool
+	lastLossAt  time.Time
+	hasBitRot   bool
+	hasLostNode bool
 	// spareHostCount keeps three of the round's first hosts, because two survive no lost disk.
 	spareHostCount int
 	drainedNodes   []core.NodeID
