@@ -38,7 +38,7 @@ func startCluster(t *testing.T) testClient {
 }
 
 func (c testClient) withVolume(volume api.Volume) testClient {
-	c.handlers = []*Handler{NewHandler(Config{Volume: volume, Tokens: c.cluster.Nodes[0].Mirror, Budget: &api.BodyBudget{}, Logger: slog.New(slog.DiscardHandler)})}
+	c.handlers = []*Handler{NewHandler(Config{Volume: volume, Tokens: c.cluster.Nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler)})}
 	return c
 }
 

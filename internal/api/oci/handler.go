@@ -24,7 +24,6 @@ const (
 type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
-	Budget *api.BodyBudget
 	Logger *slog.Logger
 }
 

@@ -90,9 +90,7 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 			return fmt.Errorf("%w: tag %.200q does not match %s", errManifestInvalid, tag, tagPattern)
 		}
 	}
-	memory := api.Reservation{Budget: c.handler.config.Budget, TokenID: c.token.ID}
-	defer memory.Release()
-	m, err := c.receiveManifest(&memory)
+	m, err := c.receiveManifest(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,8 +109,8 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 }
 
 // receiveManifest reads the request body and checks it against a digest in the URL.
-func (c *call) receiveManifest(memory *api.Reservation) (*manifest, error) {
-	content, err := memory.ReadBody(api.WrapBufferedBody(c.response, c.request), c.request.ContentLength, manifestLimit)
+func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
+	content, err := api.ReadBody(ctx, api.WrapBufferedBody(c.response, c.request), c.request.ContentLength, manifestLimit)
 	if err != nil {
 		return nil, err
 	}
