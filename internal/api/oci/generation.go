@@ -13,8 +13,10 @@ import (
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 const intentPrefix = rootPrefix + ":intents/"
@@ -28,9 +30,15 @@ type generation struct {
 
 // loadGeneration returns the generation of a committed manifest or an intent, or core.ErrNotFound.
 // If the manifest's bytes are lost, it has only a digest, and the intent of its delete is empty.
-func (r repository) loadGeneration(ctx context.Context, file core.File) (generation, error) {
+// It adds the parsed manifest to memory.
+func (r repository) loadGeneration(
+	ctx context.Context, file core.File, memory *admission.Reservation,
+) (generation, error) {
 	if file.Size == 0 || r.isLost(ctx, file) {
 		return generation{r, file.Attributes.Metadata[keyGeneration], &manifest{digest: getDigest(file)}}, nil
+	}
+	if err := memory.Grow(ctx, file.Size*api.DocumentMemoryFactor); err != nil {
+		return generation{}, err
 	}
 	m, err := r.readManifest(ctx, file)
 	return generation{r, file.Attributes.Metadata[keyGeneration], m}, err
@@ -178,7 +186,9 @@ func (r repository) deleteManifestVersion(ctx context.Context, file core.File) e
 	if err := r.checkNoParent(ctx, getDigest(file)); err != nil {
 		return err
 	}
-	g, err := r.loadGeneration(ctx, file)
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	g, err := r.loadGeneration(ctx, file, &memory)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 // maxTagPageSize is the default and the largest number of tags in one response.
@@ -92,7 +93,9 @@ func (r repository) encodeReferrer(ctx context.Context, entry core.File, artifac
 	if err != nil {
 		return nil, err
 	}
-	g, err := r.loadGeneration(ctx, file)
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	g, err := r.loadGeneration(ctx, file, &memory)
 	if err != nil || g.id != entry.Attributes.Metadata[keyGeneration] {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 // abandonedIntentAge is the age at which a sweep settles an intent. It does not affect safety.
@@ -55,7 +56,8 @@ func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error 
 		if time.Since(intent.Modified.Time()).Abs() < minAge {
 			continue
 		}
-		g, err := repository{h.config.Volume, intent.Attributes.Metadata[keyRepository]}.loadGeneration(ctx, intent)
+		r := repository{h.config.Volume, intent.Attributes.Metadata[keyRepository]}
+		g, err := r.loadGeneration(ctx, intent, &admission.Reservation{})
 		if err == nil {
 			err = g.abortIntent(ctx, intent)
 		}

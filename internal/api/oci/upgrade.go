@@ -8,6 +8,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 // upgradeIndexes writes the parent entries that the indexes of disk format 1 lack. No such index can
@@ -55,7 +56,9 @@ func (r repository) upgradeIndex(ctx context.Context, path core.Path) error {
 // addParentEntries completes a live generation. It writes in the order of a push, so that neither
 // a crash nor a concurrent delete of the index leaves an entry behind.
 func (r repository) addParentEntries(ctx context.Context, file core.File) error {
-	g, err := r.loadGeneration(ctx, file)
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	g, err := r.loadGeneration(ctx, file, &memory)
 	if err != nil || g.manifest.content == nil { // A lost index is upgraded after a push has restored it.
 		return err
 	}
