@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -32,6 +33,9 @@ type detector struct {
 	checkedAt  time.Time
 	// observingSince is the start of the period in which this node has run without a pause.
 	observingSince time.Time
+	// silences holds the total observed silence of each member that is not yet dead, and
+	// earlierSilences its part from before observingSince, under this leader or others.
+	silences, earlierSilences map[core.NodeID]time.Duration
 }
 
 type heartbeat struct {
@@ -55,10 +59,14 @@ func (r *Report) getLiveness() core.Liveness {
 	return core.Alive
 }
 
-func newDetector(suspectTimeout, deadTimeout time.Duration, deposed <-chan struct{}) *detector {
+func newDetector(suspectTimeout, deadTimeout time.Duration, inherited []silence, deposed <-chan struct{}) *detector {
+	silences := map[core.NodeID]time.Duration{}
+	for _, observed := range inherited {
+		silences[observed.Node] = observed.Duration
+	}
 	return &detector{
 		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed, traffic: traffic.NewHistory(time.Now()),
-		livenessChanged: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{},
+		livenessChanged: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{}, silences: silences,
 	}
 }
 
@@ -94,14 +102,16 @@ func (d *detector) storeHeartbeat(next heartbeat) {
 		d.traffic.AddIncrease(next.receivedAt, &previous.Traffic, &next.report.Traffic)
 	}
 	d.heartbeats[next.report.Node] = next
+	delete(d.silences, next.report.Node)
+	delete(d.earlierSilences, next.report.Node)
 }
 
-// recordObservation notes that this node is running. A gap between two calls restarts all timeouts.
+// recordObservation notes that this node is running. A gap between two calls counts as nobody's silence.
 func (d *detector) recordObservation(now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if now.Sub(d.checkedAt) > d.suspectTimeout*3/5 {
-		d.observingSince = now
+		d.observingSince, d.earlierSilences = now, maps.Clone(d.silences)
 	}
 	d.checkedAt = now
 }
@@ -114,7 +124,10 @@ func (d *detector) getLastReport(node core.NodeID) *Report {
 }
 
 // listUpdates returns the members whose records need to change, with their new values. Only a
-// heartbeat improves a member's liveness, and only silence that this node observed worsens it.
+// heartbeat improves a member's liveness, and only silence that a leader observed worsens it.
+//
+// After an election or a pause of the leader, a healthy member needs time to reach it. A period of
+// observation therefore counts only once the member has been silent in it for the suspect timeout.
 func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Member {
 	d.recordObservation(now)
 	d.mu.Lock()
@@ -137,11 +150,13 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 	var updates []core.Member
 	for _, member := range members {
 		updated := member
-		switch last, silence := d.heartbeats[member.ID], measureSilence(member); {
-		case silence >= deadTimeout:
-			updated.Liveness = core.Dead
-		case silence >= d.suspectTimeout:
-			updated.Liveness = max(member.Liveness, core.Suspect)
+		switch last, current := d.heartbeats[member.ID], measureSilence(member); {
+		case current >= d.suspectTimeout && member.Liveness != core.Dead:
+			d.silences[member.ID] = d.earlierSilences[member.ID] + current
+			updated.Liveness = core.Suspect
+			if d.silences[member.ID] >= deadTimeout {
+				updated.Liveness = core.Dead
+			}
 		case last.getAge(now) < d.suspectTimeout:
 			updated.Liveness = last.report.getLiveness()
 			if usage := &last.report.Usage; differsByStep(usage.FreeBytes, member.FreeBytes, freeSpaceSteps) {
@@ -153,6 +168,18 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 		}
 	}
 	return updates
+}
+
+// listSilences returns the total silence of those of members that are silent and not yet dead.
+func (d *detector) listSilences(members []core.Member) (silences []silence) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, member := range members {
+		if duration, isSilent := d.silences[member.ID]; isSilent && member.Liveness != core.Dead {
+			silences = append(silences, silence{Node: member.ID, Duration: duration})
+		}
+	}
+	return silences
 }
 
 // differsByStep reports whether a and b differ by more than the larger one divided by stepCount.

@@ -19,7 +19,7 @@ type detectorFixture struct {
 }
 
 func newDetectorFixture(memberCount int) *detectorFixture {
-	f := &detectorFixture{detector: newDetector(5*time.Second, time.Minute, nil), now: time.Now()}
+	f := &detectorFixture{detector: newDetector(5*time.Second, time.Minute, nil, nil), now: time.Now()}
 	for id := range core.NodeID(memberCount) {
 		f.members = append(f.members, core.Member{ID: id, Host: id.String()})
 	}
@@ -52,17 +52,37 @@ func TestDetectorRecordsOnlyTransitions(t *testing.T) {
 	require.Equal(t, 3, f.updateCount)
 }
 
-func TestDetectorRestartsTimers(t *testing.T) {
-	f := newDetectorFixture(4)
-	f.advanceTime(10, 0)
-	f.now = f.now.Add(time.Hour)
-	require.Equal(t, core.Alive, f.advanceTime(1, 4), "after a pause of the leader")
-	f.advanceTime(50, 1)
-	f.detector = newDetectorFixture(0).detector
-	require.Equal(t, core.Suspect, f.advanceTime(50, 1), "under a new leader")
-	require.Equal(t, core.Dead, f.advanceTime(11, 1))
-	f.detector = newDetectorFixture(0).detector
-	require.Equal(t, core.Dead, f.advanceTime(10, 1), "a new leader revives nobody")
+func (f *detectorFixture) pauseLeader() { f.now = f.now.Add(time.Hour) }
+
+func (f *detectorFixture) replaceLeader() {
+	f.detector = newDetector(f.suspectTimeout, f.deadTimeout, f.listSilences(f.members), nil)
+}
+
+func TestDetectorCountsOnlyObservedSilence(t *testing.T) {
+	for name, interrupt := range map[string]func(*detectorFixture){
+		"pause": (*detectorFixture).pauseLeader, "election": (*detectorFixture).replaceLeader,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDetectorFixture(4)
+			for range 100 {
+				interrupt(f)
+				require.Equal(t, core.Alive, f.advanceTime(5, 1), "the member may not have found the leader yet")
+			}
+			interrupt(f)
+			require.Equal(t, core.Suspect, f.advanceTime(50, 1))
+			interrupt(f)
+			require.Equal(t, core.Alive, f.advanceTime(1, 0), "a heartbeat ends the silence")
+			for range 2 {
+				interrupt(f)
+				require.Equal(t, core.Suspect, f.advanceTime(21, 1))
+			}
+			interrupt(f)
+			require.Equal(t, core.Suspect, f.advanceTime(20, 1), "after 59 observed seconds")
+			require.Equal(t, core.Dead, f.advanceTime(1, 1))
+			interrupt(f)
+			require.Equal(t, core.Dead, f.advanceTime(10, 1), "an interruption revives nobody")
+		})
+	}
 }
 
 func TestDetectorWaitsLongerInAMassFailure(t *testing.T) {

@@ -32,7 +32,7 @@ func (s *Service) runLeader(ctx context.Context, leader *shard.Leader) {
 
 // detectFailures passes over the members only after a change, or while one is silent but not yet dead.
 func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
-	active := newDetector(s.suspectTimeout, s.config.DeadTimeout, ctx.Done())
+	active := newDetector(s.suspectTimeout, s.config.DeadTimeout, s.loadSuspectSilences(leader), ctx.Done())
 	defer s.detector.CompareAndSwap(active, nil)
 	var settledSubtree *subtree
 	var settledView *view
@@ -44,7 +44,11 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 		if heard, current := s.children.getSubtree(now), s.mirror.view.Load(); heard != settledSubtree || current != settledView {
 			active.recordSubtree(heard, now)
 			isOverdue := func(member core.Member) bool { return member.Liveness != core.Dead && heard.reports[member.ID] == nil }
-			if updates := active.listUpdates(current.presentMembers, now); len(updates) > 0 {
+			updates := active.listUpdates(current.presentMembers, now)
+			// The silences come first, so that no leader inherits one that a heartbeat has since ended.
+			if err := s.storeSilences(ctx, leader, active.listSilences(current.presentMembers)); err != nil {
+				leader.LogFailure(ctx, "record silences", err)
+			} else if len(updates) > 0 {
 				leader.LogFailure(ctx, "record liveness", s.recordHealth(ctx, updates))
 			} else if !slices.ContainsFunc(current.presentMembers, isOverdue) {
 				settledSubtree, settledView = heard, current
@@ -75,7 +79,7 @@ func (s *Service) serveAsLeader(ctx context.Context, active *detector, request *
 	response.Leader = s.config.Self.ID
 	switch recorded, _ := current.findMember(request.Sender.ID); {
 	case s.mirror.CheckAdmission(request.Sender.ID) != nil: // the sender finds that out from the changes
-	case needsRegistration(recorded, request.Sender):
+	case isRecordOutdated(recorded, request.Sender):
 		return s.registerMember(ctx, request.Sender, &request.Report.Usage)
 	case recorded.Liveness != request.Report.getLiveness():
 		core.Notify(active.livenessChanged)
@@ -89,6 +93,13 @@ func (s *Service) serveAsLeader(ctx context.Context, active *detector, request *
 	default:
 		return nil
 	}
+}
+
+// isRecordOutdated extends needsRegistration by the fields that do not affect readiness, so that a
+// rebooted node serves while the control shard has no quorum.
+func isRecordOutdated(recorded, actual core.Member) bool {
+	return needsRegistration(recorded, actual) ||
+		recorded.BootID != actual.BootID || recorded.DefaultHost != actual.DefaultHost
 }
 
 // registerMember first calls member back, because a wrong address would evict the node that has it.

@@ -37,20 +37,28 @@ func applySetSilences(tx *shard.Transaction, list *silenceList) error {
 	return nil
 }
 
-// loadSilences returns what earlier leaders have observed of the members that are still suspect.
-func (s *Service) loadSilences(ctx context.Context, leader *shard.Leader) []silence {
+// loadSilences returns nothing after an error, which only delays a repair.
+func loadSilences(leader *shard.Leader) []silence {
 	var list silenceList
-	if err := leader.Read(func(reader *shard.Reader) { reader.Get(silenceRow, &list) }); err != nil {
-		leader.LogFailure(ctx, "load the silences", err)
+	if leader.Read(func(reader *shard.Reader) { reader.Get(silenceRow, &list) }) != nil {
 		return nil
 	}
-	return slices.DeleteFunc(list.Silences, func(stored silence) bool {
+	return list.Silences
+}
+
+// loadSuspectSilences returns what earlier leaders have observed of the members that are still suspect.
+func (s *Service) loadSuspectSilences(leader *shard.Leader) []silence {
+	return slices.DeleteFunc(loadSilences(leader), func(stored silence) bool {
 		member, _ := s.mirror.GetMember(stored.Node)
 		return member.Liveness != core.Suspect
 	})
 }
 
-func (s *Service) storeSilences(ctx context.Context, silences []silence) error {
+// storeSilences writes no log entry if the shard already has silences.
+func (s *Service) storeSilences(ctx context.Context, leader *shard.Leader, silences []silence) error {
+	if slices.Equal(silences, loadSilences(leader)) {
+		return nil
+	}
 	_, err := setSilencesCommand.Call(ctx, s.config.Router, shard.Header{}, &silenceList{Silences: silences})
 	return err
 }

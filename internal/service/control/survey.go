@@ -127,7 +127,7 @@ func (s *Service) pollMembers(ctx context.Context) *Survey {
 	reports := make([]*Report, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
-		// Only the leader's view of liveness is current enough to skip a member.
+		// Only the leader may skip a member, because only its view of liveness is current.
 		if active != nil && member.Liveness != core.Alive {
 			continue
 		}
