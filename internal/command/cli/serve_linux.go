@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
+	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/server"
@@ -44,7 +45,8 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			newStringSetting("advertise", "", &n.Address, "`HOST:PORT` at which other nodes reach --peer-listen"),
 			newStringSetting("advertise-url", "", &n.Endpoint, "`URL` at which clients reach --listen"),
 			&cli.StringSliceFlag{Name: "join", Sources: newVariableSource("join"), Usage: "peer `ADDRESSES` of some members, separated by commas"},
-			newStringSetting("host", hostname, &n.Host, "failure domain `NAME`; two replicas never share one"),
+			newStringSetting("host", hostname, &n.Host,
+				"failure domain `NAME`; two replicas never share one. If unset, all nodes on one kernel get the same"),
 			newStringSetting("zone", "", &n.Zone, "zone `NAME`; replicas span zones"),
 			newStringSetting("tls-cert", "", &config.CertificateFile, "PEM certificate chain `FILE` for clients, reloaded when it changes"),
 			newStringSetting("tls-key", "", &config.KeyFile, "PEM private key `FILE`"),
@@ -59,8 +61,10 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			newStringSetting("content-cache", "256MiB", nil, "`SIZE` of the cache of verified content"),
 			newStringSetting("reserve", "0", nil, "`SIZE` of the disk space that blobs leave free; 0 selects an eighth of the disk, up to 2GiB"),
 			newStringSetting("scrub-rate", "8MB", nil, "`SIZE` that the scrubber verifies per second"),
-			newCountSetting("max-connections", 16384, 1, &config.MaxConnections, "client connections; further ones wait"),
-			newCountSetting("max-requests", 2048, 1, &n.Volume.MaxRequests, "transfers in progress; further ones get 429"),
+			newCountSetting("max-connections", 16384, 1, &config.MaxConnections,
+				"client connections; a further one evicts an unauthenticated or idle one"),
+			newCountSetting("max-requests", gateway.DefaultMaxRequests, 1, &config.MaxRequests,
+				"requests in progress; further ones queue for up to 10s"),
 			newCountSetting("split-rows", balance.DefaultSplitRows, 2, nil, "rows above which a shard splits"),
 			newCountSetting("split-rate", balance.DefaultSplitRate, 1, nil, "operations per second above which a shard splits"),
 			newCountSetting("large-cluster-hosts", balance.DefaultLargeClusterHosts, 5, &n.Balance.LargeClusterHosts, "hosts from which shards have 5 voters"),
@@ -92,6 +96,9 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 	n := &config.Node
 	if n.Directory == "" || n.Host == "" {
 		return errors.New("--data is required, and --host must not be empty")
+	}
+	if err := identifyMachine(n, command.IsSet("host")); err != nil {
+		return err
 	}
 	n.JoinAddresses = strings.Fields(strings.Join(command.StringSlice("join"), " "))
 	n.Balance.SplitRows, n.Balance.SplitRate = int64(command.Int("split-rows")), float64(command.Int("split-rate"))
