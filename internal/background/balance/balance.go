@@ -15,7 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// The number of voters of a shard, given enough hosts.
+// The number of voters of a shard, if the cluster has that many hosts.
 const (
 	SmallClusterVoters = 3
 	largeClusterVoters = 5
@@ -49,11 +49,11 @@ func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresh
 	thresholds.LargeClusterHosts = cmp.Or(thresholds.LargeClusterHosts, DefaultLargeClusterHosts)
 	thresholds.CheckInterval = cmp.Or(thresholds.CheckInterval, 10*time.Second)
 	thresholds.LearnerTimeout = cmp.Or(thresholds.LearnerTimeout, time.Minute)
-	censuses := new(censusCache)
+	summaries := new(summaryCache)
 	return func(ctx context.Context, leader *shard.Leader) {
 		t := &task{
 			Thresholds: thresholds, mirror: mirror, leader: leader, unpublished: make(chan control.DirectoryEntry, 1),
-			resizer: resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount}, censuses: censuses,
+			resizer: resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount}, summaries: summaries,
 		}
 		t.startMeasurement()
 		descriptor := leader.GetStatus().Descriptor

@@ -37,8 +37,8 @@ type action struct {
 	isOptional bool
 }
 
-// situation is everything that the choice of an action depends on.
-type situation struct {
+// planInput is everything that the choice of an action depends on.
+type planInput struct {
 	descriptor shard.Descriptor
 	leader     core.NodeID
 	members    map[core.NodeID]core.Member
@@ -59,10 +59,10 @@ type situation struct {
 
 // planAction returns the next step. A voter is replaced by adding a learner, promoting it and then
 // removing the worst voter, so the plan needs no memory and survives a change of leader.
-func (s *situation) planAction() action {
+func (p *planInput) planAction() action {
 	var voters, learners []core.Member
-	for _, replica := range s.descriptor.Replicas {
-		switch member, isKnown := s.members[replica.Node]; {
+	for _, replica := range p.descriptor.Replicas {
+		switch member, isKnown := p.members[replica.Node]; {
 		case !isKnown:
 			return action{operation: wait}
 		case replica.IsLearner:
@@ -72,57 +72,60 @@ func (s *situation) planAction() action {
 		}
 	}
 	if len(learners) > 0 {
-		return s.planLearner(learners[0], voters)
+		return p.planLearner(learners[0], voters)
 	}
-	s.meanCounts = s.computeMeanCounts()
-	target := s.computeVoterTarget(len(voters))
+	p.meanCounts = p.computeMeanCounts()
+	target := p.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
-	candidate, hasCandidate := s.chooseCandidate(kept)
+	candidate, hasCandidate := p.chooseCandidate(kept)
 	switch isShort := countHosts(kept) < target; {
 	case isShort && hasCandidate:
 		return action{operation: addLearner, node: candidate.ID}
 	case isShort:
 		return action{}
 	case len(voters) > target:
-		return s.planRemoval(voters)
-	case !s.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool { return !voter.AcceptsReplicas() }):
+		return p.planRemoval(voters)
+	case !p.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool { return !voter.AcceptsReplicas() }):
 		return action{}
-	case countFunc(voters, s.isAvailable) < len(voters):
+	case countFunc(voters, p.isAvailable) < len(voters):
 		return action{operation: wait}
-	case hasCandidate && s.isImprovement(voters, candidate):
+	case hasCandidate && p.isImprovement(voters, candidate):
 		return action{operation: addLearner, node: candidate.ID, isOptional: true}
 	}
-	if successor, ok := s.chooseSuccessor(voters); ok && s.descriptor.Kind != shard.Control && s.leaderCounts[successor] < s.leaderCounts[s.leader] {
+	if successor, ok := p.chooseSuccessor(voters); ok && p.descriptor.Kind != shard.Control && p.leaderCounts[successor] < p.leaderCounts[p.leader] {
 		return action{operation: transferLeadership, node: successor, isOptional: true}
 	}
 	return action{}
 }
 
-func (s *situation) planLearner(learner core.Member, voters []core.Member) action {
+func (p *planInput) planLearner(learner core.Member, voters []core.Member) action {
 	switch {
-	case s.isCurrent[learner.ID] && learner.Role == core.Active:
-		// A promotion may enlarge the quorum. Beside a voter that never returns, the shard would
+	case p.isCurrent[learner.ID] && learner.Role == core.Active:
+		// A promotion may enlarge the quorum. Beside a voter that may never return, the shard would
 		// then not survive the loss of the new one.
-		if index := slices.IndexFunc(voters, func(voter core.Member) bool { return voter.Role == core.Removed && voter.ID != s.leader }); index >= 0 {
+		isDead := func(voter core.Member) bool {
+			return voter.Liveness == core.Dead && !p.isCurrent[voter.ID] && voter.ID != p.leader
+		}
+		if index := slices.IndexFunc(voters, isDead); index >= 0 {
 			return action{operation: removeReplica, node: voters[index].ID}
 		}
 		return action{operation: promoteLearner, node: learner.ID}
-	case s.isLearnerStuck || !learner.AcceptsReplicas():
+	case p.isLearnerStuck || !learner.AcceptsReplicas():
 		return action{operation: removeReplica, node: learner.ID}
 	}
 	return action{operation: wait}
 }
 
-func (s *situation) planRemoval(voters []core.Member) action {
-	worst := s.chooseWorstVoter(voters)
-	currentCount := countFunc(voters, func(voter core.Member) bool { return voter.ID != worst.ID && s.isCurrent[voter.ID] })
+func (p *planInput) planRemoval(voters []core.Member) action {
+	worst := p.chooseWorstVoter(voters)
+	currentCount := countFunc(voters, func(voter core.Member) bool { return voter.ID != worst.ID && p.isCurrent[voter.ID] })
 	if currentCount <= (len(voters)-1)/2 {
 		return action{operation: wait}
 	}
-	if worst.ID != s.leader {
+	if worst.ID != p.leader {
 		return action{operation: removeReplica, node: worst.ID}
 	}
-	if successor, ok := s.chooseSuccessor(voters); ok {
+	if successor, ok := p.chooseSuccessor(voters); ok {
 		return action{operation: transferLeadership, node: successor}
 	}
 	return action{operation: wait}
@@ -131,21 +134,21 @@ func (s *situation) planRemoval(voters []core.Member) action {
 // computeVoterTarget never returns less than 2, because a shard with one voter takes no writes. A
 // shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
 // Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
-func (s *situation) computeVoterTarget(voterCount int) int {
-	members, target := maps.Values(s.members), SmallClusterVoters
-	hostCount := core.CountHosts(members, max(s.largeClusterHosts, largeClusterVoters), func(member core.Member) bool { return !member.NeedsReplacement() })
+func (p *planInput) computeVoterTarget(voterCount int) int {
+	members, target := maps.Values(p.members), SmallClusterVoters
+	hostCount := core.CountHosts(members, max(p.largeClusterHosts, largeClusterVoters), func(member core.Member) bool { return !member.NeedsReplacement() })
 	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool { return member.Role == core.Active })
-	if hostCount >= s.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*s.largeClusterHosts) {
+	if hostCount >= p.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*p.largeClusterHosts) {
 		target = largeClusterVoters
 	}
 	return max(min(target, hostCount), activeCount, 2)
 }
 
-func (s *situation) computeMeanCounts() map[string]int {
+func (p *planInput) computeMeanCounts() map[string]int {
 	means, nodeCounts := map[string]int{}, map[string]int{}
-	for _, member := range s.members {
+	for _, member := range p.members {
 		if member.AcceptsReplicas() {
-			means[member.Zone] += s.replicaCounts[member.ID]
+			means[member.Zone] += p.replicaCounts[member.ID]
 			nodeCounts[member.Zone]++
 		}
 	}
@@ -156,14 +159,14 @@ func (s *situation) computeMeanCounts() map[string]int {
 }
 
 // getLoad ranks all nodes below the mean alike. They then fill in parallel, and not from each other.
-func (s *situation) getLoad(member core.Member) int {
-	return max(s.replicaCounts[member.ID], s.meanCounts[member.Zone]-1)
+func (p *planInput) getLoad(member core.Member) int {
+	return max(p.replicaCounts[member.ID], p.meanCounts[member.Zone]-1)
 }
 
 // chooseCandidate returns the best node for a new replica, on a host that none of voters is on.
-func (s *situation) chooseCandidate(voters []core.Member) (core.Member, bool) {
+func (p *planInput) chooseCandidate(voters []core.Member) (core.Member, bool) {
 	var candidates []core.Member
-	for _, member := range s.members {
+	for _, member := range p.members {
 		if member.AcceptsReplicas() && countSameHost(voters, member) == 0 {
 			candidates = append(candidates, member)
 		}
@@ -171,71 +174,71 @@ func (s *situation) chooseCandidate(voters []core.Member) (core.Member, bool) {
 	if len(candidates) == 0 {
 		return core.Member{}, false
 	}
-	return slices.MinFunc(candidates, s.compareBy(func(member core.Member) rank {
-		return rank{toInt(member.ID == s.avoided), countSameZone(voters, member), s.getLoad(member)}
+	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
+		return rank{toInt(member.ID == p.avoided), countSameZone(voters, member), p.getLoad(member)}
 	})), true
 }
 
-func (s *situation) chooseWorstVoter(voters []core.Member) core.Member {
-	return slices.MaxFunc(voters, s.compareBy(func(voter core.Member) rank {
-		_, isReplica := s.descriptor.FindReplica(voter.ID)
+func (p *planInput) chooseWorstVoter(voters []core.Member) core.Member {
+	return slices.MaxFunc(voters, p.compareBy(func(voter core.Member) rank {
+		_, isReplica := p.descriptor.FindReplica(voter.ID)
 		return rank{
-			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !s.isAvailable(voter)),
-			countSameZone(voters, voter), s.replicaCounts[voter.ID],
+			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !p.isAvailable(voter)),
+			countSameZone(voters, voter), p.replicaCounts[voter.ID],
 		}
 	}))
 }
 
 // isImprovement reports whether candidate is strictly better than the voter that it would displace.
 // Each such move lowers the zone crowding or the variance of the replica counts, so moves end.
-func (s *situation) isImprovement(voters []core.Member, candidate core.Member) bool {
+func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) bool {
 	enlarged := append(slices.Clone(voters), candidate)
-	displaced := s.chooseWorstVoter(enlarged)
-	return candidate.ID != s.avoided && cmp.Or(
+	displaced := p.chooseWorstVoter(enlarged)
+	return candidate.ID != p.avoided && cmp.Or(
 		cmp.Compare(countSameZone(enlarged, candidate), countSameZone(enlarged, displaced)),
-		cmp.Compare(s.getLoad(candidate), s.getLoad(displaced))) < 0
+		cmp.Compare(p.getLoad(candidate), p.getLoad(displaced))) < 0
 }
 
 // chooseSuccessor returns the other voter that is best suited to lead.
-func (s *situation) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
-	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.ID == s.leader || !s.isAvailable(voter) })
+func (p *planInput) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
+	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.ID == p.leader || !p.isAvailable(voter) })
 	if len(eligible) == 0 {
 		return 0, false
 	}
-	return slices.MinFunc(eligible, s.compareBy(func(voter core.Member) rank {
-		return rank{toInt(voter.NeedsReplacement()), s.leaderCounts[voter.ID]}
+	return slices.MinFunc(eligible, p.compareBy(func(voter core.Member) rank {
+		return rank{toInt(voter.NeedsReplacement()), p.leaderCounts[voter.ID]}
 	})).ID, true
 }
 
 // computeMoveWindow returns the period over which the shards that plan a move like next spread it,
 // so that they seldom act on the same counts. Only those on the same nodes compete for a leadership.
 // All compete for the nodes with the lowest load, each in proportion to the excess of its own nodes.
-func (s *situation) computeMoveWindow(next action, shardCount int) time.Duration {
-	targetLoad := s.getLoad(s.members[next.node])
-	getExcess := func(member core.Member) int { return max(s.getLoad(member)-targetLoad, 0) }
+func (p *planInput) computeMoveWindow(next action, shardCount int) time.Duration {
+	targetLoad := p.getLoad(p.members[next.node])
+	getExcess := func(member core.Member) int { return max(p.getLoad(member)-targetLoad, 0) }
 	var neighborCount, ownExcess, totalExcess, targetCount int
-	for _, replica := range s.descriptor.Replicas {
-		neighborCount += s.meanCounts[s.members[replica.Node].Zone] + 1
-		ownExcess += getExcess(s.members[replica.Node])
+	for _, replica := range p.descriptor.Replicas {
+		neighborCount += p.meanCounts[p.members[replica.Node].Zone] + 1
+		ownExcess += getExcess(p.members[replica.Node])
 	}
 	window := moveSpacing * time.Duration(min(neighborCount, shardCount)+1)
 	if next.operation == transferLeadership {
 		return window
 	}
-	for _, member := range s.members {
-		targetCount += toInt(member.AcceptsReplicas() && s.getLoad(member) == targetLoad)
-		totalExcess += s.replicaCounts[member.ID] * getExcess(member)
+	for _, member := range p.members {
+		targetCount += toInt(member.AcceptsReplicas() && p.getLoad(member) == targetLoad)
+		totalExcess += p.replicaCounts[member.ID] * getExcess(member)
 	}
 	competitorCount := shardCount // for a move that only improves the zones
 	if ownExcess > 0 {
 		competitorCount = min(totalExcess/ownExcess, shardCount)
 	}
-	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(s.members)))
+	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(p.members)))
 	return max(window, targetSpacing*time.Duration(competitorCount)/time.Duration(targetCount))
 }
 
-func (s *situation) isAvailable(member core.Member) bool {
-	return s.isCurrent[member.ID] && member.Liveness == core.Alive
+func (p *planInput) isAvailable(member core.Member) bool {
+	return p.isCurrent[member.ID] && member.Liveness == core.Alive
 }
 
 // rank holds sort keys, the most significant first.
@@ -243,8 +246,8 @@ type rank [5]int
 
 // compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
 // and different shards choose differently.
-func (s *situation) compareBy(getRank func(core.Member) rank) func(a, b core.Member) int {
-	hashNode := func(node core.NodeID) uint64 { return (uint64(node) ^ uint64(s.descriptor.ID)) * 0x9e3779b97f4a7c15 }
+func (p *planInput) compareBy(getRank func(core.Member) rank) func(a, b core.Member) int {
+	hashNode := func(node core.NodeID) uint64 { return (uint64(node) ^ uint64(p.descriptor.ID)) * 0x9e3779b97f4a7c15 }
 	return func(a, b core.Member) int {
 		rankA, rankB := getRank(a), getRank(b)
 		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(hashNode(a.ID), hashNode(b.ID)))

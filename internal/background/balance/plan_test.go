@@ -15,50 +15,50 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// parseSituation reads the attributes of nodes 1, 2 and so on, separated by commas. Node 1 leads.
-func parseSituation(t *testing.T, text string) *situation {
-	s := newSituation(shard.Descriptor{ID: 1, Kind: shard.Index})
+// parsePlanInput reads the attributes of nodes 1, 2 and so on, separated by commas. Node 1 leads.
+func parsePlanInput(t *testing.T, text string) *planInput {
+	p := newPlanInput(shard.Descriptor{ID: 1, Kind: shard.Index})
 	for index, attributes := range strings.Split(text, ",") {
 		id := core.NodeID(index + 1)
 		member := core.Member{ID: id, Host: fmt.Sprint(index + 1)}
-		s.isCurrent[id] = true
+		p.isCurrent[id] = true
 		for attribute := range strings.FieldsSeq(attributes) {
 			switch name, value, _ := strings.Cut(attribute, "="); name {
 			case "voter", "learner":
-				s.descriptor.Replicas = append(s.descriptor.Replicas, shard.Replica{Node: id, IsLearner: name == "learner"})
+				p.descriptor.Replicas = append(p.descriptor.Replicas, shard.Replica{Node: id, IsLearner: name == "learner"})
 			case "host":
 				member.Host = value
 			case "zone":
 				member.Zone = value
 			case "suspect":
-				member.Liveness, s.isCurrent[id] = core.Suspect, false
+				member.Liveness, p.isCurrent[id] = core.Suspect, false
 			case "dead":
-				member.Liveness, s.isCurrent[id] = core.Dead, false
+				member.Liveness, p.isCurrent[id] = core.Dead, false
 			case "lagging", "stuck":
-				s.isCurrent[id], s.isLearnerStuck = false, name == "stuck"
+				p.isCurrent[id], p.isLearnerStuck = false, name == "stuck"
 			case "draining":
 				member.Role = core.Draining
 			case "removed":
-				member.Role, s.isCurrent[id] = core.Removed, false
+				member.Role, member.Liveness, p.isCurrent[id] = core.Removed, core.Dead, false
 			case "loaded":
-				s.replicaCounts[id]++
+				p.replicaCounts[id]++
 			case "leading":
-				s.leaderCounts[id]++
+				p.leaderCounts[id]++
 			case "avoided":
-				s.avoided = id
+				p.avoided = id
 			case "unpublished":
-				s.mayRebalance = false
+				p.mayRebalance = false
 			default:
 				require.Equal(t, "spare", name)
 			}
 		}
-		s.members[id] = member
+		p.members[id] = member
 	}
-	return s
+	return p
 }
 
-func newSituation(descriptor shard.Descriptor) *situation {
-	return &situation{
+func newPlanInput(descriptor shard.Descriptor) *planInput {
+	return &planInput{
 		descriptor: descriptor, leader: 1, mayRebalance: true, largeClusterHosts: 7,
 		members: map[core.NodeID]core.Member{}, isCurrent: map[core.NodeID]bool{},
 		replicaCounts: map[core.NodeID]int{}, leaderCounts: map[core.NodeID]int{},
@@ -85,7 +85,7 @@ func TestPlanAction(t *testing.T) {
 		"voter, voter, voter dead, voter":           {removeReplica, 3, false},
 		"voter, voter, voter dead":                  {},
 		"voter, voter, voter dead draining":         {removeReplica, 3, false},
-		"voter, voter, voter dead, learner":         {promoteLearner, 4, false},
+		"voter, voter, voter dead, learner":         {removeReplica, 3, false},
 		"voter, voter, voter removed, learner":      {removeReplica, 3, false},
 		"voter, voter lagging, voter draining":      {operation: wait},
 		"voter, voter, voter host=2, spare":         {addLearner, 4, false},
@@ -104,7 +104,7 @@ func TestPlanAction(t *testing.T) {
 
 		"voter, voter, voter, spare, spare loaded, spare loaded, spare loaded": {addLearner, 4, false},
 	} {
-		require.Equal(t, expected, parseSituation(t, nodes).planAction(), nodes)
+		require.Equal(t, expected, parsePlanInput(t, nodes).planAction(), nodes)
 	}
 }
 
@@ -115,17 +115,17 @@ func TestPlansConverge(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		zoneCount := 1 + 2*random.IntN(2)
 		nodeCount := 3 * (1 + random.IntN(6))
-		cluster := newSituation(shard.Descriptor{})
+		cluster := newPlanInput(shard.Descriptor{})
 		for id := core.NodeID(1); int(id) <= nodeCount; id++ {
 			cluster.members[id] = core.Member{ID: id, Host: id.String(), Zone: fmt.Sprint(int(id) % zoneCount)}
 			cluster.isCurrent[id], cluster.replicaCounts[id], cluster.leaderCounts[id] = true, 0, 0
 		}
-		var shards []*situation
+		var shards []*planInput
 		for range shardCount {
-			s := new(*cluster)
-			s.descriptor = shard.Descriptor{ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}}}
-			s.addToCounts(1)
-			shards = append(shards, s)
+			p := new(*cluster)
+			p.descriptor = shard.Descriptor{ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}}}
+			p.addToCounts(1)
+			shards = append(shards, p)
 		}
 		for round, isMoving := 0, true; isMoving; round++ {
 			require.Less(t, round, 60, "seed %d", seed)
@@ -138,36 +138,36 @@ func TestPlansConverge(t *testing.T) {
 			sorted := slices.Sorted(maps.Values(counts))
 			require.LessOrEqual(t, sorted[nodeCount-1]-sorted[0], 2, "seed %d: %v", seed, sorted)
 		}
-		for _, s := range shards {
+		for _, p := range shards {
 			zones := map[string]bool{}
-			for _, replica := range s.descriptor.Replicas {
+			for _, replica := range p.descriptor.Replicas {
 				zones[cluster.members[replica.Node].Zone] = true
 			}
 			require.Len(t, zones, zoneCount, "seed %d", seed)
-			require.Equal(t, 3+2*toInt(nodeCount >= 7), s.descriptor.CountVoters(), "seed %d", seed)
+			require.Equal(t, 3+2*toInt(nodeCount >= 7), p.descriptor.CountVoters(), "seed %d", seed)
 		}
 	}
 }
 
-func (s *situation) addToCounts(delta int) {
-	s.leaderCounts[s.leader] += delta
-	for _, replica := range s.descriptor.Replicas {
-		s.replicaCounts[replica.Node] += delta
+func (p *planInput) addToCounts(delta int) {
+	p.leaderCounts[p.leader] += delta
+	for _, replica := range p.descriptor.Replicas {
+		p.replicaCounts[replica.Node] += delta
 	}
 }
 
-func (s *situation) applyNextAction() bool {
-	s.addToCounts(-1)
-	defer s.addToCounts(1)
-	next := s.planAction()
-	others := slices.DeleteFunc(slices.Clone(s.descriptor.Replicas), func(replica shard.Replica) bool { return replica.Node == next.node })
+func (p *planInput) applyNextAction() bool {
+	p.addToCounts(-1)
+	defer p.addToCounts(1)
+	next := p.planAction()
+	others := slices.DeleteFunc(slices.Clone(p.descriptor.Replicas), func(replica shard.Replica) bool { return replica.Node == next.node })
 	switch next.operation {
 	case addLearner, promoteLearner:
-		s.descriptor.Replicas = slices.Concat(others, []shard.Replica{{Node: next.node, IsLearner: next.operation == addLearner}})
+		p.descriptor.Replicas = slices.Concat(others, []shard.Replica{{Node: next.node, IsLearner: next.operation == addLearner}})
 	case removeReplica:
-		s.descriptor.Replicas = others
+		p.descriptor.Replicas = others
 	case transferLeadership:
-		s.leader = next.node
+		p.leader = next.node
 	}
 	return next.operation != none
 }
@@ -175,13 +175,13 @@ func (s *situation) applyNextAction() bool {
 func TestMoveWindowFollowsTheCompetingShards(t *testing.T) {
 	// Of 1,000 nodes with 30 replicas each, the last emptyCount have none and the leader has leaderCount.
 	computeWindow := func(planned operation, leaderCount, emptyCount int) time.Duration {
-		s := parseSituation(t, "voter, voter, voter"+strings.Repeat(", spare", 997))
+		p := parsePlanInput(t, "voter, voter, voter"+strings.Repeat(", spare", 997))
 		for id := range core.NodeID(1000 - emptyCount) {
-			s.replicaCounts[id+1] = 30
+			p.replicaCounts[id+1] = 30
 		}
-		s.replicaCounts[1] = leaderCount
-		s.meanCounts = s.computeMeanCounts()
-		return s.computeMoveWindow(action{operation: planned, node: 1000}, 10_000)
+		p.replicaCounts[1] = leaderCount
+		p.meanCounts = p.computeMeanCounts()
+		return p.computeMoveWindow(action{operation: planned, node: 1000}, 10_000)
 	}
 	require.Less(t, computeWindow(transferLeadership, 30, 1), 10*time.Second)
 	usual := computeWindow(addLearner, 30, 1)

@@ -21,16 +21,16 @@ const (
 // task balances one shard for one leadership term.
 type task struct {
 	Thresholds
-	mirror   *control.Mirror
-	leader   *shard.Leader
-	censuses *censusCache
+	mirror    *control.Mirror
+	leader    *shard.Leader
+	summaries *summaryCache
 	// unpublished holds the newest entry that the directory lacks.
 	unpublished chan control.DirectoryEntry
 
 	resizer             resizePlanner
 	measuredAt, checkAt time.Time
-	// settledInputs are those of the last plan that had nothing to do.
-	settledInputs planInputs
+	// settledVersion is that of the last plan that had nothing to do.
+	settledVersion planVersion
 	// pendingMove is an optional action that is due at moveAt, and never before backoffEnd.
 	pendingMove        action
 	moveAt, backoffEnd time.Time
@@ -43,8 +43,8 @@ type task struct {
 	avoidedUntil time.Time
 }
 
-// planInputs identifies everything whose change can give a balanced shard something to do.
-type planInputs struct {
+// planVersion identifies everything whose change can give a balanced shard something to do.
+type planVersion struct {
 	mirrorChanged <-chan struct{}
 	generation    uint64
 	isBusy        bool
@@ -75,24 +75,24 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 	if !time.Now().Before(t.checkAt) {
 		t.leader.LogFailure(ctx, "split or merge", t.resizeShard(ctx))
 	}
-	counted, untilCheck := t.censuses.getCensus(t.mirror), time.Until(t.checkAt)
-	inputs := planInputs{counted.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy}
-	if inputs == t.settledInputs {
+	summary, untilCheck := t.summaries.getSummary(t.mirror), time.Until(t.checkAt)
+	version := planVersion{summary.mirrorChanged, t.leader.GetStatus().Descriptor.Generation, t.resizer.isBusy}
+	if version == t.settledVersion {
 		return untilCheck
 	}
-	current, err := t.observeSituation(ctx, counted)
+	current, err := t.buildPlanInput(ctx, summary)
 	pollDelay := min(max(time.Since(t.changedAt)/4, minPollDelay), time.Second)
 	if err != nil {
 		return pollDelay
 	}
 	next := current.planAction()
-	moveDelay := t.computeMoveDelay(current, next, len(counted.entries))
+	moveDelay := t.computeMoveDelay(current, next, len(summary.entries))
 	switch {
 	case next.operation == wait, next.operation == none && !current.mayRebalance:
 		return pollDelay
 	case next.operation == none:
 		if current.avoided == 0 {
-			t.settledInputs = inputs
+			t.settledVersion = version
 		}
 		return untilCheck
 	case moveDelay > 0:
@@ -112,7 +112,7 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 
 // computeMoveDelay returns the time until next is due. Each new target and each check draws a new
 // delay. Moves that were planned for many targets would otherwise all go to the last that remains.
-func (t *task) computeMoveDelay(current *situation, next action, shardCount int) time.Duration {
+func (t *task) computeMoveDelay(current *planInput, next action, shardCount int) time.Duration {
 	isNew := next != t.pendingMove
 	if t.pendingMove = next; !next.isOptional {
 		return 0
@@ -123,8 +123,8 @@ func (t *task) computeMoveDelay(current *situation, next action, shardCount int)
 	return max(time.Until(t.moveAt), time.Until(t.backoffEnd))
 }
 
-// observeSituation also queues the shard's entry for publication if the directory lacks it.
-func (t *task) observeSituation(ctx context.Context, counted *census) (*situation, error) {
+// buildPlanInput also queues the shard's entry for publication if the directory lacks it.
+func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*planInput, error) {
 	status := t.leader.GetStatus()
 	if !status.IsLeader {
 		return nil, context.Canceled
@@ -134,16 +134,16 @@ func (t *task) observeSituation(ctx context.Context, counted *census) (*situatio
 		t.generation, t.changedAt = descriptor.Generation, time.Now()
 	}
 	isPublished := t.publishEntry(control.DirectoryEntry{Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy})
-	observed := &situation{
+	observed := &planInput{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
-		members: counted.members, isCurrent: map[core.NodeID]bool{},
+		members: summary.members, isCurrent: map[core.NodeID]bool{},
 		mayRebalance:   isPublished && !status.IsFrozen,
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) && time.Since(t.changedAt) > t.LearnerTimeout,
 	}
 	if time.Now().Before(t.avoidedUntil) {
 		observed.avoided = t.avoided
 	}
-	observed.replicaCounts, observed.leaderCounts = counted.countOtherShards(descriptor.ID)
+	observed.replicaCounts, observed.leaderCounts = summary.countOtherShards(descriptor.ID)
 	currentReplicas, err := t.leader.ListCurrentReplicas(ctx)
 	for _, replica := range currentReplicas {
 		observed.isCurrent[replica.Node] = true
@@ -197,11 +197,11 @@ func (t *task) resizeShard(ctx context.Context) error {
 	if kind == shard.Control || status.IsFrozen {
 		return nil
 	}
-	counted := t.censuses.getCensus(t.mirror)
+	summary := t.summaries.getSummary(t.mirror)
 	rowCount := t.resizer.correctRowCount(status.Counters.Rows, t.leader.HasMoreRows)
 	planned := t.resizer.planResize(measurement{
 		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed,
-		hasSpareHost: counted.busyCounts[kind] < counted.hostCount, shardCount: counted.shardCounts[kind], hostCount: counted.hostCount,
+		hasSpareHost: summary.busyCounts[kind] < summary.hostCount, shardCount: summary.shardCounts[kind], hostCount: summary.hostCount,
 	})
 	var err error
 	if planned.splitsAtMedian {

@@ -10,8 +10,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// census is an immutable summary of one version of the mirror.
-type census struct {
+// mirrorSummary is an immutable summary of one version of the mirror.
+type mirrorSummary struct {
 	// mirrorChanged identifies that version.
 	mirrorChanged <-chan struct{}
 	members       map[core.NodeID]core.Member
@@ -25,47 +25,47 @@ type census struct {
 	leaderCounts map[bool]map[core.NodeID]int
 }
 
-// censusCache shares one census among a node's tasks, because it takes a pass over all shards.
-type censusCache struct {
+// summaryCache shares one summary among a node's tasks, because it takes a pass over all shards.
+type summaryCache struct {
 	mu      sync.Mutex
-	current *census
+	current *mirrorSummary
 }
 
-// getCensus returns the same pointer until mirror changes.
-func (c *censusCache) getCensus(mirror *control.Mirror) *census {
+// getSummary returns the same pointer until mirror changes.
+func (c *summaryCache) getSummary(mirror *control.Mirror) *mirrorSummary {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if changed := mirror.Changed(); c.current == nil || c.current.mirrorChanged != changed {
 		members, _ := mirror.ListMembers()
-		c.current = newCensus(members, mirror.ListDirectory())
+		c.current = newMirrorSummary(members, mirror.ListDirectory())
 		c.current.mirrorChanged = changed
 	}
 	return c.current
 }
 
-func newCensus(members []core.Member, directory []control.DirectoryEntry) *census {
-	c := &census{
+func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry) *mirrorSummary {
+	s := &mirrorSummary{
 		members: make(map[core.NodeID]core.Member, len(members)), hostCount: CountAcceptingHosts(members),
 		entries: make(map[shard.ID]*control.DirectoryEntry, len(directory)), replicaCounts: make(map[core.NodeID]int, len(members)),
 		shardCounts: map[shard.Kind]int{}, busyCounts: map[shard.Kind]int{}, leaderCounts: map[bool]map[core.NodeID]int{false: {}, true: {}},
 	}
 	for _, member := range members {
-		c.members[member.ID] = member
+		s.members[member.ID] = member
 	}
 	for index := range directory {
 		entry := &directory[index]
-		c.entries[entry.Descriptor.ID] = entry
-		c.shardCounts[entry.Descriptor.Kind]++
-		c.busyCounts[entry.Descriptor.Kind] += toInt(entry.IsBusy)
-		addEntry(c.replicaCounts, c.leaderCounts[entry.IsBusy], entry, 1)
+		s.entries[entry.Descriptor.ID] = entry
+		s.shardCounts[entry.Descriptor.Kind]++
+		s.busyCounts[entry.Descriptor.Kind] += toInt(entry.IsBusy)
+		addEntry(s.replicaCounts, s.leaderCounts[entry.IsBusy], entry, 1)
 	}
-	return c
+	return s
 }
 
 // countOtherShards returns the counts of each node without shard id.
-func (c *census) countOtherShards(id shard.ID) (replicaCounts, leaderCounts map[core.NodeID]int) {
-	own := cmp.Or(c.entries[id], &control.DirectoryEntry{})
-	replicaCounts, leaderCounts = maps.Clone(c.replicaCounts), maps.Clone(c.leaderCounts[own.IsBusy])
+func (s *mirrorSummary) countOtherShards(id shard.ID) (replicaCounts, leaderCounts map[core.NodeID]int) {
+	own := cmp.Or(s.entries[id], &control.DirectoryEntry{})
+	replicaCounts, leaderCounts = maps.Clone(s.replicaCounts), maps.Clone(s.leaderCounts[own.IsBusy])
 	addEntry(replicaCounts, leaderCounts, own, -1)
 	return replicaCounts, leaderCounts
 }
