@@ -2,8 +2,8 @@
 // directions (link and ref, ref and entry, entry and blob), page by page, so its memory does not
 // grow with the data.
 //
-// Its only write is the one that a failed read also makes: it marks a damaged blob as corrupt, which
-// causes its repair.
+// The only write of a run is the one that a failed read also makes: it marks a damaged blob as corrupt,
+// which causes its repair. The leader of each shard also runs two of the checks by itself (task.go).
 package fsck
 
 import (
@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -56,6 +58,9 @@ func (c *Checker) Run(ctx context.Context, verifyBytes bool) (*Report, error) {
 			return nil, fmt.Errorf("fsck: %w", err)
 		}
 	}
+	for _, descriptor := range balance.ListMisplacedShards(c.config.Members, c.config.Router.Map()) {
+		a.report.recordProblem(MisplacedVoters, 1, "%s shard %s", descriptor.Kind, descriptor.ID)
+	}
 	a.report.Converged = len(a.report.Problems) == 0
 	return a.report, nil
 }
@@ -67,6 +72,8 @@ type audit struct {
 	verifyBytes bool
 	// isReachable has the nodes that answered in checkNodes.
 	isReachable map[core.NodeID]bool
+	// topology is renewed for each page of entries.
+	topology repair.Topology
 }
 
 func (a *audit) checkLinks(ctx context.Context) error {
@@ -74,20 +81,11 @@ func (a *audit) checkLinks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var refs []index.Ref
 		for _, record := range records {
 			a.report.LinkCount++
-			if file := &record.Value; file.Size > 0 {
-				a.report.LogicalBytes += file.Size
-				refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(record.Key)})
-			}
+			a.report.LogicalBytes += record.Value.GetLogicalSize()
 		}
-		missing, err := a.index.FindMissingRefs(ctx, refs)
-		if err != nil {
-			return err
-		}
-		// A link that was deleted since the scan is not dangling.
-		dangling, err := a.selectRefs(ctx, missing, fence.Present)
+		dangling, err := a.findDanglingLinks(ctx, records)
 		if err != nil {
 			return err
 		}
@@ -98,9 +96,26 @@ func (a *audit) checkLinks(ctx context.Context) error {
 	return nil
 }
 
+// findDanglingLinks returns the refs that links name and that the index lacks.
+func (c *Checker) findDanglingLinks(ctx context.Context, links []shard.Record[core.File]) ([]index.Ref, error) {
+	var refs []index.Ref
+	for _, link := range links {
+		if file := &link.Value; file.Size > 0 {
+			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
+		}
+	}
+	missing, err := c.index.FindMissingRefs(ctx, refs)
+	if err != nil {
+		return nil, err
+	}
+	// A link that was deleted since the scan is not dangling.
+	return c.selectRefs(ctx, missing, fence.Present)
+}
+
 // selectRefs returns the refs that are, or are not, named by their links.
-func (a *audit) selectRefs(ctx context.Context, refs []index.Ref, selected fence.Outcome) ([]index.Ref, error) {
-	return selectByOutcome(refs, namespace.RefResolver.Inspect(ctx, a.config.Router, index.ListRefItems(refs)), selected)
+func (c *Checker) selectRefs(ctx context.Context, refs []index.Ref, selected fence.Outcome) ([]index.Ref, error) {
+	outcomes := namespace.RefResolver.Inspect(ctx, c.config.Router, index.ListRefItems(refs))
+	return selectByOutcome(refs, outcomes, selected)
 }
 
 func selectByOutcome[Value any](values []Value, outcomes []fence.Outcome, selected fence.Outcome) ([]Value, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -36,8 +37,8 @@ type fixture struct {
 
 var smallData = []byte("small")
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, Cluster: nodetest.Start(t, 3)}
+func newFixture(t *testing.T, options ...nodetest.Option) *fixture {
+	f := &fixture{T: t, Cluster: nodetest.Start(t, 3, options...)}
 	f.index = index.NewClient(f.Nodes[0].Router)
 	for _, data := range [][]byte{make([]byte, 2<<20), smallData} {
 		saved, err := f.Nodes[0].Volume.Put(t.Context(), volume.PutRequest{
@@ -84,6 +85,44 @@ func (f *fixture) overwriteFirstByte(path string) error {
 	return err
 }
 
+func (f *fixture) raiseRefCount() error {
+	f.entry.RefCount++
+	for position := range f.Nodes {
+		const entryTable = 1
+		f.StopNode(position)
+		db, err := database.Open(database.Config{FS: f.Disks[position], Directory: "/data/metadata", Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(f, err)
+		require.NoError(f, db.Set(append([]byte{byte(shard.Index), entryTable}, f.ref.Fingerprint[:]...), codec.Encode(&f.entry), nil))
+		require.NoError(f, db.Close())
+		require.NoError(f, f.StartNode(position))
+	}
+	f.WaitUntilReady()
+	return nil
+}
+
+func TestLeaderRecordsAWrongRefCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(config *node.Config) { config.Maintenance.AuditInterval = 10 * time.Second })
+		require.Empty(t, f.Nodes[0].Mirror.ListDamage(shard.Index))
+		require.NoError(t, f.raiseRefCount())
+		time.Sleep(20 * time.Second)
+		require.Equal(t, []shard.Key{index.EncodeKey(f.ref.Fingerprint)}, f.Nodes[0].Mirror.ListDamage(shard.Index))
+	})
+}
+
+func TestNodeReportsAStrayFileUntilItIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(config *node.Config) { config.Maintenance.AuditInterval = 10 * time.Second })
+		stray := f.findLargeFile() + ".copy"
+		require.NoError(t, f.overwriteFirstByte(stray))
+		time.Sleep(20 * time.Second)
+		require.True(t, f.Nodes[0].Maintenance.HasFailingCleanup())
+		require.NoError(t, f.Disks[0].Remove(stray))
+		time.Sleep(time.Minute)
+		require.False(t, f.Nodes[0].Maintenance.HasFailingCleanup())
+	})
+}
+
 func TestFindsPlantedDamage(t *testing.T) {
 	for name, test := range map[string]struct {
 		plant    func(f *fixture) error
@@ -104,20 +143,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 			return f.Nodes[0].Volume.Delete(f.Context(), volume.DeleteRequest{Path: f.ref.Path})
 		}, []fsck.Problem{fsck.OrphanedRefs, fsck.OutboxRows}},
 
-		"wrong ref count": {func(f *fixture) error {
-			f.entry.RefCount++
-			for position := range f.Nodes {
-				const entryTable = 1
-				f.StopNode(position)
-				db, err := database.Open(database.Config{FS: f.Disks[position], Directory: "/data/metadata", Logger: slog.New(slog.DiscardHandler)})
-				require.NoError(f, err)
-				require.NoError(f, db.Set(append([]byte{byte(shard.Index), entryTable}, f.ref.Fingerprint[:]...), codec.Encode(&f.entry), nil))
-				require.NoError(f, db.Close())
-				require.NoError(f, f.StartNode(position))
-			}
-			f.WaitUntilReady()
-			return nil
-		}, []fsck.Problem{fsck.WrongRefCounts}},
+		"wrong ref count": {(*fixture).raiseRefCount, []fsck.Problem{fsck.WrongRefCounts}},
 
 		"blob without entry": {func(f *fixture) error {
 			_, err := f.Nodes[1].Blobs.Put(blob.Key{Fingerprint: sha256.Sum256([]byte("x"))}, []byte("x"))
@@ -138,7 +164,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 
 		"one blob deleted": {func(f *fixture) error {
 			return f.Nodes[0].Blobs.Delete([]blob.Key{{Fingerprint: f.ref.Fingerprint, ID: f.entry.Replicas[0].Blob}})
-		}, []fsck.Problem{fsck.MissingBlobs, fsck.UnderReplicated}},
+		}, []fsck.Problem{fsck.MissingBlobs, fsck.UnderReplicated, fsck.GarbageBytes}},
 
 		"both blobs deleted": {func(f *fixture) error {
 			for _, n := range f.Nodes {
@@ -147,7 +173,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 				}
 			}
 			return nil
-		}, []fsck.Problem{fsck.MissingBlobs, fsck.LostEntries}},
+		}, []fsck.Problem{fsck.MissingBlobs, fsck.LostEntries, fsck.GarbageBytes}},
 
 		"file removed": {func(f *fixture) error {
 			return f.Disks[0].Remove(f.findLargeFile())

@@ -21,6 +21,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		a.topology = repair.NewTopology(a.config.Members)
 		keysByNode := map[core.NodeID][]blob.Key{}
 		for _, entry := range entries {
 			for _, location := range entry.Value.Replicas {
@@ -70,6 +71,8 @@ func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, ref
 		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is on %d of %d hosts", fingerprint, hostCount, requiredCount)
 	case len(entry.Replicas) > requiredCount:
 		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d replicas, not %d", fingerprint, len(entry.Replicas), requiredCount)
+	case a.topology.IsMisplaced(entry.Replicas):
+		report.recordProblem(MisplacedReplicas, 1, "SHA-256 %s is in one zone", fingerprint)
 	}
 }
 

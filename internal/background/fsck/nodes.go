@@ -127,6 +127,7 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 	}
 	usage := c.config.Blobs.GetUsage()
 	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed", self, usage.PendingCount, usage.UploadCount)
+	report.recordProblem(GarbageBytes, usage.GarbageBytes, "node %s: %d bytes", self, usage.GarbageBytes)
 	return report, maintenance.VisitBlobs(c.config.Blobs.Scan, func(infos []blob.Info) error {
 		for _, info := range infos {
 			report.BlobCount++

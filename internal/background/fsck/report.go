@@ -26,14 +26,17 @@ const (
 
 // Unfinished work, which a healthy cluster completes unaided.
 const (
-	OrphanedRefs     Problem = "orphaned_refs"    // a ref that no link names
-	OrphanedBlobs    Problem = "orphaned_blobs"   // a blob that no entry lists
-	OrphanedFiles    Problem = "orphaned_files"   // a file that the blob catalog does not know
-	SurplusReplicas  Problem = "surplus_replicas" // an entry with more replicas than required
-	PendingRefs      Problem = "pending_refs"     // a ref that is not resolved yet
-	PendingBlobs     Problem = "pending_blobs"    // a blob that is not sealed or not resolved yet
-	OutboxRows       Problem = "outbox_rows"      // a queued release or deletion
-	AwaitingReclaims Problem = "awaiting_reclaim" // an entry without refs
+	OrphanedRefs      Problem = "orphaned_refs"      // a ref that no link names
+	OrphanedBlobs     Problem = "orphaned_blobs"     // a blob that no entry lists
+	OrphanedFiles     Problem = "orphaned_files"     // a file that the blob catalog does not know
+	SurplusReplicas   Problem = "surplus_replicas"   // an entry with more replicas than required
+	MisplacedReplicas Problem = "misplaced_replicas" // an entry in one zone, although another is usable
+	MisplacedVoters   Problem = "misplaced_voters"   // a shard whose voters share a host, or a zone without need
+	PendingRefs       Problem = "pending_refs"       // a ref that is not resolved yet
+	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
+	GarbageBytes      Problem = "garbage_bytes"      // a byte of a deleted small blob that is not erased yet
+	OutboxRows        Problem = "outbox_rows"        // a queued release or deletion
+	AwaitingReclaims  Problem = "awaiting_reclaim"   // an entry without refs
 )
 
 const (

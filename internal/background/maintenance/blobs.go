@@ -45,17 +45,22 @@ func ListBlobItems(infos []blob.Info) []fence.Item {
 
 // resolveBlobs confirms the blobs that an entry lists, and removes those that none can come to list.
 func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
+	inspected, _ := s.inspectBlobs(ctx, infos)
 	var confirmed, removed []blob.Key
-	var err error
-	for position, outcome := range index.BlobResolver.Resolve(ctx, s.config.Router, ListBlobItems(infos)) {
-		switch info := &infos[position]; {
-		case outcome == fence.Unknown:
-			err = errUnresolved
-		case outcome == fence.Absent:
-			removed = append(removed, info.Key)
-		case info.Pending:
+	for _, info := range fence.Select(infos, inspected, fence.Present) {
+		if info.Pending {
 			confirmed = append(confirmed, info.Key)
 		}
+	}
+	// A blob that was listed after its inspection stays pending, so that its placement is checked.
+	unlisted := fence.Select(infos, inspected, fence.Absent)
+	resolved := index.BlobResolver.Resolve(ctx, s.config.Router, ListBlobItems(unlisted))
+	for _, info := range fence.Select(unlisted, resolved, fence.Absent) {
+		removed = append(removed, info.Key)
+	}
+	var err error
+	if slices.Contains(inspected, fence.Unknown) || slices.Contains(resolved, fence.Unknown) {
+		err = errUnresolved
 	}
 	// This check follows the call, because a forced recovery may have begun during it.
 	if len(removed) > 0 && s.config.IsReclaimSuspended() {
@@ -67,7 +72,7 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 // watchBlobs resolves the pending blobs and reports the corrupt ones, once in each epoch.
 func (s *Service) watchBlobs(ctx context.Context) {
 	var resolvedEpoch core.Epoch
-	var reportedCount int64
+	var reportedCount, garbageBytes int64
 	for core.Sleep(ctx, core.ComputeTickDelay(min(s.epochs.Interval(), time.Second))) {
 		usage, dueEpoch := s.config.Blobs.GetUsage(), s.getResolveEpoch()
 		isNewEpoch := dueEpoch != resolvedEpoch
@@ -76,10 +81,15 @@ func (s *Service) watchBlobs(ctx context.Context) {
 				return s.index.RequestRepairs(ctx, listFingerprints(infos))
 			}))
 		}
-		if usage.PendingCount > 0 && isNewEpoch {
-			s.logFailure(ctx, "resolve pending blobs", s.resolvePendingBlobs(ctx, dueEpoch))
+		if usage.PendingCount == 0 {
+			s.resolution.setFailing(false)
+		} else if isNewEpoch {
+			err := s.resolvePendingBlobs(ctx, dueEpoch)
+			s.logFailure(ctx, "resolve pending blobs", err)
+			s.resolution.setFailing(err != nil)
 		}
-		resolvedEpoch, reportedCount = dueEpoch, usage.CorruptCount
+		s.erasure.setFailing(usage.GarbageBytes >= max(garbageBytes, 1))
+		resolvedEpoch, reportedCount, garbageBytes = dueEpoch, usage.CorruptCount, usage.GarbageBytes
 	}
 }
 

@@ -16,7 +16,7 @@ const fenceDelayEpochs = 18
 // auditInventory compares the local blobs with the index's list for this node, in both directions,
 // after every start and then at intervals. An old disk differs in both.
 func (s *Service) auditInventory(ctx context.Context) {
-	for isDue := true; isDue; isDue = s.waitForAudit(ctx) {
+	for isDue := true; isDue; isDue = s.WaitForAudit(ctx) {
 		s.retryAuditStep(ctx, s.reportMissingBlobs)
 		s.retryAuditStep(ctx, s.removeUnlistedBlobs)
 	}
@@ -31,6 +31,7 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 			return s.index.FenceShards(ctx, s.getEpochBefore(pendingEpochCount+1))
 		})
 		s.retryAuditStep(ctx, s.reportMissingBlobs)
+		s.retryAuditStep(ctx, s.resolveAdoptedBlobs)
 	}
 }
 
@@ -41,6 +42,9 @@ func (s *Service) retryAuditStep(ctx context.Context, step func(context.Context)
 }
 
 func (s *Service) reportMissingBlobs(ctx context.Context) error {
+	if err := s.config.Blobs.WaitForAdoption(ctx); err != nil {
+		return err
+	}
 	for records, err := range s.index.ListNodeBlobs(ctx, s.self) {
 		if err != nil {
 			return err

@@ -117,5 +117,9 @@ func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 				time.Sleep(10 * time.Second) // the first timeout
 			}
 		}
+		hasFailingCleanup := func(n *node.Node) bool { return n.Maintenance.HasFailingCleanup() }
+		require.False(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup))
+		time.Sleep(time.Minute)
+		require.True(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup))
 	})
 }

@@ -26,7 +26,7 @@ func (s *Service) resolvePendingRefs(ctx context.Context, refs []index.Ref) {
 // auditRefs is the task that resolves the confirmed refs again. It finds something only after a
 // forced recovery has lost links.
 func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
-	for s.waitForAudit(ctx) {
+	for s.WaitForAudit(ctx) {
 		index.VisitRefs(ctx, leader, func(ctx context.Context, refs []index.Ref) {
 			s.resolveRefs(ctx, refs)
 			core.Sleep(ctx, auditPause)

@@ -1,6 +1,6 @@
 // Package maintenance runs the background half of the protocol: it resolves pending refs and blobs,
-// delivers the outboxes, reclaims unreferenced content, reconciles a node's disk with the index and
-// evens out disk usage.
+// delivers the outboxes, reclaims unreferenced content, reconciles a node's disk with the index, finds
+// misplaced replicas and evens out disk usage.
 //
 // Removal goes top-down (link, ref, entry, blob), and each step follows a committed log entry of
 // the shard above. A shard that is missing, slow or failing therefore never causes a removal.
@@ -60,20 +60,32 @@ type Service struct {
 	// These hold the receivers of outbox rows whose last delivery failed.
 	failingNodes  circuitBreaker[core.NodeID]
 	failingShards circuitBreaker[shard.ID]
+	// resolution covers the passes over the pending blobs, and erasure the garbage of the blob store.
+	resolution, erasure failureTimer
+	hasStrayFiles       atomic.Bool
+	reclaimableBytes    atomic.Int64
+	placement           placementAudit
 }
 
 // New returns a Service. Pass NewMachines to the shard store, then call Run.
 func New(config Config) *Service {
 	config.AuditInterval = cmp.Or(config.AuditInterval, 24*time.Hour)
 	endpoint := config.Router.Endpoint()
-	return &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
+	s := &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
+	s.placement.auditedDomain.Store(new(s.getFailureDomain()))
+	return s
 }
 
 // NewMachines returns the namespace and index machines with the tasks of their leaders.
 func (s *Service) NewMachines() []*shard.Machine {
 	namespaceMachine := namespace.NewMachine(namespace.Releases.NewTask(s.deliverReleases))
-	indexMachine := index.NewMachine(index.Deletions.NewTask(s.deliverDeletions),
-		index.NewPendingRefTask(s.getResolveEpoch, s.resolvePendingRefs), index.NewReclaimTask(s.getReclaimEpoch), s.auditRefs)
+	indexMachine := index.NewMachine(
+		index.Deletions.NewTask(s.deliverDeletions),
+		index.NewPendingRefTask(s.getResolveEpoch, s.resolvePendingRefs),
+		index.NewReclaimTask(s.getReclaimEpoch),
+		s.auditRefs,
+		s.measureReclaimableBytes,
+	)
 	s.repairer = repair.New(repair.Config{
 		Router: s.config.Router, Content: s.config.Content, Members: s.config.Members, Logger: s.config.Logger,
 	}, indexMachine)
@@ -84,8 +96,10 @@ func (s *Service) NewMachines() []*shard.Machine {
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.watchBlobs(ctx) })
+	loops.Go(func() { s.watchPlacement(ctx) })
 	loops.Go(func() { s.auditInventory(ctx) })
 	loops.Go(func() { s.auditLateCommits(ctx) })
+	loops.Go(func() { s.auditStrayFiles(ctx) })
 	loops.Go(func() { s.rebalanceBlobs(ctx) })
 	loops.Wait()
 }
@@ -115,9 +129,9 @@ func (s *Service) getEpochBefore(count core.Epoch) core.Epoch {
 	return max(s.epochs.Now(), count) - count
 }
 
-// waitForAudit returns true after a random interval, which spreads a cluster's audits over time,
+// WaitForAudit returns true after a random interval, which spreads a cluster's audits over time,
 // or when reclamation resumes after a forced recovery. It returns false if ctx ends.
-func (s *Service) waitForAudit(ctx context.Context) bool {
+func (s *Service) WaitForAudit(ctx context.Context) bool {
 	deadline := time.Now().Add(s.config.AuditInterval/2 + rand.N(s.config.AuditInterval))
 	for {
 		if s.config.IsReclaimSuspended() {

@@ -51,10 +51,10 @@ func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint,
 // listDepartingNodes returns the dead or removed members, and the draining ones that still run.
 func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
 	for _, member := range members {
-		if member.Role == core.Draining && member.Liveness != core.Dead {
-			draining = append(draining, member.ID)
-		} else if member.NeedsReplacement() {
+		if member.Role == core.Removed || member.Liveness == core.Dead {
 			lost = append(lost, member.ID)
+		} else if member.NeedsReplacement() {
+			draining = append(draining, member.ID)
 		}
 	}
 	return lost, draining
@@ -71,7 +71,7 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 		lost, draining := listDepartingNodes(members)
 		var shardChanged <-chan struct{}
 		if len(lost)+len(draining) > 0 {
-			// A late commit or a new ref can still put referenced content on such a node.
+			// A late commit can still put content on such a node.
 			shardChanged = leader.Changed()
 		}
 		degraded, lostErr := index.ListContentOnNodes(leader, lost)

@@ -14,6 +14,8 @@ type plan struct {
 	keep []core.Location
 	// missingCount is the number of copies still to make.
 	missingCount int
+	// excluded lists nodes whose hosts, like those of keep, must not get a copy.
+	excluded []core.Location
 }
 
 // computePlan chooses among present, the verified replicas on distinct hosts. It does not keep the
@@ -33,21 +35,20 @@ func computePlan(members core.Membership, entry *index.Entry, present []core.Loc
 	// A surplus replica is trimmed from a zone that has another.
 	slices.SortStableFunc(keep, func(a, b core.Location) int { return cmp.Compare(zoneRanks[a], zoneRanks[b]) })
 	requiredCount := entry.CountRequiredReplicas(CountUsableHosts(members))
-	keep = keep[:min(len(keep), requiredCount)]
-	return plan{keep: keep, missingCount: requiredCount - len(keep)}
+	if len(keep) < requiredCount {
+		return plan{keep: keep, missingCount: requiredCount - len(keep)}
+	}
+	return NewTopology(members).planZoneMove(keep[:requiredCount])
 }
 
-// hasSpareNode reports whether a node other than evacuated is on a host without another of present.
+// hasSpareNode reports whether another node can take the replica of evacuated without misplacing present.
 func hasSpareNode(members core.Membership, present []core.Location, evacuated core.NodeID) bool {
-	var usedHosts []string
-	for _, location := range present {
-		if member, _ := members.GetMember(location.Node); location.Node != evacuated {
-			usedHosts = append(usedHosts, member.Host)
-		}
-	}
+	isEvacuated := func(location core.Location) bool { return location.Node == evacuated }
+	others, topology := slices.DeleteFunc(slices.Clone(present), isEvacuated), NewTopology(members)
 	all, _ := members.ListMembers()
 	return slices.ContainsFunc(all, func(member core.Member) bool {
-		return member.ID != evacuated && member.AcceptsReplicas() && !slices.Contains(usedHosts, member.Host)
+		return member.ID != evacuated && member.AcceptsReplicas() &&
+			!topology.IsMisplaced(append(others, core.Location{Node: member.ID}))
 	})
 }
 
@@ -58,12 +59,13 @@ func CountUsableHosts(members core.Membership) int {
 	return core.CountHosts(slices.Values(all), index.MinReplicaCount+1, func(member core.Member) bool { return !member.NeedsReplacement() })
 }
 
-// SelectDistinctHosts returns the first of locations on each host. A node that members does not
-// know is left out, because it may share a host with another.
+// SelectDistinctHosts returns the first of locations on each host. It leaves out a removed node,
+// whose disk may be erased at any time, and an unknown one, which may share a host with another.
 func SelectDistinctHosts(members core.Membership, locations []core.Location) []core.Location {
 	selected, hosts := make([]core.Location, 0, len(locations)), make([]string, 0, 4)
 	for _, location := range locations {
-		if member, ok := members.GetMember(location.Node); ok && !slices.Contains(hosts, member.Host) {
+		member, isKnown := members.GetMember(location.Node)
+		if isKnown && member.Role != core.Removed && !slices.Contains(hosts, member.Host) {
 			selected, hosts = append(selected, location), append(hosts, member.Host)
 		}
 	}

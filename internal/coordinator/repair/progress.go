@@ -2,9 +2,19 @@ package repair
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// Failures are reported once they have recurred for minStreakDuration, at most maxStreakGap apart.
+	// A single attempt can lose a race with a delete or a failover.
+	minStreakDuration = 20 * time.Second
+	maxStreakGap      = time.Minute
+	minStreakLength   = 3
 )
 
 // Progress counts the repairs that one node directs.
@@ -19,14 +29,51 @@ type Progress struct {
 	// FailureCount those that failed for another reason.
 	SourcelessCount atomic.Int64
 	FailureCount    atomic.Int64
+
+	sourcelessStreak, failureStreak streak
+}
+
+// HasLostContent reports whether queued repairs keep finding every replica missing or corrupt.
+func (p *Progress) HasLostContent() bool {
+	return p.QueuedCount.Load() > 0 && p.sourcelessStreak.isOngoing()
+}
+
+// HasFailingRepairs reports whether queued repairs keep failing for another reason.
+func (p *Progress) HasFailingRepairs() bool {
+	return p.QueuedCount.Load() > 0 && p.failureStreak.isOngoing()
 }
 
 func (p *Progress) countFailure(err error) {
 	if errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt) {
 		p.SourcelessCount.Add(1)
+		p.sourcelessStreak.recordFailure()
 	} else {
 		p.FailureCount.Add(1)
+		p.failureStreak.recordFailure()
 	}
+}
+
+// streak is a series of failures. It is safe for concurrent use.
+type streak struct {
+	mu              sync.Mutex
+	length          int
+	firstAt, lastAt time.Time
+}
+
+func (s *streak) recordFailure() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.lastAt) > maxStreakGap {
+		s.length, s.firstAt = 0, time.Now()
+	}
+	s.length, s.lastAt = s.length+1, time.Now()
+}
+
+func (s *streak) isOngoing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isLong := s.length >= minStreakLength && s.lastAt.Sub(s.firstAt) >= minStreakDuration
+	return isLong && time.Since(s.lastAt) <= maxStreakGap
 }
 
 // contribution is one task's part of a total in Progress. The task sets it to zero when it ends.

@@ -67,12 +67,22 @@ func New(config Config, machine *shard.Machine) *Repairer {
 }
 
 // FindPresent returns the replicas of stored whose hosts confirm them now, one for each host. It
-// stops waiting once it has enough.
-func FindPresent(ctx context.Context, service *content.Service, members core.Membership, stored core.Content, enough int) []core.Location {
+// stops waiting once it has requiredHostCount.
+func FindPresent(
+	ctx context.Context, service *content.Service, members core.Membership, stored core.Content, requiredHostCount int,
+) []core.Location {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	// The answer of a removed node must not end the wait for the others.
+	isOnRemovedNode := func(location core.Location) bool {
+		member, _ := members.GetMember(location.Node)
+		return member.Role == core.Removed
+	}
+	if slices.ContainsFunc(stored.Replicas, isOnRemovedNode) {
+		stored.Replicas = slices.DeleteFunc(slices.Clone(stored.Replicas), isOnRemovedNode)
+	}
 	present := make([]core.Location, 0, 4)
-	for position, presence := range service.Probe(ctx, stored, enough) {
+	for position, presence := range service.Probe(ctx, stored, requiredHostCount) {
 		if presence == content.Present {
 			present = append(present, stored.Replicas[position])
 		}
@@ -96,7 +106,7 @@ type goal struct {
 func (r *Repairer) repairContent(ctx context.Context, target goal) ([]core.Location, error) {
 	for range maxSteps {
 		entry, err := r.index.Lookup(ctx, target.fingerprint)
-		// An entry without refs is not worth moving. It needs its repair, since it may be linked again.
+		// An entry without refs is not worth rebalancing. It needs its repair, since it may be linked.
 		if errors.Is(err, core.ErrContentMissing) && !target.isUrgent || err == nil && entry.RefCount == 0 && target.evacuated != 0 {
 			return nil, nil
 		}
@@ -128,7 +138,7 @@ func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next pl
 	if next.missingCount == 0 {
 		return r.index.SetReplicas(ctx, stored, next.keep, r.config.Router.Endpoint().Epochs().Now())
 	}
-	added, epoch, err := replicate(ctx, stored, next.keep)
+	added, epoch, err := replicate(ctx, stored, slices.Concat(next.keep, next.excluded))
 	if err != nil {
 		return err
 	}

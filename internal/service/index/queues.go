@@ -66,8 +66,8 @@ func (c *Client) FinishRepair(ctx context.Context, request RepairRequest) {
 	_, _ = finishRepairCommand.Call(ctx, c.router, shard.Header{Key: EncodeKey(request.Fingerprint)}, &request.id)
 }
 
-// ListContentOnNodes returns the referenced content of the leader's shard that has a replica on one
-// of nodes, most referenced first.
+// ListContentOnNodes returns the content of the leader's shard that has a replica on one of nodes,
+// most referenced first. It includes entries without refs, because they may be linked again.
 func ListContentOnNodes(leader *shard.Leader, nodes []core.NodeID) ([]core.Fingerprint, error) {
 	var fingerprints []core.Fingerprint
 	refCounts := map[core.Fingerprint]int64{}
@@ -76,7 +76,8 @@ func ListContentOnNodes(leader *shard.Leader, nodes []core.NodeID) ([]core.Finge
 			first, end := shard.Row{Table: nodeTable, Partition: uint64(node)}, shard.Row{Table: nodeTable, Partition: uint64(node) + 1}
 			for row := range reader.ScanUntil(first, end) {
 				fingerprint := DecodeKey(row.Key)
-				if entry, _ := getEntry(reader, row.Key); entry.RefCount > 0 && refCounts[fingerprint] == 0 {
+				if _, isListed := refCounts[fingerprint]; !isListed {
+					entry, _ := getEntry(reader, row.Key)
 					fingerprints, refCounts[fingerprint] = append(fingerprints, fingerprint), entry.RefCount
 				}
 			}

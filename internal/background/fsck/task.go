@@ -1,0 +1,133 @@
+package fsck
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	pageSize  = 256
+	pageDelay = 20 * time.Millisecond
+	// recheckInterval separates the checks of a damaged key, and the attempts of an audit that fails.
+	recheckInterval = 10 * time.Second
+	// confirmationCount is the number of consecutive reads that must find a key damaged, since none of
+	// them sees a snapshot.
+	confirmationCount = 5
+)
+
+// NewTask returns the Task that looks for the damage that nothing repairs, DanglingLinks and
+// WrongRefCounts, whenever waitForAudit returns true. It keeps the first damaged key of its shard in
+// the control state, where the status finds it.
+func (c *Checker) NewTask(
+	mirror *control.Mirror, service *control.Service, waitForAudit func(context.Context) bool,
+) shard.Task {
+	return func(ctx context.Context, leader *shard.Leader) {
+		t := &task{Checker: c, mirror: mirror, control: service, leader: leader}
+		if t.kind = leader.GetStatus().Descriptor.Kind; t.kind == shard.Control {
+			return
+		}
+		var rechecks sync.WaitGroup
+		defer rechecks.Wait()
+		rechecks.Go(func() {
+			for core.Sleep(ctx, core.ComputeTickDelay(recheckInterval)) {
+				leader.LogFailure(ctx, "check damaged metadata", t.recheckDamage(ctx))
+			}
+		})
+		for waitForAudit(ctx) {
+			for err := t.auditShard(ctx); err != nil && core.Sleep(ctx, recheckInterval); err = t.auditShard(ctx) {
+				leader.LogFailure(ctx, "audit the metadata", err)
+			}
+		}
+	}
+}
+
+// task audits one shard for one leadership term.
+type task struct {
+	*Checker
+	mirror  *control.Mirror
+	control *control.Service
+	leader  *shard.Leader
+	kind    shard.Kind
+}
+
+func (t *task) auditShard(ctx context.Context) error {
+	damaged, err := t.findDamage(ctx, t.leader.GetStatus().Descriptor.Start)
+	if err != nil || damaged == "" {
+		return err
+	}
+	return t.control.SetDamage(ctx, t.kind, damaged, true)
+}
+
+// recheckDamage replaces each recorded key that is intact again by the next damaged one, if any.
+func (t *task) recheckDamage(ctx context.Context) error {
+	descriptor := t.leader.GetStatus().Descriptor
+	for _, recorded := range t.mirror.ListDamage(t.kind) {
+		if !descriptor.Contains(recorded) {
+			continue
+		}
+		damaged, err := t.findDamage(ctx, recorded)
+		if damaged == recorded {
+			continue
+		}
+		if damaged != "" {
+			err = t.control.SetDamage(ctx, t.kind, damaged, true)
+		}
+		if err == nil {
+			err = t.control.SetDamage(ctx, t.kind, recorded, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDamage returns the first damaged key of the shard from first onward, or "".
+func (t *task) findDamage(ctx context.Context, first shard.Key) (shard.Key, error) {
+	for readCount := 0; readCount < confirmationCount; {
+		damaged, next, err := t.checkPage(ctx, first)
+		switch {
+		case err != nil:
+			return "", err
+		case len(damaged) > 0 && damaged[0] == first:
+			readCount++
+		case len(damaged) > 0:
+			first, readCount = damaged[0], 1
+		case next == "":
+			return "", nil
+		default:
+			first, readCount = next, 0
+		}
+		if !core.Sleep(ctx, pageDelay) {
+			return "", ctx.Err()
+		}
+	}
+	return first, nil
+}
+
+// checkPage returns the damaged keys of one page in order, and the start of the next page or "".
+func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.Key, next shard.Key, err error) {
+	if t.kind == shard.Index {
+		err = t.leader.Read(func(reader *shard.Reader) {
+			damaged, next = index.FindWrongRefCounts(reader, first, pageSize)
+		})
+		return damaged, next, err
+	}
+	var links []shard.Record[core.File]
+	err = t.leader.Read(func(reader *shard.Reader) { links, next = namespace.ReadLinks(reader, first, pageSize) })
+	if err != nil {
+		return nil, "", err
+	}
+	dangling, err := t.findDanglingLinks(ctx, links)
+	for _, ref := range dangling {
+		damaged = append(damaged, shard.Key(ref.Path))
+	}
+	return damaged, next, err
+}

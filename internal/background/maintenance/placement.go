@@ -1,0 +1,127 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// Each node checks that its own blobs lie apart from the other replicas of their content: a new blob
+// before it is confirmed, and all of them after every start, since only a start changes a host or a
+// zone. The cost therefore follows the node's data, and no index leader needs to witness the change.
+
+// placementAudit is the state of those checks.
+type placementAudit struct {
+	// auditedDomain is the node's recorded host and zone at its last audit, or else before its start.
+	auditedDomain atomic.Pointer[failureDomain]
+	// hasFindings holds from an audit's first misplaced entry until the last has been repaired.
+	hasFindings atomic.Bool
+	// hadOneZone means that, since the last audit began, replicas were accepted in a single zone.
+	hadOneZone atomic.Bool
+}
+
+type failureDomain struct{ host, zone string }
+
+// getFailureDomain returns the zero value until the node has joined.
+func (s *Service) getFailureDomain() failureDomain {
+	member, _ := s.config.Members.GetMember(s.self)
+	return failureDomain{host: member.Host, zone: member.Zone}
+}
+
+// HasMisplacedContent reports whether local blobs may share a host or a zone with their other replicas.
+func (s *Service) HasMisplacedContent() bool {
+	audited := *s.placement.auditedDomain.Load()
+	hasMoved := audited != failureDomain{} && audited != s.getFailureDomain()
+	return hasMoved || s.placement.hasFindings.Load()
+}
+
+// watchPlacement audits the placement at its start, when the node's recorded host or zone changes,
+// and when a second zone becomes usable.
+func (s *Service) watchPlacement(ctx context.Context) {
+	for audited := (failureDomain{}); ctx.Err() == nil; {
+		_, membersChanged := s.config.Members.ListMembers()
+		current := s.getFailureDomain()
+		hasNewZone := s.readTopology().HasSeveralZones() && s.placement.hadOneZone.Swap(false)
+		if current != audited || hasNewZone {
+			s.retryAuditStep(ctx, s.auditPlacement)
+			audited = current
+			s.placement.auditedDomain.Store(&current)
+		}
+		select {
+		case <-membersChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Service) readTopology() repair.Topology {
+	topology := repair.NewTopology(s.config.Members)
+	if !topology.HasSeveralZones() {
+		s.placement.hadOneZone.Store(true)
+	}
+	return topology
+}
+
+// auditPlacement returns nil once no local blob belongs to a misplaced entry. It requests all repairs
+// before it waits for any, so that the index leaders work in parallel.
+func (s *Service) auditPlacement(ctx context.Context) error {
+	err := s.inspectAllBlobs(ctx, false)
+	if err == nil && s.placement.hasFindings.Load() {
+		s.config.Logger.Warn("replicas share a host or a zone, and are being moved apart")
+		err = s.inspectAllBlobs(ctx, true)
+	}
+	if err == nil {
+		s.placement.hasFindings.Store(false)
+	}
+	return err
+}
+
+// inspectAllBlobs repeats each batch until the index has answered and, with waitsForRepairs, until
+// none of its entries is misplaced.
+func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) error {
+	return VisitBlobs(s.config.Blobs.Scan, func(infos []blob.Info) error {
+		for delay := auditPause; core.Sleep(ctx, delay); delay = retryInterval {
+			outcomes, hasMisplaced := s.inspectBlobs(ctx, infos)
+			if hasMisplaced {
+				s.placement.hasFindings.Store(true)
+			}
+			needsRepeat := slices.Contains(outcomes, fence.Unknown) || waitsForRepairs && hasMisplaced
+			if !needsRepeat {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// inspectBlobs reports whether an entry lists each of infos now, and requests the repair of those
+// entries that are misplaced. If that request fails, all outcomes are fence.Unknown.
+func (s *Service) inspectBlobs(ctx context.Context, infos []blob.Info) (outcomes []fence.Outcome, hasMisplaced bool) {
+	outcomes = make([]fence.Outcome, len(infos))
+	entries := s.index.LookupAll(ctx, listFingerprints(infos))
+	topology := s.readTopology()
+	var misplaced []core.Fingerprint
+	for position, entry := range entries {
+		key := infos[position].Key
+		switch {
+		case entry == nil:
+			outcomes[position] = fence.Unknown
+		case !slices.Contains(entry.Replicas, core.Location{Node: s.self, Blob: key.ID}):
+			outcomes[position] = fence.Absent
+		default:
+			outcomes[position] = fence.Present
+			if topology.IsMisplaced(entry.Replicas) {
+				misplaced = append(misplaced, key.Fingerprint)
+			}
+		}
+	}
+	if s.index.RequestRepairs(ctx, misplaced) != nil {
+		clear(outcomes)
+	}
+	return outcomes, len(misplaced) > 0
+}

@@ -1,0 +1,71 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// LookupAll returns the current entry of each fingerprint, with one request for each shard. The
+// entry is empty if there is none, and nil if its shard did not answer.
+func (c *Client) LookupAll(ctx context.Context, fingerprints []core.Fingerprint) []*Entry {
+	calls := make([]shard.Call[codec.Empty, Entry], len(fingerprints))
+	for index, fingerprint := range fingerprints {
+		calls[index].Key = EncodeKey(fingerprint)
+	}
+	lookupQuery.CallBatch(ctx, c.router, calls)
+	entries := make([]*Entry, len(calls))
+	for index := range calls {
+		if err := calls[index].Err; err == nil || errors.Is(err, core.ErrContentMissing) {
+			entries[index] = &calls[index].Response
+		}
+	}
+	return entries
+}
+
+// MeasureUnreferencedBytes returns the total size of the entries without refs in the leader's shard.
+func MeasureUnreferencedBytes(leader *shard.Leader) (byteCount int64, err error) {
+	err = leader.Read(func(reader *shard.Reader) {
+		for row := range reader.Scan(shard.Row{Table: unreferencedTable}) {
+			entry, _ := getEntry(reader, row.Key)
+			byteCount += entry.Size
+		}
+	})
+	return byteCount, err
+}
+
+// FindWrongRefCounts compares up to limit entries from the key first onward with their refs. It
+// returns the keys that differ, in order, and the key at which to continue, or "" at the shard's end.
+// A ref that is added during the read while another is released can cause a false result.
+func FindWrongRefCounts(reader *shard.Reader, first shard.Key, limit int) (wrong []shard.Key, next shard.Key) {
+	recordedCounts, actualCounts := map[shard.Key]int64{}, map[shard.Key]int64{}
+	for row, value := range reader.Scan(shard.Row{Table: entryTable, Key: first}) {
+		if len(recordedCounts) == limit {
+			next = row.Key
+			break
+		}
+		var entry Entry
+		reader.Decode(value, &entry)
+		recordedCounts[row.Key], actualCounts[row.Key] = entry.RefCount, 0
+	}
+	for row := range reader.Scan(shard.Row{Table: refTable, Key: first}) {
+		if next != "" && row.Key >= next {
+			break
+		}
+		actualCounts[row.Key]++
+	}
+	for key, actualCount := range actualCounts {
+		if actualCount == recordedCounts[key] {
+			continue
+		}
+		if current, _ := getEntry(reader, key); current.RefCount == recordedCounts[key] {
+			wrong = append(wrong, key)
+		}
+	}
+	slices.Sort(wrong)
+	return wrong, next
+}
