@@ -12,6 +12,8 @@ func (n *Node) listLeaderTasks() []shard.Task {
 	return []shard.Task{
 		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
 		retention.NewTask(n.Mirror, n.Volume),
+		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance.WaitForAudit),
+		n.completeRemovals,
 	}
 }
 
@@ -19,14 +21,19 @@ func (n *Node) listLeaderTasks() []shard.Task {
 func (n *Node) measureUsage() control.Usage {
 	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
 	return control.Usage{
-		ContentBytes:       usage.ContentBytes,
-		BlobCount:          usage.BlobCount,
-		PendingCount:       usage.PendingCount,
-		CorruptCount:       usage.CorruptCount,
-		CapacityBytes:      usage.CapacityBytes,
-		FreeBytes:          usage.FreeBytes,
-		RepairQueuedCount:  repairs.QueuedCount.Load(),
-		RepairCopiedBytes:  repairs.CopiedBytes.Load(),
-		HasDegradedContent: repairs.DegradedShardCount.Load() > 0,
+		ContentBytes:        usage.ContentBytes,
+		BlobCount:           usage.BlobCount,
+		PendingCount:        usage.PendingCount,
+		CorruptCount:        usage.CorruptCount,
+		CapacityBytes:       usage.CapacityBytes,
+		FreeBytes:           usage.FreeBytes,
+		RepairQueuedCount:   repairs.QueuedCount.Load(),
+		RepairCopiedBytes:   repairs.CopiedBytes.Load(),
+		HasDegradedContent:  repairs.DegradedShardCount.Load() > 0,
+		HasMisplacedContent: n.Maintenance.HasMisplacedContent(),
+		HasLostContent:      repairs.HasLostContent(),
+		HasFailingRepairs:   repairs.HasFailingRepairs(),
+		HasFailingCleanup:   n.Maintenance.HasFailingCleanup(),
+		ReclaimableBytes:    n.Maintenance.GetReclaimableBytes(),
 	}
 }

@@ -2,11 +2,29 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// A removal has three steps, so that no entry lists a removed node however late a command arrives:
+//
+//  1. The member becomes core.Retiring. That cannot be undone, because step 2 cannot.
+//  2. Every index shard starts to refuse the member's blobs, and is fenced against older commands.
+//  3. The member becomes core.Removed once nothing lists it. Until then it serves the blobs that were
+//     listed before step 2, and repair moves them.
+//
+// The control leader performs steps 2 and 3, so an interrupted removal completes unaided.
+
+const (
+	// removalTimeout bounds the wait of RemoveMember for steps 2 and 3.
+	removalTimeout       = 5 * time.Minute
+	removalRetryInterval = time.Second
 )
 
 // DrainMember makes the cluster move all blobs and shard replicas off member id.
@@ -15,18 +33,60 @@ func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
 }
 
 // RemoveMember removes a draining or dead member for good. It fails with core.ErrPrecondition while
-// a shard or an index entry still lists a replica on it.
+// a shard or an index entry still lists a replica on it. It can be repeated.
 func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if err := n.Mirror.Refresh(ctx); err != nil {
 		return err
 	}
-	if member, ok := n.Mirror.GetMember(id); ok && !member.NeedsReplacement() {
+	member, isKnown := n.Mirror.GetMember(id)
+	if isKnown && !member.NeedsReplacement() {
 		return fmt.Errorf("%w: node %s is active; run `dedupvol node drain %[2]s` first", core.ErrPrecondition, id)
+	}
+	if member.Role == core.Removed {
+		return n.expelFormerMember(ctx, id)
 	}
 	if err := n.checkUnreferenced(ctx, id); err != nil {
 		return err
 	}
-	return n.Control.SetRole(ctx, id, core.Removed)
+	if member.Role != core.Retiring {
+		if err := n.Control.SetRole(ctx, id, core.Retiring); err != nil {
+			return err
+		}
+	}
+	return n.waitForRemoval(ctx, id)
+}
+
+// expelFormerMember keeps a member that lost its address to another node from ever returning.
+func (n *Node) expelFormerMember(ctx context.Context, id core.NodeID) error {
+	if err := n.checkUnreferenced(ctx, id); err != nil {
+		return err
+	}
+	if err := n.Control.SetRole(ctx, id, core.Removed); err != nil {
+		return err
+	}
+	if err := index.NewClient(n.Router).RetireNodes(ctx, []core.NodeID{id}); err != nil {
+		return err
+	}
+	return n.checkUnreferenced(ctx, id)
+}
+
+func (n *Node) waitForRemoval(ctx context.Context, id core.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	for {
+		_, changed := n.Mirror.ListMembers()
+		if member, _ := n.Mirror.GetMember(id); member.Role == core.Removed {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-n.group.Context().Done():
+			return core.ErrStopped
+		case <-ctx.Done():
+			return fmt.Errorf("%w: the removal of node %s continues in the background; see `dedupvol status`",
+				core.ErrUnavailable, id)
+		}
+	}
 }
 
 // checkUnreferenced fails with core.ErrPrecondition if a shard or an index entry lists a replica on id.
@@ -34,7 +94,8 @@ func (n *Node) checkUnreferenced(ctx context.Context, id core.NodeID) error {
 	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
 		for _, descriptor := range n.Router.Map().List(kind) {
 			if _, ok := descriptor.FindReplica(id); ok {
-				return fmt.Errorf("%w: node %s still holds a replica of %s shard %s; retry when it has moved", core.ErrPrecondition, id, kind, descriptor.ID)
+				return fmt.Errorf("%w: node %s still holds a replica of %s shard %s; retry when it has moved",
+					core.ErrPrecondition, id, kind, descriptor.ID)
 			}
 		}
 	}
@@ -43,8 +104,72 @@ func (n *Node) checkUnreferenced(ctx context.Context, id core.NodeID) error {
 			return err
 		}
 		if len(blobs) > 0 {
-			return fmt.Errorf("%w: node %s still holds a needed copy of content %x; retry when it has moved", core.ErrPrecondition, id, blobs[0].Key)
+			return fmt.Errorf("%w: node %s still holds a needed copy of content %x; retry when it has moved",
+				core.ErrPrecondition, id, blobs[0].Key)
 		}
 	}
 	return nil
 }
+
+// completeRemovals is the control leader's task for steps 2 and 3.
+func (n *Node) completeRemovals(ctx context.Context, leader *shard.Leader) {
+	if leader.GetStatus().Descriptor.Kind != shard.Control {
+		return
+	}
+	for isRetired := map[core.NodeID]bool{}; ctx.Err() == nil; {
+		members, changed := n.Mirror.ListMembers()
+		err := n.retireMembers(ctx, members, isRetired)
+		if err == nil {
+			err = n.removeRetiredMembers(ctx, members)
+		}
+		if err != nil {
+			leader.LogFailure(ctx, "remove members", err)
+			core.Sleep(ctx, removalRetryInterval)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// retireMembers performs step 2 for those of members that isRetired lacks, and adds them to it. It
+// includes the members that were expelled without step 1, as by a forced recovery.
+func (n *Node) retireMembers(ctx context.Context, members []core.Member, isRetired map[core.NodeID]bool) error {
+	var nodes []core.NodeID
+	for _, member := range members {
+		if !isRetired[member.ID] && (isRetiring(member) || n.Mirror.CheckAdmission(member.ID) != nil) {
+			nodes = append(nodes, member.ID)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	client := index.NewClient(n.Router)
+	err := client.RetireNodes(ctx, nodes)
+	if err == nil && slices.ContainsFunc(members, isRetiring) {
+		err = client.FenceShards(ctx, n.Endpoint.Epochs().Now())
+	}
+	for _, node := range nodes {
+		isRetired[node] = err == nil
+	}
+	return err
+}
+
+// removeRetiredMembers performs step 3.
+func (n *Node) removeRetiredMembers(ctx context.Context, members []core.Member) (joined error) {
+	for _, member := range members {
+		if !isRetiring(member) {
+			continue
+		}
+		err := n.checkUnreferenced(ctx, member.ID)
+		if err == nil {
+			err = n.Control.SetRole(ctx, member.ID, core.Removed)
+		}
+		joined = errors.Join(joined, err)
+	}
+	return joined
+}
+
+func isRetiring(member core.Member) bool { return member.Role == core.Retiring }

@@ -1,0 +1,134 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+// commitNow commits sealed under the current epoch, as after a seal that has only just finished.
+func commitNow(ctx context.Context, through *node.Node, sealed core.Content) error {
+	ref := index.Ref{Fingerprint: sealed.Fingerprint, ID: core.NewID[core.RefID](), Path: "late"}
+	ref.Epoch = through.Endpoint.Epochs().Now()
+	_, err := index.NewClient(through.Router).Commit(ctx, ref, sealed)
+	return err
+}
+
+func requireUnlisted(t *testing.T, through *node.Node, removed core.NodeID, data []byte) {
+	t.Helper()
+	entry, err := index.NewClient(through.Router).Lookup(t.Context(), sha256.Sum256(data))
+	require.NoError(t, err)
+	require.Len(t, entry.Replicas, 2)
+	require.NotContains(t, []core.NodeID{entry.Replicas[0].Node, entry.Replicas[1].Node}, removed)
+}
+
+func TestBlobSealedAfterTheRemovalOfItsNodeIsNeverListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+			config.DeadTimeout, config.Balance.SplitRows = 10*time.Second, 8
+		})
+		staying, paused := cluster.Nodes[0], cluster.Nodes[3].ID()
+		cluster.Network.Pause(cluster.Addresses[3])
+		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), paused) })
+		shardCount := len(staying.Router.Map().List(shard.Index))
+		saveFiles(t, staying, "a")
+		saveFiles(t, staying, "b")
+		time.Sleep(30 * time.Second)
+		require.Greater(t, len(staying.Router.Map().List(shard.Index)), shardCount, "a shard has split")
+
+		client, late := index.NewClient(staying.Router), core.Location{Node: paused, Blob: core.NewID[core.BlobID]()}
+		for firstByte := range 256 {
+			sealed := core.Content{Fingerprint: core.Fingerprint{byte(firstByte)}, Replicas: []core.Location{late}}
+			require.ErrorContains(t, commitNow(t.Context(), staying, sealed), "since its removal began")
+		}
+		fingerprint := sha256.Sum256([]byte("a/0"))
+		entry, err := client.Lookup(t.Context(), fingerprint)
+		require.NoError(t, err)
+		extended := append(slices.Clone(entry.Replicas), late)
+		err = client.SetReplicas(t.Context(), entry.ToContent(fingerprint), extended, staying.Endpoint.Epochs().Now())
+		require.ErrorIs(t, err, core.ErrFenced)
+	})
+}
+
+func TestUploadThatOutlastsARemovalGetsTwoReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 2)
+		staying, leaving := cluster.Nodes[0], cluster.Nodes[1].ID()
+		data := bytes.Repeat([]byte("x"), 16<<20)
+		body, client := io.Pipe()
+		defer client.Close()
+		var upload errgroup.Group
+		upload.Go(func() error {
+			defer body.Close()
+			request := volume.PutRequest{Target: volume.Target{Path: "long"}, Body: body, Size: int64(len(data))}
+			_, err := staying.Volume.Put(t.Context(), request)
+			return err
+		})
+		_, err := client.Write(data[1:])
+		require.NoError(t, err)
+		require.EqualValues(t, 1, cluster.Nodes[1].Blobs.GetUsage().UploadCount)
+
+		cluster.AddNode()
+		cluster.WaitUntilReady()
+		require.NoError(t, staying.DrainMember(t.Context(), leaving))
+		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), leaving) })
+		_, err = client.Write(data[:1])
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+		require.NoError(t, upload.Wait())
+		requireUnlisted(t, staying, leaving, data)
+	})
+}
+
+func TestInterruptedRemovalMovesALateBlobFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4, func(config *node.Config) { config.Maintenance.ReclaimDelay = time.Hour })
+		staying, leaving := cluster.Nodes[0], cluster.Nodes[1]
+		require.NoError(t, staying.DrainMember(t.Context(), leaving.ID()))
+		time.Sleep(15 * time.Second)
+		data := []byte("late")
+		sealed := core.Content{Fingerprint: sha256.Sum256(data), Size: int64(len(data))}
+		for _, holder := range cluster.Nodes[:2] {
+			key := blob.Key{Fingerprint: sealed.Fingerprint, ID: core.NewID[core.BlobID]()}
+			_, err := holder.Blobs.Put(key, data)
+			require.NoError(t, err)
+			sealed.Replicas = append(sealed.Replicas, core.Location{Node: holder.ID(), Blob: key.ID})
+		}
+		require.NoError(t, commitNow(t.Context(), staying, sealed))
+
+		require.NoError(t, staying.Control.SetRole(t.Context(), leaving.ID(), core.Retiring))
+		require.ErrorIs(t, staying.Control.SetRole(t.Context(), leaving.ID(), core.Active), core.ErrPrecondition)
+		isRemoved := func() bool { return staying.Mirror.CheckAdmission(leaving.ID()) != nil }
+		require.Eventually(t, isRemoved, time.Minute, time.Millisecond)
+		requireUnlisted(t, staying, leaving.ID(), data)
+	})
+}
+
+func TestDrainMovesContentWithoutRefs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4, func(config *node.Config) { config.Maintenance.ReclaimDelay = time.Hour })
+		staying, leaving := cluster.Nodes[0], cluster.Nodes[1]
+		saveFiles(t, leaving, "a")
+		require.NoError(t, staying.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "a/0"}))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, staying.DrainMember(t.Context(), leaving.ID()))
+		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), leaving.ID()) })
+		requireUnlisted(t, staying, leaving.ID(), []byte("a/0"))
+	})
+}

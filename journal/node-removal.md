@@ -1,0 +1,31 @@
+# Removing a node that can still seal
+
+## Problem
+
+Found by reading the code. An upload seals on a draining node, `node remove` finds nothing listed, and
+`Commit` then lists the removed node. The client gets 201, the operator erases the disk, and one copy is left
+until repair notices. A repair's `SetReplicas` has the same race.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The node refuses seals once it drains; fence the index at its last seal; scan | The first guess, and wrong. A dead or paused node reports no last seal. When it wakes, it adopts the current epoch from the first message, before it learns its role, and seals above the fence. |
+| The coordinator checks the role before `Commit` | Its view can be as stale as the node's, and it may be that node. |
+| A node seals only under a lease of epochs from control | Exact, but saves would stop while control has no quorum. |
+| Each removal advances the high bits of the epoch, and a node uses only those that its mirror knows | Exact, but every reclaim delay and recorded result would expire at once. |
+| Each index shard stores the retired nodes, and refuses to list their blobs | Kept. The check is in the log, so no view and no delay matters. |
+
+Only the last was built. The list is a row and not a field of the shard's state, because the state is
+rewritten with every batch and the list only grows, by 9 bytes for each removed node. A `Commit` of new
+content reads that row; a duplicate does not.
+
+The refusal is permanent, so a removal that has begun must not be canceled. That is why the role `retiring`
+exists, and why the control leader finishes the removal and not the caller.
+
+The removal also fences the index at the current epoch, which restarts the saves in progress once. The
+refusal alone suffices while only `Commit` and `SetReplicas` list blobs. The fence is what will wait for
+outbox rows that list blobs.
+
+A drain used to skip entries without refs and wait for their reclamation. They can be linked at any
+moment, so they now move, after all others.
