@@ -25,6 +25,14 @@ groups:
         annotations:
           summary: "Repairs keep failing on {{ $labels.instance }}, so some content may have one replica."
           action: Search its log for "repair failed". Usual causes are full disks and too few hosts.
+      - alert: DedupvolRedundancyReduced
+        expr: >-
+          max by (job, code) (dedupvol_cluster_problems{code=~".*_degraded|.*_misplaced|node_unreachable"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The status has listed {{ $labels.code }} for 10 minutes, so one more failure may lose data."
+          action: Stop no node. Run `dedupvol status`, and add a host if the repair queue does not shrink.
       - alert: DedupvolSavesRefused
         expr: >-
           sum by (job) (rate(dedupvol_http_requests_total{status="507"}[5m])) > 0
@@ -87,6 +95,13 @@ groups:
         annotations:
           summary: Referenced content has no intact replica.
           action: Run `dedupvol fsck`. Saving the same bytes at any path restores all of its paths.
+      - alert: DedupvolMetadataDamaged
+        expr: max by (job) (dedupvol_cluster_problems{code="metadata_damaged"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: An audit found a path without a ref, or a wrong ref count.
+          action: Run `dedupvol fsck`, then save again or delete the paths that it lists.
       - alert: DedupvolReclamationSuspended
         expr: max by (job) (dedupvol_node_reclamation_suspended) > 0
         labels: {severity: warning}
@@ -103,6 +118,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot resolve its pending blobs, so orphaned bytes may remain."
           action: Search its log for "background action failed".
+      - alert: DedupvolDeletionsStalled
+        expr: max by (job) (dedupvol_cluster_problems{code="cleanup_failing"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Unneeded bytes cannot be removed.
+          action: Run `dedupvol status`, which names the host, and `dedupvol fsck`.
       - alert: DedupvolSurplusBytes
         # Two replicas are the norm. Raise the limit toward 3 if most bytes have 100 or more refs.
         expr: >-

@@ -7,6 +7,9 @@ tests:
       - {series: 'up{job="dedupvol"}', values: 1x30 0x30}
       - {series: 'dedupvol_cluster_nodes{liveness="dead"}', values: 0x30 2x30}
       - {series: 'dedupvol_cluster_problems{code="shards_waiting"}', values: _x31 1x30}
+      - {series: 'dedupvol_cluster_problems{code="content_misplaced"}', values: _x31 1x30}
+      - {series: 'dedupvol_cluster_problems{code="metadata_damaged"}', values: _x31 1x30}
+      - {series: 'dedupvol_cluster_problems{code="cleanup_failing"}', values: _x31 1x30}
       - {series: dedupvol_cluster_healthy, values: 1x61}
       - {series: dedupvol_cluster_distinct_bytes, values: 1e12x61}
       - {series: dedupvol_cluster_physical_bytes, values: 2.1e12x30 3e12x30}
@@ -29,4 +32,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 16}]

@@ -39,7 +39,7 @@ func (c uncheckedCollector) Collect(metrics chan<- prometheus.Metric) { c(metric
 func (w metricWriter) writeNode(local *node.Node) {
 	usage := local.Blobs.GetUsage()
 	w.writeGauge("node_physical_bytes", "Content bytes in the blob store.", usage.ContentBytes, nil)
-	w.writeGauge("node_garbage_bytes", "Deleted bytes that await compaction.", usage.GarbageBytes, nil)
+	w.writeGauge("node_garbage_bytes", "Bytes of deleted small blobs that are not erased yet.", usage.GarbageBytes, nil)
 	w.writeGauge("node_capacity_bytes", "Size of the data directory's file system.", usage.CapacityBytes, nil)
 	w.writeGauge("node_free_bytes", "Space that new blobs may use.", usage.FreeBytes, nil)
 	w.writeGauge("node_blobs", "Stored blobs.", usage.BlobCount, nil)
@@ -73,8 +73,9 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 	w.writeGauge("cluster_healthy", "1 if the status lists no problem.", toGauge(status.Healthy), nil)
 	w.writeGauge("cluster_files", "Paths.", status.FileCount, nil)
 	w.writeGauge("cluster_contents", "Distinct contents.", status.ContentCount, nil)
-	w.writeGauge("cluster_logical_bytes", "Sum of the sizes of all paths.", status.LogicalBytes, nil)
+	w.writeGauge("cluster_logical_bytes", "Sum of the sizes of all files and images.", status.LogicalBytes, nil)
 	w.writeGauge("cluster_distinct_bytes", "Sum of the sizes of all distinct contents.", status.DistinctBytes, nil)
+	w.writeGauge("cluster_reclaimable_bytes", "Distinct bytes that no path names.", status.ReclaimableBytes, nil)
 	w.writeGauge("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
 	w.writeGauge("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
 	nodes, shards, problems := map[string]int64{"alive": 0, "suspect": 0, "dead": 0}, map[string]int64{}, map[string]int64{}

@@ -95,7 +95,8 @@ func TestStatusIsUnhealthyUntilLostReplicasAreReplaced(t *testing.T) {
 		f.Disks[1] = vfs.NewCrashableMem()
 		require.NoError(t, f.StartNode(1))
 		time.Sleep(time.Minute)
-		require.Equal(t, []string{"content_degraded"}, slices.Collect(maps.Keys(f.fetchProblems())))
+		expected := []string{"content_degraded", "node_dead", "repair_failing"}
+		require.Equal(t, expected, slices.Sorted(maps.Keys(f.fetchProblems())))
 		f.saveFile("another path", "content")
 		time.Sleep(time.Minute)
 		require.Empty(t, f.fetchProblems())

@@ -29,9 +29,9 @@ type fixture struct {
 	log    strings.Builder
 }
 
-func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *fixture)) {
+func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *fixture), options ...nodetest.Option) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, nodeCount)
+		cluster := nodetest.Start(t, nodeCount, options...)
 		test(t, &fixture{Cluster: cluster, t: t, bearer: cluster.RootToken.FormatBearer()})
 	})
 }

@@ -24,10 +24,8 @@ const (
 // diagnoseProblems lists the problems, the most urgent first.
 func (b *statusBuilder) diagnoseProblems() {
 	b.diagnoseShards()
-	if b.hasDegradedContent {
-		b.addProblem("content_degraded", "some content has lost replicas that repair has not replaced",
-			"stop no other node until this clears; if the repair queue does not shrink, run `dedupvol fsck`")
-	}
+	b.diagnoseContent()
+	b.diagnosePlacement()
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)
@@ -36,11 +34,16 @@ func (b *statusBuilder) diagnoseProblems() {
 		}
 	}
 	if len(hosts) < 2 {
-		b.addProblem("too_few_hosts", "fewer than 2 active hosts answer and have free space, so saves are refused", "start a node on another host, or free space")
+		b.addProblem("too_few_hosts", "fewer than 2 active hosts answer and have free space, so saves are refused",
+			"start a node on another host, or free space; nodes on one machine are one host unless `--host` differs")
 	}
 	if b.ReclamationSuspended {
 		b.addProblem("reclamation_suspended", "reclamation is suspended after a forced recovery, so deletes free no space",
 			"check the result with `dedupvol fsck`, then run `dedupvol recover resume`")
+	}
+	if len(b.failingCleanupHosts) > 0 {
+		b.addProblem("cleanup_failing", "unneeded bytes cannot be removed by "+formatHosts(b.failingCleanupHosts),
+			"run `dedupvol fsck`; move away any orphaned_files, or else check the disk and the network there")
 	}
 	b.Healthy = len(b.Problems) == 0
 }
@@ -70,9 +73,51 @@ func (b *statusBuilder) diagnoseShards() {
 	}
 }
 
+func (b *statusBuilder) diagnoseContent() {
+	const restoreAction = "run `dedupvol fsck`, then save again or delete the paths that it lists"
+	if b.hasLostContent {
+		b.addProblem("content_lost", "some content has no intact replica", restoreAction)
+	}
+	if len(b.damage) > 0 {
+		b.addProblem("metadata_damaged", "an audit found inconsistent metadata: "+b.damage[0], restoreAction)
+	}
+	if b.hasDegradedContent {
+		b.addProblem("content_degraded", "some content has lost replicas that repair has not replaced",
+			"stop no other node until this clears; if the repair queue does not shrink, run `dedupvol fsck`")
+	}
+	if len(b.failingRepairHosts) > 0 {
+		b.addProblem("repair_failing", "repairs keep failing on "+formatHosts(b.failingRepairHosts),
+			"search the log there for `repair failed`; usual causes are full disks and hosts that are down")
+	}
+}
+
+func (b *statusBuilder) diagnosePlacement() {
+	const action = "they move apart automatically; if this stays, check `dedupvol node ls` or add a host"
+	if len(b.misplacedHosts) > 0 {
+		message := "content on " + formatHosts(b.misplacedHosts) + " may have all replicas on one host or in one zone"
+		b.addProblem("content_misplaced", message, action)
+	}
+	if b.misplacedCount > 0 {
+		message := "voters share a host or a zone in " + english.Plural(b.misplacedCount, "shard", "")
+		b.addProblem("voters_misplaced", message, action)
+	}
+}
+
+// formatHosts names one of hosts, and counts the others.
+func formatHosts(hosts []string) string {
+	distinct := slices.Compact(slices.Sorted(slices.Values(hosts)))
+	if len(distinct) == 1 {
+		return "host " + distinct[0]
+	}
+	return fmt.Sprintf("host %s and %s", distinct[0], english.Plural(len(distinct)-1, "other", ""))
+}
+
 func (b *statusBuilder) diagnoseNode(node *schema.Node) {
 	name := fmt.Sprintf("node %s on host %s", node.ID, node.Host)
 	switch {
+	case node.Liveness == core.Dead.String() && node.Address == "":
+		b.addProblem("node_dead", name+" has lost its address to another node, and other hosts take over its data",
+			"it is removed automatically once its data is copied; if its disk is intact, start it")
 	case node.Liveness == core.Dead.String():
 		b.addProblem("node_dead", name+" is dead, and other hosts take over its data",
 			fmt.Sprintf("restart it, or run `dedupvol node remove %s` once its data is copied", node.ID))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -52,9 +54,15 @@ type statusBuilder struct {
 	// replicas holds the current reports about each shard.
 	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
 
-	leaderless         []shard.Descriptor
-	degradedCount      int
+	leaderless     []shard.Descriptor
+	degradedCount  int
+	misplacedCount int
+	// damage describes the keys that audits have found inconsistent.
+	damage             []string
 	hasDegradedContent bool
+	hasLostContent     bool
+	// These name the hosts that report a condition.
+	misplacedHosts, failingRepairHosts, failingCleanupHosts []string
 	// awaited holds the silent nodes that a shard needs in order to recover.
 	awaited map[core.NodeID]bool
 }
@@ -78,12 +86,15 @@ func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 			b.addShard(descriptor)
 		}
 	}
+	b.ReclaimableBytes = min(b.ReclaimableBytes, b.DistinctBytes) // it is measured less often
 	for _, node := range b.nodes {
 		b.Nodes = append(b.Nodes, *node)
 	}
 	slices.SortFunc(b.Nodes, func(a, b schema.Node) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address))
 	})
+	b.misplacedCount = len(balance.ListMisplacedShards(b.mirror, shards))
+	b.addDamage()
 	b.diagnoseProblems()
 	return b
 }
@@ -122,7 +133,8 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	if !isAlive(node) {
 		return
 	}
-	b.hasDegradedContent = b.hasDegradedContent || usage.HasDegradedContent
+	b.addConditions(node.Host, &usage)
+	b.ReclaimableBytes += usage.ReclaimableBytes
 	b.RepairQueuedCount += usage.RepairQueuedCount
 	b.RepairCopiedBytes += usage.RepairCopiedBytes
 	b.ReclamationSuspended = b.ReclamationSuspended || report.IsReclaimSuspended
@@ -134,6 +146,29 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 			b.replicas[replica.Shard] = map[core.NodeID]control.ReplicaReport{}
 		}
 		b.replicas[replica.Shard][report.Node] = replica
+	}
+}
+
+func (b *statusBuilder) addConditions(host string, usage *control.Usage) {
+	b.hasDegradedContent = b.hasDegradedContent || usage.HasDegradedContent
+	b.hasLostContent = b.hasLostContent || usage.HasLostContent
+	if usage.HasMisplacedContent {
+		b.misplacedHosts = append(b.misplacedHosts, host)
+	}
+	if usage.HasFailingRepairs {
+		b.failingRepairHosts = append(b.failingRepairHosts, host)
+	}
+	if usage.HasFailingCleanup {
+		b.failingCleanupHosts = append(b.failingCleanupHosts, host)
+	}
+}
+
+func (b *statusBuilder) addDamage() {
+	for _, path := range b.mirror.ListDamage(shard.Namespace) {
+		b.damage = append(b.damage, fmt.Sprintf("path %q has no ref", path))
+	}
+	for _, fingerprint := range b.mirror.ListDamage(shard.Index) {
+		b.damage = append(b.damage, fmt.Sprintf("SHA-256 %x has a wrong ref count", fingerprint))
 	}
 }
 

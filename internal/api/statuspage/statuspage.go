@@ -67,6 +67,9 @@ func serveDownload(w http.ResponseWriter, r *http.Request, volume api.Volume, to
 	if err != nil {
 		return err
 	}
+	if err := api.Admit(r.Context(), token); err != nil {
+		return err
+	}
 	filePath, err := core.ParsePath(r.URL.Query().Get("path"))
 	if err != nil {
 		return err

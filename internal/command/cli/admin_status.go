@@ -29,9 +29,13 @@ func printStatus(w io.Writer, status *schema.Status) {
 	health := map[bool]string{true: "healthy", false: "NOT healthy"}[status.Healthy]
 	fmt.Fprintf(w, "Cluster\t%s, %s, %s, %d shards\n", status.ClusterID, health, english.Plural(len(status.Nodes), "node", ""), len(status.Shards))
 	fmt.Fprintf(w, "Files\t%s (%s distinct)\n", humanize.Comma(status.FileCount), humanize.Comma(status.ContentCount))
-	fmt.Fprintf(w, "Logical\t%s\nDistinct\t%s", formatSize(status.LogicalBytes), formatSize(status.DistinctBytes))
-	if status.LogicalBytes > status.DistinctBytes && status.DistinctBytes > 0 {
-		fmt.Fprintf(w, " (deduplicated %.2fx)", float64(status.LogicalBytes)/float64(status.DistinctBytes))
+	referencedBytes := status.DistinctBytes - status.ReclaimableBytes
+	fmt.Fprintf(w, "Logical\t%s\nDistinct\t%s", formatSize(status.LogicalBytes), formatSize(referencedBytes))
+	if status.LogicalBytes > referencedBytes && referencedBytes > 0 {
+		fmt.Fprintf(w, " (deduplicated %.2fx)", float64(status.LogicalBytes)/float64(referencedBytes))
+	}
+	if status.ReclaimableBytes > 0 {
+		fmt.Fprintf(w, "\nDeleted\t%s, not yet reclaimed", formatSize(status.ReclaimableBytes))
 	}
 	fmt.Fprintf(w, "\nPhysical\t%s, replicas included\nFree\t%s\n", formatSize(status.PhysicalBytes), formatSize(status.FreeBytes))
 	if status.RepairQueuedCount > 0 {
@@ -68,7 +72,7 @@ func newFsckCommand() *cli.Command {
 			case report.Problems["lost_entries"].Count > 0 || report.Problems["dangling_links"].Count > 0:
 				return errors.New("some files may be unreadable; start any node that is down, then save again or delete the paths that remain in lost_entries and dangling_links")
 			}
-			return errors.New("the cluster has not converged; pending, queued and unreclaimed items clear by themselves")
+			return errors.New("the cluster has not converged; pending, queued, misplaced and unreclaimed items clear by themselves")
 		},
 	}
 }

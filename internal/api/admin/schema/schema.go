@@ -7,21 +7,23 @@ import "time"
 // Status is the response to GET /v1/status.
 type Status struct {
 	// Healthy means that Problems is empty.
-	Healthy              bool      `json:"healthy"`
-	ClusterID            string    `json:"cluster_id"`
-	FileCount            int64     `json:"file_count"`
-	ContentCount         int64     `json:"content_count"`
-	LogicalBytes         int64     `json:"logical_bytes"`
-	DistinctBytes        int64     `json:"distinct_bytes"`
-	PhysicalBytes        int64     `json:"physical_bytes"`
-	CapacityBytes        int64     `json:"capacity_bytes"`
-	FreeBytes            int64     `json:"free_bytes"`
-	RepairQueuedCount    int64     `json:"repair_queued_count"`
-	RepairCopiedBytes    int64     `json:"repair_copied_bytes"`
-	ReclamationSuspended bool      `json:"reclamation_suspended"`
-	Problems             []Problem `json:"problems"`
-	Nodes                []Node    `json:"nodes"`
-	Shards               []Shard   `json:"shards"`
+	Healthy              bool   `json:"healthy"`
+	ClusterID            string `json:"cluster_id"`
+	FileCount            int64  `json:"file_count"`
+	ContentCount         int64  `json:"content_count"`
+	LogicalBytes         int64  `json:"logical_bytes"`
+	DistinctBytes        int64  `json:"distinct_bytes"`
+	PhysicalBytes        int64  `json:"physical_bytes"`
+	CapacityBytes        int64  `json:"capacity_bytes"`
+	FreeBytes            int64  `json:"free_bytes"`
+	RepairQueuedCount    int64  `json:"repair_queued_count"`
+	RepairCopiedBytes    int64  `json:"repair_copied_bytes"`
+	ReclamationSuspended bool   `json:"reclamation_suspended"`
+	// ReclaimableBytes is the part of DistinctBytes that no path names anymore.
+	ReclaimableBytes int64     `json:"reclaimable_bytes"`
+	Problems         []Problem `json:"problems"`
+	Nodes            []Node    `json:"nodes"`
+	Shards           []Shard   `json:"shards"`
 }
 
 // Problem says what is wrong and what the operator can do.
@@ -40,7 +42,7 @@ type Node struct {
 	URL     string `json:"url"`
 	// Liveness is "alive", "suspect" or "dead".
 	Liveness string `json:"liveness"`
-	// Role is "active" or "draining".
+	// Role is "active", "draining" or, during its removal, "retiring".
 	Role             string `json:"role"`
 	PhysicalBytes    int64  `json:"physical_bytes"`
 	CapacityBytes    int64  `json:"capacity_bytes"`

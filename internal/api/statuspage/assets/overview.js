@@ -40,9 +40,11 @@ function createHealthCard(status) {
 const createFigure = (title, value, note) => createCard(title, createElement("p", "figure", value), createNote(note));
 
 /** @param {Status} status */
-function createFigures({ logical_bytes, distinct_bytes, physical_bytes, capacity_bytes, free_bytes, file_count, content_count }) {
-  // Content that awaits reclamation counts as distinct, so the difference can be negative.
-  const savedBytes = Math.max(logical_bytes - distinct_bytes, 0);
+function createFigures({
+  logical_bytes, distinct_bytes, reclaimable_bytes, physical_bytes, capacity_bytes, free_bytes, file_count, content_count,
+}) {
+  // The index learns of a delete after the namespace, so the difference can briefly be negative.
+  const savedBytes = Math.max(logical_bytes - (distinct_bytes - reclaimable_bytes), 0);
   const formatRatio = (/** @type {number} */ byteCount) => (distinct_bytes ? `${(byteCount / distinct_bytes).toFixed(2)}×` : "–");
   return createElement("div", "columns narrow",
     createFigure("Space saved", formatBytes(savedBytes), `${formatPercent(savedBytes / logical_bytes)} of the logical bytes`),
