@@ -1,5 +1,7 @@
 # Memory for buffered request bodies
 
+[Request admission](request-admission.md) has replaced this budget, and kept its growing buffer and its timeout.
+
 ## Problem
 
 Batches, S3 XML documents and manifests are parsed whole, and each may have 4 MiB. Only batches had a

@@ -63,20 +63,3 @@ func ReadBody(ctx context.Context, body io.Reader, declaredSize int64, limit Bod
 		}
 	}
 }
-
-// BodyBudget is unused, and remains until the front ends stop naming it.
-type BodyBudget struct{}
-
-// Reservation remains until the front ends call the function ReadBody.
-type Reservation struct {
-	Budget  *BodyBudget
-	TokenID string
-}
-
-// ReadBody reserves nothing.
-func (*Reservation) ReadBody(body io.Reader, declaredSize int64, limit BodyLimit) ([]byte, error) {
-	return ReadBody(context.Background(), body, declaredSize, limit)
-}
-
-// Release does nothing.
-func (*Reservation) Release() {}

@@ -24,7 +24,7 @@ func newHTTPServer(
 	ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node, tlsConfig *tls.Config,
 ) *http.Server {
 	logger := config.Node.Logger
-	limits := gateway.Limits{MaxRequests: config.Node.Volume.MaxRequests, MaxConnections: config.MaxConnections}
+	limits := gateway.Limits{MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections}
 	handler := newHandler(ctx, tasks, local, limits, logger)
 	connections := newConnectionTable(ctx, config.MaxConnections)
 	return &http.Server{

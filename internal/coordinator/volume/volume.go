@@ -23,8 +23,6 @@ type Config struct {
 	Content *content.Service
 	Members core.Membership
 	Clock   core.WallClock
-	// MaxRequests bounds the requests in progress. Package server enforces it.
-	MaxRequests int
 }
 
 // Volume is one node's coordinator. It implements api.Volume, which specifies its methods.
