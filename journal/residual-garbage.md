@@ -1,5 +1,7 @@
 # Garbage below the compaction thresholds
 
+[Erasure in place](erasure-in-place.md) has replaced this design.
+
 ## Problem
 
 `TestDeadHostIsReplacedAndTrimmedOnReturn` failed once in CI: `fsck` was clean and counted the initial

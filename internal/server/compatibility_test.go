@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -61,7 +62,8 @@ func TestDataDirectoriesOfAllVersionsOpen(t *testing.T) {
 	require.NotEmpty(t, recorded)
 	for _, path := range append(recorded, current) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { verifyFixture(t, openFixture(t, path)) })
+			directory := extractFixture(t, path)
+			synctest.Test(t, func(t *testing.T) { verifyFixture(t, directory, loadDisks(t, directory)) })
 		})
 	}
 }
@@ -86,7 +88,8 @@ func populateCluster(c caller) {
 	c.requireSuccess("DELETE /v1/files/files/deleted", "")
 }
 
-func verifyFixture(t *testing.T, cluster *nodetest.Cluster) {
+func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS) {
+	cluster := startFixture(t, disks)
 	c := newCaller(t, cluster.Nodes[1], rootToken, slog.DiscardHandler)
 	target := "/bucket/multipart?uploadId=" + decodeUpload(t, c.requireSuccess("GET /bucket?uploads", "")).ListedID
 	etag := decodeUpload(t, c.requireSuccess("GET "+target, "")).PartETag
@@ -99,6 +102,7 @@ func verifyFixture(t *testing.T, cluster *nodetest.Cluster) {
 		}
 		return nil
 	})
+	verifyOutcomes(c, directory)
 	for target, expected := range map[string]string{
 		"/v1/files/files/small": "small", "/v1/files/files/empty": "", "/v1/files/files/large-4": largeContent, "/v1/files/files/pending": "pending",
 		"/bucket/object": "object", "/bucket/multipart": "part",
@@ -131,39 +135,58 @@ func decodeUpload(t *testing.T, body string) (upload multipartUpload) {
 }
 
 func writeFixture(t *testing.T, path string) {
-	cluster := nodetest.Start(t, fixtureNodeCount)
+	cluster := nodetest.Start(t, fixtureNodeCount, delaySyncs)
 	for _, token := range []auth.Token{rootToken, scopedToken, revokedToken} {
 		require.NoError(t, cluster.Nodes[0].Control.CreateToken(t.Context(), token))
 	}
 	require.NoError(t, cluster.Nodes[0].Control.RevokeToken(t.Context(), revokedToken.ID))
-	populateCluster(newCaller(t, cluster.Nodes[0], rootToken, slog.DiscardHandler))
+	client := newCaller(t, cluster.Nodes[0], rootToken, slog.DiscardHandler)
+	populateCluster(client)
+	disks, outcomes := crashUnderLoad(cluster, client)
 	directory := t.TempDir()
-	for index := range fixtureNodeCount {
-		cluster.StopNode(index)
-		_, err := vfs.Clone(cluster.Disks[index], vfs.Default, "/data", fmt.Sprint(directory, "/node-", index))
+	for index, disk := range disks {
+		_, err := vfs.Clone(disk, vfs.Default, "/data", fmt.Sprint(directory, "/node-", index))
 		require.NoError(t, err)
 	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, outcomesFile), outcomes, 0o644))
 	var buffer bytes.Buffer
 	archive := zip.NewWriter(&buffer)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close()))
 	require.NoError(t, os.WriteFile(path, buffer.Bytes(), 0o644))
 }
 
-func openFixture(t *testing.T, path string) *nodetest.Cluster {
+func extractFixture(t *testing.T, path string) string {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+func loadDisks(t *testing.T, directory string) (disks []*vfs.MemFS) {
+	for index := range fixtureNodeCount {
+		disk := vfs.NewCrashableMem()
+		_, err := vfs.Clone(vfs.Default, disk, fmt.Sprint(directory, "/node-", index), "/data")
+		require.NoError(t, err)
+		disks = append(disks, cloneDisk(disk))
+	}
+	return disks
+}
+
+// cloneDisk returns a copy of disk in which all its writes are durable.
+func cloneDisk(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+func startFixture(t *testing.T, disks []*vfs.MemFS) *nodetest.Cluster {
 	time.Sleep(10 * time.Minute) // every bubble starts at the same time, so nothing in a fixture expires
 	cluster := nodetest.StartEmpty(t, fixtureNodeCount)
 	for index := range fixtureNodeCount {
 		cluster.StopNode(index)
 	}
 	for index := range fixtureNodeCount {
-		cluster.Disks[index] = vfs.NewCrashableMem()
-		_, err := vfs.Clone(vfs.Default, cluster.Disks[index], fmt.Sprint(directory, "/node-", index), "/data")
-		require.NoError(t, err)
+		cluster.Disks[index] = disks[index]
 		require.NoError(t, cluster.StartNode(index))
 	}
 	cluster.WaitUntilReady()

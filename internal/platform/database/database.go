@@ -4,6 +4,7 @@
 //
 //	0x01-0x03  rows of the control, namespace and index shards (package shard)
 //	h l s t    Raft hard states, log entries, applied states and tombstones (package shard)
+//	i          the highest known incarnation of each node (package shard)
 //	b          the blob catalog (package blob)
 //	c          the cached copy of the control state (package control)
 //	n          the node's identity and epoch (package node)
@@ -14,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -55,6 +57,9 @@ func Open(config Config) (*pebble.DB, error) {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	db, err := pebble.Open(config.Directory, options)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("metadata store %s is locked by another process: %w", config.Directory, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open metadata store %s: %w", config.Directory, err)
 	}

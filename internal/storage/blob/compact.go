@@ -140,5 +140,6 @@ func (s *Store) removeEmptySegments(segments []uint64) (removedCount int, err er
 	for _, segment := range segments {
 		err = errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
 	}
-	return len(segments), err
+	// Without this sync, a crash could restore garbage that is no longer counted, until the next start.
+	return len(segments), errors.Join(err, s.syncDirectory(s.joinPath(segmentDirectory, "")))
 }

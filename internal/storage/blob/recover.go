@@ -156,7 +156,7 @@ func (s *Store) recoverSegments() ([]uint64, error) {
 		}
 	}
 	if !s.state.NeedsRescan {
-		return nil, nil
+		return nil, s.syncDirectory(s.joinPath(segmentDirectory, "")) // makes the removals durable
 	}
 	segments := slices.AppendSeq(files, maps.Keys(s.segments))
 	slices.Sort(segments)

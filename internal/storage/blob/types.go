@@ -10,7 +10,8 @@ import (
 
 //go:generate go tool msgp -file types.go -o codec_gen.go -io=false -tests=false -unexported
 
-//msgp:vartuple Key Info Usage AuditReport record segmentUsage catalogState
+//msgp:vartuple Key Usage record segmentUsage catalogState
+//msgp:ignore Info AuditReport
 
 // Key identifies a blob. The catalog is ordered by Key, so it can be merge-joined with the index.
 type Key struct {

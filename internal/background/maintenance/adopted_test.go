@@ -1,0 +1,90 @@
+package maintenance_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+const metadataDirectory = "/data/metadata"
+
+func removeMetadata(t *testing.T, disk, _ vfs.FS) {
+	require.NoError(t, disk.RemoveAll(metadataDirectory))
+}
+
+func restoreMetadata(t *testing.T, disk, oldDisk vfs.FS) {
+	removeMetadata(t, disk, oldDisk)
+	_, err := vfs.Clone(oldDisk, disk, metadataDirectory, metadataDirectory)
+	require.NoError(t, err)
+}
+
+// truncateNewestLog cuts the write-ahead log to the length that it has on oldDisk.
+func truncateNewestLog(t *testing.T, disk, oldDisk vfs.FS) {
+	names, err := disk.List(metadataDirectory)
+	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	path := disk.PathJoin(metadataDirectory, slices.Max(names))
+	oldFile, err := oldDisk.Open(path)
+	require.NoError(t, err)
+	defer oldFile.Close()
+	padded, err := io.ReadAll(oldFile)
+	require.NoError(t, err)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Write(bytes.TrimRight(padded, "\x00"))
+	require.NoError(t, err)
+}
+
+// Node 0 has the last copies of two files, and the blobs of two deleted ones, when it loses their rows.
+func TestBlobsWithoutCatalogRowsAreRestoredOrRemoved(t *testing.T) {
+	for name, damageMetadata := range map[string]func(t *testing.T, disk, oldDisk vfs.FS){
+		"removed": removeMetadata, "rolled back": restoreMetadata, "truncated": truncateNewestLog,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := nodetest.Start(t, 4, func(config *node.Config) {
+					config.Blob.BlockSize, config.EpochInterval, config.DeadTimeout = 4096, time.Second, time.Minute
+				})
+				oldDisk := cluster.Disks[0].CrashClone(vfs.CrashCloneCfg{})
+				for _, size := range []int64{1000, 1001, 10_000, 10_001} {
+					target, body := volume.Target{Path: core.Path(fmt.Sprint(size))}, bytes.Repeat([]byte{1}, int(size))
+					request := volume.PutRequest{Target: target, Body: bytes.NewReader(body), Size: size}
+					_, err := cluster.Nodes[0].Volume.Put(t.Context(), request)
+					require.NoError(t, err)
+				}
+				waitForBlobCount(t, cluster, 8)
+				require.EqualValues(t, 4, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
+
+				cluster.StopNode(0)
+				for _, other := range cluster.Nodes[1:] {
+					infos, err := other.Blobs.Scan(blob.Key{}, 4)
+					require.NoError(t, err)
+					for _, info := range infos {
+						require.NoError(t, other.Blobs.Delete([]blob.Key{info.Key}))
+					}
+				}
+				for _, path := range []core.Path{"1001", "10001"} {
+					require.NoError(t, cluster.Nodes[1].Volume.Delete(t.Context(), volume.DeleteRequest{Path: path}))
+				}
+				damageMetadata(t, cluster.Disks[0], oldDisk)
+				require.NoError(t, cluster.StartNode(0))
+				waitForBlobCount(t, cluster, 4)
+			})
+		})
+	}
+}
