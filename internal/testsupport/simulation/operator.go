@@ -96,14 +96,23 @@ func (s *simulation) followAdvice(command string, lost []core.NodeID) (err error
 	return err
 }
 
+// declareLost repeats a command whose error names a further lost node.
 func (s *simulation) declareLost(lost []core.NodeID) error {
-	return s.runCommand(func(ctx context.Context, n *node.Node) error {
+	err := s.runCommand(func(ctx context.Context, n *node.Node) error {
 		forcedCount, err := n.ForceRecovery(ctx, lost)
 		if forcedCount > 0 && !s.mayHaveLostData {
 			s.reportViolation("%d shards lost their quorum with the disks of one host: nodes %v", forcedCount, lost)
 		}
 		return err
 	})
+	if errors.Is(err, core.ErrPrecondition) {
+		for _, id := range s.selectLostNodes(strings.Fields(err.Error())) {
+			if !slices.Contains(lost, id) {
+				return s.declareLost(append(lost, id))
+			}
+		}
+	}
+	return err
 }
 
 // deleteLostFiles deletes the paths that fsck reports as lost.
