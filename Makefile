@@ -99,6 +99,7 @@ $(GOLANGCI_LINT):
 .PHONY: model
 model:
 	model/check
+	model/check-handshake
 
 .PHONY: demo
 demo: build

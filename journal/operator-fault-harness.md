@@ -1,0 +1,44 @@
+# Operator mistakes on real processes
+
+Two soaks of 1,000 faults passed on a release that lost acknowledged writes after an address swap or
+a cloned disk. In the harness, a node's address, host name and directory never changed, and no test ran
+an administrative command at a bad moment.
+
+## Decisions
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A random swap of addresses is harmless | The test first builds a stale majority from the voters of the busiest shard: a minority lags, and one more has an old disk | Independent random faults. They do not overlap in this harness, so they never build one. |
+| A test that knows the remedy proves nothing about the advice | The operator parses the command out of `dedupvol status --json`, and runs it only if it names just the lost disk | Calling the recovery API with the known node ID. |
+| A drain outlasts the fence of a sealed blob, after which the save starts again | Drain while the body is still streaming, then seal, suspend `Commit` and remove | Suspending `Commit` first, like the other faults at a step. |
+| Placement could be wrong in `fsck` too | The test finds the bytes on the disks, and takes hosts and zones from its own flags | Waiting for `fsck` alone. |
+| A breakpoint read the request header by position, and would miss silently after a change | Each call's declaration recognizes its own requests | A table of codes with a test that compares it. |
+| Upgrades | One history spans the old and the new binary | More fixtures: they have no cluster, no open upload and no requests in progress. |
+
+## Failures before the fixes
+
+Each ran once on 1afe1f5, on a 2-core VM that was busy with other jobs, with the wait timeout lowered
+from 5 minutes to 70 s.
+
+| Test | Result |
+|---|---|
+| A lagging member, or an empty host, at the address of the current voter | 404 for an acknowledged file, in both |
+| A clone of a running node | 404 for an acknowledged file |
+| A clone of a paused node | The original kept running. The read got 503, so this variant alone would not have shown the loss. |
+| A removal between seal and `Commit` | The removal and the save both succeeded, with one copy |
+| The `--host` of another member | Both replicas stayed on one host |
+| A removed `metadata/` | `orphaned_files` stayed |
+| A control leader that pauses for 4 s in every 9 | A killed host was not dead after 8 pauses, at `--dead-timeout 10s` |
+
+## Other findings
+
+- A second process on a data directory said only "resource temporarily unavailable".
+- If `init` has made another cluster at one of its endpoints, the Go client stops at that node's 401
+  and does not try the others. It reports the outcome correctly.
+
+## Replaced tests
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| An empty disk during a restart of all nodes | With fewer than 5 voters, the operator follows `status`, because an empty node at an address no longer proves a loss | No acknowledged write may be lost, and `fsck` must list no lost entry before `recover resume`. With 5 voters no command is allowed. |
+| The size of the blob files | It excludes holes, by which small blobs are now erased | The limits are unchanged, and every fault run must now end with 0 bytes of blob files. |
