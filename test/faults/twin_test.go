@@ -35,10 +35,11 @@ func (h *harness) cloneRunningNode() {
 // cloneIsolatedNode lets clients use both twins while the original cannot learn of the clone.
 func (h *harness) cloneIsolatedNode() {
 	original := h.chooseVictim()
-	disk := original.CopyDisk()
+	clone := h.AddHost()
+	clone.AttachDisk(original.CopyDisk())
 	h.load.WaitForWrites(20)
 	startPartition(h.Cluster, isolateNodes(original))
-	clone := startClone(h.Cluster, disk)
+	clone.Start()
 	h.saveReplicaOn(clone, 5000)
 	h.holdFault()
 	clearFaults(h.Cluster)
