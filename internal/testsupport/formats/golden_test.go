@@ -1,0 +1,121 @@
+package formats
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+// A release raises these to its own versions.
+const (
+	releasedDiskFormat   = 1
+	releasedPeerProtocol = 1
+)
+
+var shouldUpdate = flag.Bool("update", false, "rewrite the golden files of unreleased versions")
+
+func TestEncodingsMatchTheirVersions(t *testing.T) {
+	declared := loadSchema(t)
+	t.Run("disk", func(t *testing.T) {
+		var version int
+		content := readFile(t, nodetest.StartEmpty(t, 1).Disks[0], "/data/FORMAT")
+		_, err := fmt.Sscanf(string(content), "dedupvol data format %d", &version)
+		require.NoError(t, err)
+		lines := append(declared.listLines(stored), describeBlobStore(t)...)
+		compareGolden(t, "disk-format", version, releasedDiskFormat, lines)
+	})
+	t.Run("peer", func(t *testing.T) {
+		compareGolden(t, "peer-protocol", rpc.ProtocolVersion, releasedPeerProtocol, declared.listLines(sent))
+	})
+}
+
+func compareGolden(t *testing.T, name string, version, releasedVersion int, lines []string) {
+	path, actual := fmt.Sprintf("testdata/%s-%d.golden", name, version), strings.Join(lines, "\n")+"\n"
+	advice := "is released and frozen: undo the change, or raise the version and run make golden"
+	if version > releasedVersion {
+		advice = "is unreleased: if the change is intended, run make golden"
+		if *shouldUpdate {
+			require.NoError(t, os.WriteFile(path, []byte(actual), 0o644))
+		}
+	}
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err, "%s %d %s", name, version, advice)
+	require.Equal(t, string(expected), actual, "%s %d %s", name, version, advice)
+}
+
+func readFile(t *testing.T, disk vfs.FS, path string) []byte {
+	file, err := disk.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return data
+}
+
+// describeBlobStore returns the files and catalog rows of a store with one small and one large blob.
+func describeBlobStore(t *testing.T) []string {
+	const blockSize = 64
+	disk, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	db, err := database.Open(database.Config{FS: disk, Directory: "/metadata", Logger: logger})
+	require.NoError(t, err)
+	defer db.Close()
+	store, err := blob.Open(blob.Config{
+		FS: disk, Directory: "/blobs", DB: db, Epochs: core.NewEpochClock(time.Hour), Logger: logger, BlockSize: blockSize,
+	})
+	require.NoError(t, err)
+	defer store.Close()
+
+	small, large := []byte("small"), bytes.Repeat([]byte("L"), blockSize+1)
+	_, err = store.Put(blob.Key{Fingerprint: sha256.Sum256(small), ID: core.BlobID{1}}, small)
+	require.NoError(t, err)
+	writer, err := store.CreateWriter(core.UnknownSize)
+	require.NoError(t, err)
+	digest := sha256.New()
+	for block := range slices.Chunk(large, blockSize) {
+		digest.Write(block)
+		require.NoError(t, writer.AppendBlock(block, blob.GetCheckpoint(digest)))
+	}
+	_, err = writer.Seal(blob.Key{Fingerprint: sha256.Sum256(large), ID: core.BlobID{0xab}}, int64(len(large)))
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+
+	lines := describeTree(t, disk, "/blobs")
+	require.NoError(t, database.Scan(db, nil, nil, func(key, value []byte) error {
+		lines = append(lines, fmt.Sprintf("row %s [%x] = [%x]", key[:2], key[2:], value))
+		return nil
+	}))
+	return lines
+}
+
+func describeTree(t *testing.T, disk vfs.FS, path string) []string {
+	info, err := disk.Stat(path)
+	require.NoError(t, err)
+	if !info.IsDir() {
+		return []string{fmt.Sprintf("file %s = %x", path, bytes.TrimRight(readFile(t, disk, path), "\x00"))}
+	}
+	names, err := disk.List(path)
+	require.NoError(t, err)
+	slices.Sort(names)
+	lines := []string{"directory " + path}
+	for _, name := range names {
+		lines = append(lines, describeTree(t, disk, disk.PathJoin(path, name))...)
+	}
+	return lines
+}
