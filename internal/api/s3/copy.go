@@ -132,7 +132,7 @@ func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (vol
 			setMetadata(attributes, algorithm.metadataKey, encodeChecksum(partHash.Sum(nil)))
 		}
 	}
-	hasher := request.AttachMD5Hasher()
+	hasher := request.AttachMD5Hasher(c.ctx)
 	defer hasher.Release()
 	return c.Volume.Put(c.ctx, request)
 }

@@ -109,6 +109,18 @@ func TestFileWithoutMD5HasStableETagAndComputedMD5(t *testing.T) {
 	f.requireETag(formatMD5ETag(nil), "key", nil)
 }
 
+// A token without the link grant must not learn that content was stored before.
+func TestETagDoesNotRevealEarlierSave(t *testing.T) {
+	f := newFixture(t)
+	data := []byte("guessable")
+	expected := fmt.Sprintf(`"%x-1"`, sha256.Sum256(data))
+	f.putObject("earlier", data)
+	f.putWithoutMD5("key", data)
+	f.requireETag(expected, "key", data)
+	f.sendSigned(http.MethodPut, "/artifacts/copy", "", "X-Amz-Copy-Source", "artifacts/key")
+	f.requireETag(expected, "copy", data)
+}
+
 func TestMD5MetadataOfOtherContentIsCorrected(t *testing.T) {
 	f := newFixture(t)
 	data := []byte("edited")

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -10,12 +11,16 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 // sendHeaders sends request without its body, and returns the first response, even an interim one.
@@ -50,6 +55,33 @@ func TestExpectGetsContinueOrClosedConnection(t *testing.T) {
 			require.True(t, isReset, "%s for %d bytes keeps the connection", response.Status, len(body))
 		}
 	}
+}
+
+// slowMD5Volume takes 45 s to resolve an MD5.
+type slowMD5Volume struct{ api.Volume }
+
+func (v slowMD5Volume) ResolveMD5(ctx context.Context, file core.File) (core.File, core.MD5, error) {
+	time.Sleep(45 * time.Second)
+	return v.Volume.ResolveMD5(ctx, file)
+}
+
+type statusRecorder struct {
+	http.ResponseWriter
+	statuses []int
+}
+
+func (r *statusRecorder) WriteHeader(status int) { r.statuses = append(r.statuses, status) }
+
+func TestSlowHeadSendsInterimResponses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		f := &fixture{T: t, cluster: cluster, token: cluster.RootToken, server: &httptest.Server{URL: "http://localhost"}}
+		f.putWithoutMD5("key", []byte("content"))
+		recorder := &statusRecorder{ResponseWriter: httptest.NewRecorder()}
+		handler := newHandler(cluster, slowMD5Volume{cluster.Nodes[0].Volume})
+		handler.ServeHTTP(recorder, f.newSignedRequest(http.MethodHead, "/artifacts/key", ""))
+		require.Equal(t, []int{http.StatusContinue, http.StatusContinue, http.StatusOK}, recorder.statuses)
+	})
 }
 
 // shortDeadlineWriter shortens the read deadlines that a handler sets.

@@ -47,7 +47,7 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	if err != nil {
 		return core.File{}, nil, err
 	}
-	hasher := volume.NewMD5Hasher()
+	hasher := volume.NewMD5Hasher(c.ctx)
 	defer hasher.Release()
 	request := volume.PutRequest{
 		Target: target, Body: body.attachMD5Hasher(hasher), Size: body.size, Fingerprint: body.fingerprint,

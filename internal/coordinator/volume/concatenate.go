@@ -53,7 +53,7 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	}}
 	defer body.closePart()
 	request := PutRequest{Target: target, Body: body, Size: size}
-	hasher := request.AttachMD5Hasher()
+	hasher := request.AttachMD5Hasher(ctx)
 	defer hasher.Release()
 	result, err := v.uploadClaimed(ctx, &request, claim)
 	if err == nil {

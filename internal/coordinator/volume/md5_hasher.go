@@ -1,12 +1,14 @@
 package volume
 
 import (
+	"context"
 	"crypto/md5"
 	"hash"
 	"io"
 	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 const (
@@ -22,6 +24,7 @@ var md5ChunkPool = sync.Pool{New: func() any { return new([md5ChunkSize]byte) }}
 // whose MD5 the index has is never hashed. It is not safe for concurrent use.
 type MD5Hasher struct {
 	digest hash.Hash
+	memory admission.Reservation
 	// chunk holds the last length bytes written, which are not queued yet.
 	chunk  *[md5ChunkSize]byte
 	length int
@@ -29,14 +32,17 @@ type MD5Hasher struct {
 	queue []chan struct{}
 }
 
-// NewMD5Hasher returns a hasher, which the caller should release.
-func NewMD5Hasher() *MD5Hasher { return &MD5Hasher{digest: md5.New()} }
+// NewMD5Hasher returns a hasher for the request in ctx. The caller must release it.
+func NewMD5Hasher(ctx context.Context) *MD5Hasher {
+	return &MD5Hasher{digest: md5.New(), memory: admission.NewReservation(ctx)}
+}
 
-// Write copies data, and blocks only while the queue is full. It never fails.
+// Write queues a copy of data, or hashes it at once if the node has no memory to spare. It never fails.
 func (h *MD5Hasher) Write(data []byte) (int, error) {
 	for remaining := data; len(remaining) > 0; {
-		if h.chunk == nil {
-			h.chunk = md5ChunkPool.Get().(*[md5ChunkSize]byte)
+		if h.chunk == nil && !h.allocateChunk() {
+			h.digest.Write(remaining)
+			break
 		}
 		count := copy(h.chunk[h.length:], remaining)
 		remaining = remaining[count:]
@@ -48,12 +54,21 @@ func (h *MD5Hasher) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// queueChunk starts a goroutine that waits only for its predecessor, so that none has to be stopped.
-func (h *MD5Hasher) queueChunk() {
-	if len(h.queue) == maxQueuedMD5Chunks {
+// allocateChunk lengthens the queue or waits for its oldest chunk. It fails only if nothing is queued.
+func (h *MD5Hasher) allocateChunk() bool {
+	if len(h.queue) == maxQueuedMD5Chunks || !h.memory.TryGrow(md5ChunkSize) {
+		if len(h.queue) == 0 {
+			return false
+		}
 		<-h.queue[0]
 		h.queue = h.queue[1:]
 	}
+	h.chunk = md5ChunkPool.Get().(*[md5ChunkSize]byte)
+	return true
+}
+
+// queueChunk starts a goroutine that waits only for its predecessor, so that none has to be stopped.
+func (h *MD5Hasher) queueChunk() {
 	chunk, predecessors, hashed := h.chunk, h.queue, make(chan struct{})
 	h.chunk, h.length = nil, 0
 	h.queue = append(h.queue, hashed)
@@ -90,11 +105,12 @@ func (h *MD5Hasher) Release() {
 		md5ChunkPool.Put(h.chunk)
 		h.chunk = nil
 	}
+	h.memory.Release()
 }
 
 // AttachMD5Hasher makes the save record the MD5 of Body. The caller releases the result after the save.
-func (r *PutRequest) AttachMD5Hasher() *MD5Hasher {
-	hasher := NewMD5Hasher()
+func (r *PutRequest) AttachMD5Hasher(ctx context.Context) *MD5Hasher {
+	hasher := NewMD5Hasher(ctx)
 	r.Body, r.GetMD5 = io.TeeReader(r.Body, hasher), hasher.GetMD5
 	return hasher
 }

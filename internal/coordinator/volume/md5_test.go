@@ -12,14 +12,23 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 func TestMD5HasherAgreesWithMD5(t *testing.T) {
+	for _, optionalBytes := range []int64{0, 256 << 10, 8 << 20} {
+		controller := admission.New(admission.Limits{RequestCount: 1, OptionalBytes: optionalBytes})
+		ctx, _ := controller.StartRequest(t.Context(), nil, 0)
+		checkMD5Hasher(ctx, t)
+	}
+}
+
+func checkMD5Hasher(ctx context.Context, t *testing.T) {
 	for _, size := range []int{0, 1, 64<<10 - 1, 64 << 10, 64<<10 + 1, 3<<20 + 5} {
 		for _, writeSize := range []int{1000, 64 << 10, 2 << 20} {
-			data, hasher := generateData(size), volume.NewMD5Hasher()
+			data, hasher := generateData(size), volume.NewMD5Hasher(ctx)
 			expected := core.MD5(md5.Sum(data))
 			for piece := range slices.Chunk(data, writeSize) {
 				_, _ = hasher.Write(piece)
