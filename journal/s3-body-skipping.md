@@ -29,8 +29,23 @@ it has read the response.
 | Under 64 KiB | An early response costs a new TCP and TLS handshake. The threshold is an estimate, not a measured optimum. |
 | `aws-chunked` | The Go SDK fails if its trailer was not computed. |
 | With `Content-MD5` | The MD5 becomes the ETag. |
+| From s3cmd, or the Java or .NET SDK | They compare the ETag with the MD5 of what they sent. A dash in the ETag would not satisfy Java v2, so `User-Agent` decides. A false match costs only the transfer. |
 | Token without the `link` grant | A hash must not act as a password. |
 
 A CRC that accompanies a skipped body cannot be verified. It is not stored, because SDKs would fail
 every download of an object with a wrong stored checksum. Only UploadPart echoes it, because clients
 copy that value into the completion.
+
+## The connection after a final response without a 100
+
+Older botocore keeps the status line of such a response in the connection's `response_class`, and resets
+it only on a close or for a request without `Expect`. The next upload takes that status for its own.
+Against the first release, awscli 2.9.19 timed out on a file that followed an empty one.
+
+| Final response without a 100 | net/http | Safe |
+|---|---|---|
+| Early 200 for a duplicate, or an early error | closes the connection, because the body was not read | yes |
+| Any response to a body of length 0 | sends no 100, and keeps the connection | no |
+
+The handler now sends the 100 for a length of 0 before anything else, so refusals get it too. Closing
+the connection would also work, but costs a handshake for each empty file.

@@ -2,64 +2,71 @@
 
 ## Problem
 
-In Amazon S3, the ETag of a plain upload is the MD5 of its bytes, and some clients use it as a
-content hash. The volume knows only the SHA-256.
+In Amazon S3, the ETag of a plain upload is the MD5 of its bytes. The volume names content by SHA-256.
+For 1 MiB, SHA-256 takes 0.75 ms of CPU and MD5 1.71 ms (2-core AMD EPYC VM, three runs within 0.01 ms).
 
-## Measurements
+The first release therefore returned the MD5 only for an upload with `Content-MD5`, and the SHA-256
+otherwise. The guess was that no client takes 64 digits for an MD5. That held for the clients tested,
+but `s3cmd put` exited 2 with "MD5 Sums don't match".
 
-CPU time on a 2-core AMD EPYC VM that other jobs saturated; three alternating runs.
+## What clients compare
 
-| Work | Runs |
-|---|---|
-| SHA-256 of 1 MiB | 0.75, 0.76, 0.75 ms |
-| MD5 of 1 MiB | 1.72, 1.71, 1.71 ms |
-| Duplicate PutObject of 1 MiB, client and three nodes in one process | 6.7, 6.9, 4.7 ms |
-| The same with `Content-MD5` | 8.3, 6.7, 7.1 ms |
-| Duplicate PutObject of 16 KiB | 2.0, 1.5, 3.0 ms |
-| The same with `Content-MD5` | 1.7, 2.3, 2.7 ms |
+From their source. s3cmd 2.4.0, rclone 1.73.3, minio-go and mc were also run; the AWS SDKs below were not.
 
-The whole-request figures are too noisy to show a difference at 16 KiB. The hash figures are
-stable: MD5 would multiply the hashing time of every upload by 3.3, and limit one stream to 0.6 GB/s
-even on a core of its own.
-
-## Options
-
-| Option | Result |
-|---|---|
-| Always MD5 | The cost above, for every client. A file that is linked by hash, or saved through another front end, still has no MD5 unless every front end computes one and the index stores it. |
-| Always SHA-256 | Free. rclone accepts 64 digits but then has no hash, so `rclone check` compares only sizes, even for its own uploads. |
-| SHA-256, with a declared MD5 returned in rclone's `X-Amz-Meta-Md5chksum` | Costs rclone a HEAD per object, and shows other clients metadata that nobody set. Not built. |
-| **MD5 if the upload had `Content-MD5`, otherwise SHA-256** | Chosen. That header has to be verified in any case, so no hash is added, and rclone sends it by default. |
-
-A multipart upload whose parts all had `Content-MD5` gets S3's `MD5-N` form, from the parts' digests.
-
-## Consequences
-
-- The namespace evaluates preconditions on fingerprints. A condition that may hold an MD5 costs one
-  more read, which translates it. Both hashes name the same bytes, so the translation has no race.
-- A body with `Content-MD5` is never skipped, because an unverified MD5 must not become an ETag.
-
-## rclone and objects without an MD5
-
-The first version left rclone without a hash for objects that other tools had saved, and documented
-that. This was a mistake. With rclone 1.73.3, a natively saved file and a local change of the same size:
-
-| Command | Result | Cause, in rclone's `fs/operations` |
+| Client | Compares an MD5 with the ETag of | Unless the ETag |
 |---|---|---|
-| `rclone sync` | Right | Different times and no hash count as different. |
-| `rclone sync --checksum` | The change is missed, silently | No hash counts as equal. |
-| `rclone check` | "0 differences found", "1 hashes could not be checked", exit status 0 | The same. |
+| s3cmd | uploads, parts, downloads, listings | has a dash |
+| Java v1 (`SkipMd5CheckStrategy`), .NET (`AmazonS3ResponseHandler`) | uploads, parts, whole downloads | has a dash |
+| Java v2 (`ChecksumsEnabledValidator`) | a PutObject without another checksum | is absent: a dash fails too |
+| rclone | any object | is not 32 digits; it then reads `x-amz-meta-md5chksum` from HeadObject |
+| rclone, for some providers | its multipart uploads, as `MD5-N` | |
+| minio-go | nothing | |
 
-The last is a wrong result with default settings. If an ETag is not 32 hexadecimal digits, rclone
-sends HeadObject and reads `x-amz-meta-md5chksum`, so the MD5 can be supplied at that point.
+None of these SDK checks covers a copy. An ETag is now the MD5, or the SHA-256 and `-1`. It follows from the
+link alone: one that changed when the MD5 became known would look like an overwrite to a ranged download.
+
+## Hashing an upload
 
 | Option | Result |
 |---|---|
-| Cut the SHA-256 to 32 digits | rclone would take it for an MD5, and report every file as different. Not built. |
-| Compute the MD5 in every HeadObject | awscli sends one before each download, which would then read the object twice. Not built. |
-| Store the computed MD5 in the object's link | A read would change the modification time, and so postpone retention. Not built. |
-| **Compute it for rclone's `User-Agent` only, and cache it by fingerprint in a hidden file** | Chosen. Saves and other clients pay nothing. |
+| Hash in the goroutine that reads the body | The times to receive and to hash add up. Kept for when the node has no memory to spare. |
+| No MD5 above some size | Fails Java v2, and moves the cost to the first HeadObject, which also has to read the bytes. Not built. |
+| Hash in every front end | Limits native streams to 0.6 GB/s for a hash that they never use. Not built. |
+| **Queue chunks of 64 KiB for other goroutines, at any size** | Chosen. The last chunk is hashed on demand, so a small duplicate is never hashed. |
 
-`rclone md5sum` of 256 MiB took 1.8 s at first and 0.2 s from the cache, once each on a busy 2-core VM.
-The cost is that rclone sends the same request to learn a modification time, so a first `rclone sync`
-or `rclone lsl` can read all of those objects. The limit of 5 GiB keeps one request at about 9 s of MD5.
+`dedupvol bench --s3` against three node processes, with and without the hasher in otherwise equal builds.
+Three alternating runs on a 2-core VM at a load average of 15:
+
+| Measure | Without MD5 | With MD5 |
+|---|---|---|
+| One new 256 MiB PutObject, seconds | 2.1, 2.4, 2.8 | 2.8, 3.6, 2.6 |
+| The same, CPU seconds of all nodes | 2.5, 2.3, 3.3 | 3.2, 3.1, 2.9 |
+| New 16 KiB, p50 in ms | 15.1, 13.6, 18.5 | 19.8, 13.1, 15.6 |
+| Duplicate 16 KiB, p50 in ms | 11.1, 12.3, 13.6 | 13.1, 8.9, 10.7 |
+
+The hash figures predict 0.44 s of CPU for 256 MiB and 27 µs for 16 KiB. The first agrees with the runs,
+and the second is far below their noise. With no idle core, the runs cannot show what the overlap gains.
+
+## Content without an MD5
+
+rclone counts a file without an MD5 as equal to any file of its size: `rclone check` exited 0 after a change.
+
+| Option | Result |
+|---|---|
+| Cut the SHA-256 to 32 digits | rclone would report every file as different. Not built. |
+| Compute it in HeadObject for rclone's `User-Agent`, up to 5 GiB, and cache it in a hidden file | The first release. It missed changes in larger files and under `--user-agent`, and read small files every time. |
+| Hash all content in the background | Reads every byte again in clusters that never use S3, and HeadObject must still wait for new content. Not built. |
+| After a timeout, answer 503, or 200 without the MD5 | The first fails downloads, and the second is the original fault. Not built. |
+| **Compute it in the first HeadObject, under a claim, and keep it in the index entry** | Chosen. No task outlives its request: an interrupted one stores the hash state, and the retry resumes. |
+
+`rclone md5sum` of 256 MiB took 3.1 s at first and 0.3 s afterwards, once each on the same VM. The cost is
+that any client's first HeadObject can wait. One that asks for S3's own checksums does not, which exempts
+downloads by awscli 2.36.
+
+## Faults of the first design
+
+- Every link took the MD5 from the index. A token without the `link` grant could then save a file
+  natively and see from its ETag that the content was stored before. A link now takes that MD5 only if
+  its save computed the same value or named the content by hash.
+- Clients see `x-amz-meta-md5chksum` as user metadata, and may save it with edited bytes. rclone trusts
+  it, so HeadObject replaces a stored MD5 with the true one.
