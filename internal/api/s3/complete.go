@@ -48,7 +48,8 @@ func (c *call) completeUpload() error {
 	state := committed.Attributes.Metadata
 	result := completeResult{Location: c.request.URL.EscapedPath(), Bucket: xmlText(c.bucket), Key: xmlText(c.key), ETag: state[uploadETagKey]}
 	if value := state[uploadChecksumKey]; value != "" {
-		result.Checksums, result.ChecksumType = []namedElement{newChecksumElement(committed.getAlgorithm(), value)}, getChecksumType(value)
+		result.Checksums = []namedElement{newChecksumElement(committed.getAlgorithm(), value)}
+		result.ChecksumType = getChecksumType(value)
 	}
 	c.encodeXML(resultDocument{"CompleteMultipartUploadResult", result})
 	return nil

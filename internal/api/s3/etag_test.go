@@ -30,7 +30,8 @@ func (f *fixture) putWithoutMD5(key string, data []byte) {
 
 func (f *fixture) headObject(key string, mode types.ChecksumMode) *sdk.HeadObjectOutput {
 	f.Helper()
-	output, err := f.client.HeadObject(f.Context(), &sdk.HeadObjectInput{Bucket: new(bucket), Key: &key, ChecksumMode: mode})
+	input := &sdk.HeadObjectInput{Bucket: new(bucket), Key: &key, ChecksumMode: mode}
+	output, err := f.client.HeadObject(f.Context(), input)
 	require.NoError(f, err)
 	return output
 }

@@ -75,7 +75,8 @@ func (r *statusRecorder) WriteHeader(status int) { r.statuses = append(r.statuse
 func TestSlowHeadSendsInterimResponses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 3)
-		f := &fixture{T: t, cluster: cluster, token: cluster.RootToken, server: &httptest.Server{URL: "http://localhost"}}
+		f := &fixture{T: t, cluster: cluster, token: cluster.RootToken}
+		f.server = &httptest.Server{URL: "http://localhost"} // only names the host to sign
 		f.putWithoutMD5("key", []byte("content"))
 		recorder := &statusRecorder{ResponseWriter: httptest.NewRecorder()}
 		handler := newHandler(cluster, slowMD5Volume{cluster.Nodes[0].Volume})

@@ -76,7 +76,8 @@ func (c *call) maySkipBody(body *payload) bool {
 // hashesWhileSending reports whether a client compares the ETag with the MD5 of the bytes that it has
 // sent, and so would report a skipped body as corrupt. s3cmd does, and sends no User-Agent.
 func hashesWhileSending(userAgent string) bool {
-	return userAgent == "" || strings.Contains(userAgent, "aws-sdk-java") || strings.Contains(userAgent, "aws-sdk-dotnet")
+	return userAgent == "" ||
+		strings.Contains(userAgent, "aws-sdk-java") || strings.Contains(userAgent, "aws-sdk-dotnet")
 }
 
 // acknowledgeBody responds to a successful saveBody, and discards the body if it was skipped.
