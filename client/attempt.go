@@ -26,6 +26,8 @@ type request struct {
 	isLong bool
 	// isStreamed leaves the body of a successful response to the caller, who must call cancel.
 	isStreamed bool
+	// firstEndpoint, if not nil, receives the first attempt.
+	firstEndpoint *endpoint
 	// checkReply, if not nil, may fail an attempt by the body of its successful response.
 	checkReply func([]byte) error
 }

@@ -93,6 +93,14 @@ func (c *Client) CallJSON(ctx context.Context, method, route string, input, outp
 			return err
 		}
 	}
+	if !call.isRepeatable() && c.countEndpoints() > 1 {
+		// The request cannot be hedged, so a hedged one first finds an endpoint that does not hang.
+		answered, err := c.sendRequest(ctx, &request{method: http.MethodGet, route: endpointsRoute})
+		if answered == nil {
+			return err
+		}
+		call.firstEndpoint = answered.endpoint
+	}
 	return c.exchangeJSON(ctx, call, output)
 }
 

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	endpointsRoute = "/v1/endpoints"
 	// quarantinePeriod is how long an endpoint is avoided after a failure.
 	quarantinePeriod = 10 * time.Second
 	probeTimeout     = time.Second
@@ -123,7 +124,7 @@ func (c *Client) probeEndpoint(target *endpoint) <-chan singleflight.Result {
 // other nodes, then Config.Endpoints. A client that is in use then refreshes the list every minute.
 func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
 	var reply struct{ Endpoints []struct{ URL, Zone string } }
-	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: "/v1/endpoints"}, &reply); err != nil {
+	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: endpointsRoute}, &reply); err != nil {
 		return fmt.Errorf("discover endpoints: %w", err)
 	}
 	isPlain := func(e *endpoint) bool { return strings.HasPrefix(e.url, "http:") }

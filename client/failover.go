@@ -91,10 +91,13 @@ func (c *Client) getHedgeDelay() time.Duration {
 }
 
 func (e *exchange) startAttempt(ctx context.Context) {
-	if e.pendingCount == maxPendingAttempts || e.pendingCount > 0 && !e.isRepeatable() {
+	if e.pendingCount == maxPendingAttempts || e.pendingCount > 0 && !e.call.isRepeatable() {
 		return
 	}
-	target := e.client.selectEndpoint(e.attempts)
+	target := e.call.firstEndpoint
+	if target == nil || len(e.attempts) > 0 {
+		target = e.client.selectEndpoint(e.attempts)
+	}
 	if target == nil {
 		return
 	}
@@ -108,8 +111,8 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	}()
 }
 
-func (e *exchange) isRepeatable() bool {
-	return e.call.write != nil || e.call.method == http.MethodGet || e.call.method == http.MethodHead
+func (r *request) isRepeatable() bool {
+	return r.write != nil || r.method == http.MethodGet || r.method == http.MethodHead
 }
 
 // collectProgress reports whether any attempt has uploaded bytes since the last call. If several
@@ -151,7 +154,7 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 		}
 	} else if a.err != nil && isRetryable(a.err) {
 		a.endpoint.startQuarantine()
-		if mayHaveApplied && !e.isRepeatable() {
+		if mayHaveApplied && !e.call.isRepeatable() {
 			a.err = markOutcomeUnknown(a.err)
 			return true
 		}

@@ -44,6 +44,18 @@ func TestPausedEndpointIsHedgedThenAvoided(t *testing.T) {
 	}
 }
 
+func TestUnrepeatableRequestAvoidsPausedEndpoint(t *testing.T) {
+	t.Parallel()
+	paused := startMock(t, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	running := startMock(t, respondWith(200, "{}"))
+	for rotation := range uint64(2) {
+		c := newTestClient(t, "", paused, running)
+		c.rotation.Store(rotation)
+		c.retryTimeout = 8 * minHedgeDelay
+		require.NoError(t, c.CallJSON(t.Context(), http.MethodPost, "/v1/recovery", nil, nil))
+	}
+}
+
 func TestClaimWaitOutlastsRetryTimeout(t *testing.T) {
 	t.Parallel()
 	var probeCount atomic.Int64
