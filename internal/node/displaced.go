@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -16,7 +17,8 @@ func (n *Node) removeDisplacedMembers(ctx context.Context, leader *shard.Leader)
 		members, changed := n.Mirror.ListMembers()
 		var retry <-chan time.Time
 		for _, member := range members {
-			if !member.IsDisplaced() {
+			// A retiring member is removed only once the index refuses its blobs (decommission.go).
+			if !member.IsDisplaced() || member.Role == core.Retiring {
 				continue
 			}
 			if n.checkUnreferenced(ctx, member.ID) == nil {
