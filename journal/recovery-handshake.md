@@ -36,6 +36,9 @@ partition, for twice the states. We chose 2.
   commit. The check is against the index known to match this leader's log.
 - *A nonce* is unnecessary when the handshake is a call and not a pair of one-way messages.
 
+Two later corrections have their own entries: [node-identity.md](node-identity.md) and
+[incarnations.md](incarnations.md).
+
 ## Cost
 
 A restart with all voters up keeps the term (`TestIntactRestartKeepsTerm`). With 3 voters, one dead
