@@ -42,3 +42,7 @@ Without a control leader, a node learned a new address only from its owner. If a
 and shared one join address, they all found that node and never each other
 (`TestMovedNodesFindEachOtherWithoutControl`). They now pass on the addresses that they have heard.
 That needs an order between two addresses of one node, which [incarnations](incarnations.md) provide.
+
+The first version let such a hint hide the recorded address until the node reached a control leader.
+If the hint was a stale address of that leader, it never did: 2 of 2,500 simulation seeds. A changed
+record now drops the hint, and a node without a leader tries both addresses.

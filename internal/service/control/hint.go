@@ -17,7 +17,8 @@ func (s *Service) recordHints(hints []addressHint) {
 		}
 		// A hint that agrees with the record is kept only to replace another, here and on the peers.
 		_, hasHint := s.mirror.addressHints.Load(hint.Process.Node)
-		if recorded, _ := s.mirror.view.Load().findMember(hint.Process.Node); hasHint || recorded.Address != hint.Address {
+		recorded, isMember := s.mirror.view.Load().findMember(hint.Process.Node)
+		if isMember && (hasHint || recorded.Address != hint.Address) {
 			s.mirror.addressHints.Store(hint.Process.Node, storedHint{addressHint: hint, receivedAt: time.Now()})
 		}
 	}
@@ -33,6 +34,14 @@ func (s *Service) listHints() []addressHint {
 		}
 	}
 	return hints
+}
+
+// dropOutdatedHint deletes the hint for a member whose recorded address has changed. If the hint was
+// the newer of the two, the member repeats it.
+func (m *Mirror) dropOutdatedHint(previous, next *record) {
+	if previous.Member != nil && next.Member != nil && previous.Member.Address != next.Member.Address {
+		m.addressHints.Delete(next.Member.ID)
+	}
 }
 
 func (m *Mirror) expireAddressHints(maxAge time.Duration) {

@@ -144,6 +144,7 @@ func (m *Mirror) publishView(position cursor, records []record) {
 	var replacedIndexes []int
 	for _, next := range records {
 		if old, exists := m.records.Swap(next.Name, &next); exists {
+			m.dropOutdatedHint(old.(*record), &next)
 			if index := findVersion(history, old.(*record).Version); index < len(history) && history[index] == old {
 				replacedIndexes = append(replacedIndexes, index)
 			}

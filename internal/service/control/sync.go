@@ -81,8 +81,10 @@ func (s *Service) syncFromPeers(ctx context.Context) error {
 func (s *Service) SamplePeerAddresses() []string {
 	var memberAddresses []string
 	for _, member := range s.listPresentMembers() {
-		if current, _ := s.mirror.GetMember(member.ID); current.Address != "" {
-			memberAddresses = append(memberAddresses, current.Address)
+		// Either the record or a hint may be stale.
+		memberAddresses = append(memberAddresses, member.Address)
+		if hinted, _ := s.mirror.GetMember(member.ID); hinted.Address != member.Address {
+			memberAddresses = append(memberAddresses, hinted.Address)
 		}
 	}
 	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
@@ -91,7 +93,9 @@ func (s *Service) SamplePeerAddresses() []string {
 }
 
 func (s *Service) samplePeers(addresses []string) []string {
-	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == s.config.Self.Address })
+	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return address == "" || address == s.config.Self.Address
+	})
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return addresses[:min(len(addresses), peerSampleSize)]
 }
