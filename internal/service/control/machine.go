@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -100,6 +101,7 @@ func putMember(tx *shard.Transaction, member *core.Member, displace func(record)
 
 func applyRemoveDisplaced(tx *shard.Transaction, node *core.NodeID) error {
 	if stored := getRecord(tx, formatMemberName(*node)); stored.Member != nil && stored.Member.IsDisplaced() {
+		coverage.Mark("displaced member removed")
 		removeMember(tx, stored, replaced)
 	}
 	return nil
