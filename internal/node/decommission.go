@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -15,7 +18,8 @@ import (
 // A removal has three steps, so that no entry lists a removed node however late a command arrives:
 //
 //  1. The member becomes core.Retiring. That cannot be undone, because step 2 cannot.
-//  2. Every index shard starts to refuse the member's blobs, and is fenced against older commands.
+//  2. The member stops sealing. Once the watermark has passed its last seal, so that the index knows all
+//     its linked blobs, every index shard starts to refuse further ones.
 //  3. The member becomes core.Removed once nothing lists it. Until then it serves the blobs that were
 //     listed before step 2, and repair moves them.
 //
@@ -25,7 +29,11 @@ const (
 	// removalTimeout bounds the wait of RemoveMember for steps 2 and 3.
 	removalTimeout       = 5 * time.Minute
 	removalRetryInterval = time.Second
+	refreshTimeout       = 5 * time.Second
 )
+
+// refreshMethod returns once the callee knows its current role.
+var refreshMethod = rpc.NewMethod[codec.Empty, codec.Empty]("node.refresh")
 
 // DrainMember makes the cluster move all blobs and shard replicas off member id.
 func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
@@ -146,15 +154,40 @@ func (n *Node) retireMembers(ctx context.Context, members []core.Member, isRetir
 	if len(nodes) == 0 {
 		return nil
 	}
-	client := index.NewClient(n.Router)
-	err := client.RetireNodes(ctx, nodes)
-	if err == nil && slices.ContainsFunc(members, isRetiring) {
-		err = client.FenceShards(ctx, n.Endpoint.Epochs().Now())
+	if slices.ContainsFunc(members, isRetiring) {
+		if err := n.fenceSeals(ctx, members); err != nil {
+			return err
+		}
 	}
+	err := index.NewClient(n.Router).RetireNodes(ctx, nodes)
 	for _, node := range nodes {
 		isRetired[node] = err == nil
 	}
 	return err
+}
+
+// fenceSeals returns once the blobs of the retiring members are listed, or can no longer be linked. A
+// member that does not answer counts as a lost disk: the index leaves out what it seals later.
+func (n *Node) fenceSeals(ctx context.Context, members []core.Member) error {
+	var calls sync.WaitGroup
+	for _, member := range members {
+		if isRetiring(member) {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+				defer cancel()
+				// The response raises the local epoch to the member's.
+				_, _ = refreshMethod.Call(ctx, n.Endpoint, member.ID, &codec.Empty{})
+			})
+		}
+	}
+	calls.Wait()
+	return index.NewClient(n.Router).FenceShards(ctx, n.watermark, n.Endpoint.Epochs().Now())
+}
+
+func (n *Node) serveRefresh(ctx context.Context, _ *codec.Empty) (*codec.Empty, error) {
+	ctx, cancel := n.group.BindContext(ctx)
+	defer cancel()
+	return &codec.Empty{}, n.Mirror.Refresh(ctx)
 }
 
 // removeRetiredMembers performs step 3.

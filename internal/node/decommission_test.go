@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"io"
 	"slices"
@@ -23,11 +22,12 @@ import (
 )
 
 // commitNow commits sealed under the current epoch, as after a seal that has only just finished.
-func commitNow(ctx context.Context, through *node.Node, sealed core.Content) error {
+func commitNow(t *testing.T, through *node.Node, sealed core.Content) index.CommitOutcome {
 	ref := index.Ref{Fingerprint: sealed.Fingerprint, ID: core.NewID[core.RefID](), Path: "late"}
 	ref.Epoch = through.Endpoint.Epochs().Now()
-	_, err := index.NewClient(through.Router).Commit(ctx, ref, sealed)
-	return err
+	outcome, err := index.NewClient(through.Router).Commit(t.Context(), index.Acquisition{Ref: ref, Sealed: sealed})
+	require.NoError(t, err)
+	return outcome
 }
 
 func requireUnlisted(t *testing.T, through *node.Node, removed core.NodeID, data []byte) {
@@ -55,7 +55,10 @@ func TestBlobSealedAfterTheRemovalOfItsNodeIsNeverListed(t *testing.T) {
 		client, late := index.NewClient(staying.Router), core.Location{Node: paused, Blob: core.NewID[core.BlobID]()}
 		for firstByte := range 256 {
 			sealed := core.Content{Fingerprint: core.Fingerprint{byte(firstByte)}, Replicas: []core.Location{late}}
-			require.ErrorContains(t, commitNow(t.Context(), staying, sealed), "since its removal began")
+			require.Equal(t, index.PartlyListed, commitNow(t, staying, sealed))
+			entry, err := client.Lookup(t.Context(), sealed.Fingerprint)
+			require.NoError(t, err)
+			require.Empty(t, entry.Replicas)
 		}
 		fingerprint := sha256.Sum256([]byte("a/0"))
 		entry, err := client.Lookup(t.Context(), fingerprint)
@@ -110,7 +113,7 @@ func TestInterruptedRemovalMovesALateBlobFirst(t *testing.T) {
 			require.NoError(t, err)
 			sealed.Replicas = append(sealed.Replicas, core.Location{Node: holder.ID(), Blob: key.ID})
 		}
-		require.NoError(t, commitNow(t.Context(), staying, sealed))
+		require.Equal(t, index.Listed, commitNow(t, staying, sealed))
 
 		require.NoError(t, staying.Control.SetRole(t.Context(), leaving.ID(), core.Retiring))
 		require.ErrorIs(t, staying.Control.SetRole(t.Context(), leaving.ID(), core.Active), core.ErrPrecondition)

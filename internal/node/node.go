@@ -15,12 +15,14 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -38,9 +40,10 @@ type Node struct {
 	Fsck        *fsck.Checker
 	Maintenance *maintenance.Service
 
-	config Config
-	db     *pebble.DB
-	group  *core.Group
+	config    Config
+	watermark *watermark.Tracker
+	db        *pebble.DB
+	group     *core.Group
 	// closers release the layers, and run in reverse order.
 	closers   []func() error
 	closeOnce sync.Once
@@ -63,6 +66,7 @@ func Open(config Config) (*Node, error) {
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
+	refreshMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveRefresh))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
 	n.startLoop(n.advanceEpochs)
@@ -121,19 +125,21 @@ func (n *Node) openServices() (err error) {
 	n.addCloser(contents.Close)
 
 	c.Volume.Router, c.Volume.Content, c.Volume.Members, c.Volume.Clock = n.Router, contents, n.Mirror, c.Clock
+	n.watermark = watermark.NewTracker(n.Router, n.computeWatermarkLag())
+	c.Volume.Watermark, c.Volume.IsReclaimSuspended = n.watermark, n.Control.IsReclaimSuspended
 	n.Volume = volume.New(c.Volume)
 	n.Fsck = fsck.New(fsck.Config{Router: n.Router, Blobs: n.Blobs, Members: n.Mirror})
 	n.addCloser(n.Fsck.Close)
 
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
+	repairer := repair.New(repair.Config{Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger})
+	c.Maintenance.Repairer, c.Maintenance.Watermark = repairer, n.watermark
 	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
-	controlMachine := n.Control.NewMachine()
-	controlMachine.Tasks = append(controlMachine.Tasks, n.removeDisplacedMembers)
-	c.Shard.Machines = append(n.Maintenance.NewMachines(), controlMachine)
+	c.Shard.Machines = n.buildMachines(repairer)
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
 	if n.Shards, err = shard.Open(c.Shard); err != nil {
 		return err

@@ -59,6 +59,9 @@ func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]co
 
 // ResumeReclamation ends the suspension by ForceRecovery, also if that did not complete.
 func (n *Node) ResumeReclamation(ctx context.Context) error {
+	if err := n.Maintenance.RestoreRefs(ctx); err != nil {
+		return fmt.Errorf("restore the refs of all links: %w", err)
+	}
 	if err := n.Control.ResumeReclamation(ctx); err != nil {
 		return err
 	}

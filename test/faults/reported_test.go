@@ -42,15 +42,17 @@ func TestBytesWithoutRecordAreRemoved(t *testing.T) {
 		content := testcluster.GenerateContent("file", size)
 		fingerprint := testcluster.HashContent(content)
 		testcluster.WaitUntil(t, func() error {
-			coordinator := cluster.ListRunningNodes(findLeader(t, cluster, shard.Index, string(fingerprint[:])))[0]
+			coordinator := cluster.ListRunningNodes(
+				findLeader(t, cluster, shard.Index, string(fingerprint[:])), findLeader(t, cluster, shard.Namespace, "file"),
+			)[0]
 			defer coordinator.SetFaults(faultinject.Settings{})
-			_, isSuspended := runToBreakpoint(coordinator, faultinject.Breakpoint{Step: faultinject.StepCommit, Fingerprint: fingerprint}, func() error {
+			_, isSuspended := runToBreakpoint(coordinator, faultinject.Breakpoint{Step: faultinject.StepCommitAndLink, Fingerprint: fingerprint}, func() error {
 				return coordinator.PutFile(t.Context(), "file", content)
 			})
 			if !isSuspended {
 				require.NoError(t, coordinator.DeleteFile(t.Context(), "file"))
 				cluster.WaitForBlobBytes(0)
-				return fmt.Errorf("%s became the index leader", coordinator.Host)
+				return fmt.Errorf("%s became a leader", coordinator.Host)
 			}
 			require.GreaterOrEqual(t, len(cluster.ListHolders(content)), 2)
 			coordinator.Kill()

@@ -22,12 +22,14 @@ type saveStep struct {
 var saveSteps = []saveStep{
 	{name: "after the claim", step: faultinject.StepClaim, isAfter: true},
 	{name: "before the second seal", step: faultinject.StepSeal},
+	{name: "before Commit and Link", step: faultinject.StepCommitAndLink},
 	{name: "before Commit", step: faultinject.StepCommit},
 	{name: "after Commit", step: faultinject.StepCommit, isAfter: true},
 	{name: "before Link", step: faultinject.StepLink},
 	{name: "after Link", step: faultinject.StepLink, isAfter: true},
 	{name: "before the probe of a duplicate", step: faultinject.StepProbe, isDuplicate: true},
-	{name: "after AddRef", step: faultinject.StepCommit, isAfter: true, isDuplicate: true},
+	{name: "before the Link of a duplicate", step: faultinject.StepLink, isDuplicate: true},
+	{name: "after the Link of a duplicate", step: faultinject.StepLink, isAfter: true, isDuplicate: true},
 }
 
 // suspendedSave names the nodes of a save that has reached its breakpoint.
@@ -42,7 +44,7 @@ var (
 	killCoordinator = stepAction{"kill the coordinator", func(save suspendedSave) { save.coordinator.Kill() }}
 	killIndexLeader = stepAction{"kill the index leader", func(save suspendedSave) { save.indexLeader.Kill() }}
 	killCallee      = stepAction{"kill the callee", func(save suspendedSave) { save.callee.Kill() }}
-	// Pending refs and blobs are resolved within 3 epochs of 1 s.
+	// Unlinked blobs and entries are fenced within 3 epochs of 1 s.
 	delayPastFence = stepAction{"delay past the fence", func(suspendedSave) { time.Sleep(5 * time.Second) }}
 )
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
@@ -85,7 +86,7 @@ func (a *audit) checkLinks(ctx context.Context) error {
 			a.report.LinkCount++
 			a.report.LogicalBytes += record.Value.GetLogicalSize()
 		}
-		dangling, err := a.findDanglingLinks(ctx, records)
+		dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, records)
 		if err != nil {
 			return err
 		}
@@ -94,22 +95,6 @@ func (a *audit) checkLinks(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// findDanglingLinks returns the refs that links name and that the index lacks.
-func (c *Checker) findDanglingLinks(ctx context.Context, links []shard.Record[core.File]) ([]index.Ref, error) {
-	var refs []index.Ref
-	for _, link := range links {
-		if file := &link.Value; file.Size > 0 {
-			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
-		}
-	}
-	missing, err := c.index.FindMissingRefs(ctx, refs)
-	if err != nil {
-		return nil, err
-	}
-	// A link that was deleted since the scan is not dangling.
-	return c.selectRefs(ctx, missing, fence.Present)
 }
 
 // selectRefs returns the refs that are, or are not, named by their links.
@@ -131,6 +116,12 @@ func (a *audit) checkBacklog(ctx context.Context) error {
 			return err
 		}
 		a.report.recordProblem(PendingRefs, int64(len(refs)), "path %q", refs[0].Path)
+	}
+	for acquisitions, err := range namespace.Acquisitions.ScanShards(ctx, a.config.Router) {
+		if err != nil {
+			return err
+		}
+		a.report.recordProblem(OutboxRows, int64(len(acquisitions)), "acquisition for path %q", acquisitions[0].Key)
 	}
 	for releases, err := range namespace.Releases.ScanShards(ctx, a.config.Router) {
 		if err != nil {

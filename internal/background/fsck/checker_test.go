@@ -135,9 +135,14 @@ func TestFindsPlantedDamage(t *testing.T) {
 
 		"ref without link": {func(f *fixture) error {
 			f.ref.ID[0]++
-			_, err := f.index.AddRef(f.Context(), f.ref, core.MD5{})
+			return f.index.RestoreRefs(f.Context(), []index.Ref{f.ref})
+		}, []fsck.Problem{fsck.OrphanedRefs}},
+
+		"undelivered acquisition": {func(f *fixture) error {
+			link := volume.LinkRequest{Target: volume.Target{Path: "copy"}, Fingerprint: f.ref.Fingerprint, Size: f.entry.Size}
+			_, err := f.Nodes[0].Volume.Link(f.Context(), link)
 			return err
-		}, []fsck.Problem{fsck.OrphanedRefs, fsck.PendingRefs}},
+		}, []fsck.Problem{fsck.OutboxRows}},
 
 		"undelivered release": {func(f *fixture) error {
 			return f.Nodes[0].Volume.Delete(f.Context(), volume.DeleteRequest{Path: f.ref.Path})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -125,7 +126,7 @@ func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.
 	if err != nil {
 		return nil, "", err
 	}
-	dangling, err := t.findDanglingLinks(ctx, links)
+	dangling, err := maintenance.FindDanglingRefs(ctx, t.config.Router, links)
 	for _, ref := range dangling {
 		damaged = append(damaged, shard.Key(ref.Path))
 	}

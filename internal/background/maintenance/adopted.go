@@ -48,7 +48,7 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 			if isInherited {
 				return s.replaceInheritedBlob(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
 			}
-			infos[position].Epoch = s.getEpochBefore(pendingEpochCount + 1)
+			infos[position].Epoch = 0 // below the fence
 			return nil
 		})
 	}

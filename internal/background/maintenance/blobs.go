@@ -13,10 +13,15 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-const retryInterval = 2 * time.Second
+const (
+	retryInterval = 2 * time.Second
+	// watermarkTimeout keeps an unavailable shard from holding up the blobs that can be confirmed.
+	watermarkTimeout = 5 * time.Second
+)
 
 var (
 	errUnresolved = fmt.Errorf("%w: the index did not answer for some blobs", core.ErrUnavailable)
+	errNotDue     = fmt.Errorf("%w: an unlisted blob is too recent to be fenced", core.ErrUnavailable)
 	errSuspended  = fmt.Errorf("%w: reclamation is suspended", core.ErrUnavailable)
 )
 
@@ -53,12 +58,11 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 		}
 	}
 	// A blob that was listed after its inspection stays pending, so that its placement is checked.
-	unlisted := fence.Select(infos, inspected, fence.Absent)
+	unlisted, err := s.selectBelowWatermark(ctx, fence.Select(infos, inspected, fence.Absent))
 	resolved := index.BlobResolver.Resolve(ctx, s.config.Router, ListBlobItems(unlisted))
 	for _, info := range fence.Select(unlisted, resolved, fence.Absent) {
 		removed = append(removed, info.Key)
 	}
-	var err error
 	if slices.Contains(inspected, fence.Unknown) || slices.Contains(resolved, fence.Unknown) {
 		err = errUnresolved
 	}
@@ -67,6 +71,29 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 		removed, err = nil, errSuspended
 	}
 	return errors.Join(err, s.config.Blobs.Confirm(confirmed), s.config.Blobs.Delete(removed))
+}
+
+// selectBelowWatermark returns those of the unlisted blobs that no link can bring to the index anymore.
+// A pending blob that is not due yet comes up again. For any other it returns an error.
+func (s *Service) selectBelowWatermark(ctx context.Context, unlisted []blob.Info) (selected []blob.Info, err error) {
+	dueEpoch := s.config.Watermark.GetDueEpoch()
+	var lastEpoch core.Epoch
+	for _, info := range unlisted {
+		if info.Epoch < dueEpoch {
+			selected, lastEpoch = append(selected, info), max(lastEpoch, info.Epoch)
+		} else if !info.Pending {
+			err = errNotDue
+		}
+	}
+	if len(selected) == 0 {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
+	defer cancel()
+	if err := s.config.Watermark.WaitUntilAbove(ctx, lastEpoch); err != nil {
+		return nil, err
+	}
+	return selected, err
 }
 
 // watchBlobs resolves the pending blobs and reports the corrupt ones, once in each epoch.

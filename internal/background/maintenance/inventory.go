@@ -28,7 +28,7 @@ func (s *Service) auditInventory(ctx context.Context) {
 func (s *Service) auditLateCommits(ctx context.Context) {
 	if core.Sleep(ctx, fenceDelayEpochs*s.epochs.Interval()) {
 		s.retryAuditStep(ctx, func(ctx context.Context) error {
-			return s.index.FenceShards(ctx, s.getEpochBefore(pendingEpochCount+1))
+			return s.index.FenceShards(ctx, s.config.Watermark, s.getEpochBefore(pendingEpochCount+1))
 		})
 		s.retryAuditStep(ctx, s.reportMissingBlobs)
 		s.retryAuditStep(ctx, s.resolveAdoptedBlobs)

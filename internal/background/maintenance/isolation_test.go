@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -110,7 +111,11 @@ func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 		waitForBlobCount(t, cluster, 12)
 		for position, file := range files {
 			require.NoError(t, cluster.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{Path: core.Path(strconv.Itoa(file))}))
-			time.Sleep(4 * time.Second)
+			require.Eventually(t, func() bool {
+				_, err := index.NewClient(cluster.Nodes[0].Router).Lookup(t.Context(), computeFingerprint(file))
+				return errors.Is(err, core.ErrContentMissing)
+			}, 2*node.DefaultEpochInterval+4*time.Second, 100*time.Millisecond, "the entry is reclaimed")
+			time.Sleep(2 * time.Second)
 			blobCount := cluster.Nodes[0].Blobs.GetUsage().BlobCount + cluster.Nodes[1].Blobs.GetUsage().BlobCount
 			require.EqualValues(t, 11-position, blobCount, "the index leader has deleted its own blobs")
 			if position == 0 {

@@ -89,8 +89,10 @@ func TestCommitDelayedPastTheSecondAuditIsFenced(t *testing.T) {
 		time.Sleep(4 * time.Minute)
 		for firstByte := range 256 {
 			ref := index.Ref{Fingerprint: core.Fingerprint{byte(firstByte)}, ID: core.NewID[core.RefID](), Path: "late", Epoch: sealedEpoch}
-			_, err := index.NewClient(cluster.Nodes[1].Router).Commit(t.Context(), ref, core.Content{Size: fileSize, Replicas: []core.Location{lostBlob}})
-			require.ErrorIs(t, err, core.ErrFenced)
+			sealed := core.Content{Size: fileSize, Replicas: []core.Location{lostBlob}}
+			outcome, err := index.NewClient(cluster.Nodes[1].Router).Commit(t.Context(), index.Acquisition{Ref: ref, Sealed: sealed})
+			require.NoError(t, err)
+			require.Equal(t, index.BelowFloor, outcome)
 		}
 	})
 }

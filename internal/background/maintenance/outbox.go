@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -14,36 +15,48 @@ import (
 // deliveryTimeout outlasts an election at an index shard.
 const deliveryTimeout = 3 * time.Second
 
-// deliverReleases is the shard.Delivery of namespace.Releases.
-func (s *Service) deliverReleases(ctx context.Context, rows []shard.Record[core.Fingerprint]) []bool {
+// DeliverAcquisitions is the shard.Delivery of namespace.Acquisitions.
+func (s *Service) DeliverAcquisitions(ctx context.Context, rows []shard.Record[namespace.Acquisition]) []bool {
+	acquisitions := make([]index.Acquisition, len(rows))
+	for position, row := range rows {
+		ref := index.Ref{Fingerprint: row.Value.Content.Fingerprint, ID: row.ID, Path: core.Path(row.Key), Epoch: row.Value.Epoch}
+		acquisitions[position] = index.Acquisition{Ref: ref, Sealed: row.Value.Content}
+	}
+	return deliverToIndex(ctx, s, acquisitions, s.index.AcquireRefs)
+}
+
+// DeliverReleases is the shard.Delivery of namespace.Releases.
+func (s *Service) DeliverReleases(ctx context.Context, rows []shard.Record[core.Fingerprint]) []bool {
 	refs := make([]index.Ref, len(rows))
 	for position, row := range rows {
 		refs[position] = index.Ref{Fingerprint: row.Value, ID: row.ID}
 	}
-	return s.deliverRefs(ctx, refs, s.index.ReleaseRefs)
+	return deliverToIndex(ctx, s, refs, s.index.ReleaseRefs)
 }
 
-// deliverRefs passes refs to send, except those of failing index shards, and reports which are done.
-func (s *Service) deliverRefs(ctx context.Context, refs []index.Ref, send func(context.Context, []index.Ref) []bool) []bool {
-	findShard := func(ref *index.Ref) shard.Descriptor {
-		descriptor, _ := s.config.Router.Map().Lookup(shard.Index, index.EncodeKey(ref.Fingerprint))
+// deliverToIndex passes items to send, except those of failing index shards, and reports which are done.
+func deliverToIndex[Item interface{ GetKey() shard.Key }](
+	ctx context.Context, s *Service, items []Item, send func(context.Context, []Item) []bool,
+) []bool {
+	findShard := func(item Item) shard.Descriptor {
+		descriptor, _ := s.config.Router.Map().Lookup(shard.Index, item.GetKey())
 		return descriptor
 	}
-	selected, positions := make([]index.Ref, 0, len(refs)), make([]int, 0, len(refs))
-	for position := range refs {
-		if !s.failingShards.isFailing(findShard(&refs[position]).ID) {
-			selected, positions = append(selected, refs[position]), append(positions, position)
+	selected, positions := make([]Item, 0, len(items)), make([]int, 0, len(items))
+	for position, item := range items {
+		if !s.failingShards.isFailing(findShard(item).ID) {
+			selected, positions = append(selected, item), append(positions, position)
 		}
 	}
 	sendCtx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
-	isDone := make([]bool, len(refs))
+	isDone := make([]bool, len(items))
 	for rank, isSent := range send(sendCtx, selected) {
 		isDone[positions[rank]] = isSent
 		if isSent {
 			continue
 		}
-		failed := findShard(&selected[rank])
+		failed := findShard(selected[rank])
 		s.failingShards.recordFailure(ctx, failed.ID, func() bool {
 			_, err := s.config.Router.Describe(ctx, shard.Index, failed.Start)
 			return err == nil

@@ -30,7 +30,7 @@ func (s *Service) rebalanceBlobs(ctx context.Context) {
 			for ; count < len(infos) && excessBytes > 0; count++ {
 				excessBytes, after = excessBytes-infos[count].Size, infos[count].Key
 			}
-			s.repairer.RepairAll(ctx, listFingerprints(infos[:count]), s.self)
+			s.config.Repairer.RepairAll(ctx, listFingerprints(infos[:count]), s.self)
 		}
 	}
 }

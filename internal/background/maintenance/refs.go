@@ -19,11 +19,7 @@ func (s *Service) resolveRefs(ctx context.Context, refs []index.Ref) []index.Ref
 	return fence.Select(refs, outcomes, fence.Present)
 }
 
-func (s *Service) resolvePendingRefs(ctx context.Context, refs []index.Ref) {
-	s.index.ConfirmRefs(ctx, s.resolveRefs(ctx, refs))
-}
-
-// auditRefs is the task that resolves the confirmed refs again. It finds something only after a
+// auditRefs is the task that resolves all refs. It finds something only after a
 // forced recovery has lost links.
 func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
 	for s.WaitForAudit(ctx) {
@@ -32,4 +28,64 @@ func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
 			core.Sleep(ctx, auditPause)
 		})
 	}
+}
+
+// RestoreRefs gives the index the ref of every link. A forced recovery can lose refs, lose or revive
+// acquisitions, and lower floors, so reclamation must not resume before this has returned nil.
+func (s *Service) RestoreRefs(ctx context.Context) error {
+	// From here on no link can use an answer from before the recovery, and the floors of the namespace
+	// are above every watermark that a node remembers.
+	if err := s.config.Watermark.WaitUntilAbove(ctx, s.epochs.Now()); err != nil {
+		return err
+	}
+	for links, err := range namespace.NewClient(s.config.Router).ScanLinks(ctx) {
+		if err != nil {
+			return err
+		}
+		missing, err := FindDanglingRefs(ctx, s.config.Router, links)
+		if err != nil {
+			return err
+		}
+		// The audit that follows the resumption releases the ref of a link that is deleted meanwhile.
+		if err := s.index.RestoreRefs(ctx, missing); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindDanglingRefs returns the refs of links that the index lacks, and that no outbox will deliver.
+func FindDanglingRefs(ctx context.Context, router *shard.Router, links []shard.Record[core.File]) ([]index.Ref, error) {
+	var refs []index.Ref
+	for _, link := range links {
+		if file := &link.Value; file.Size > 0 {
+			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
+		}
+	}
+	// An acquisition may be delivered during the first round. The second finds its ref.
+	for range 2 {
+		missing, err := index.NewClient(router).FindMissingRefs(ctx, refs)
+		if err != nil {
+			return nil, err
+		}
+		if refs, err = selectAcquiredRefs(ctx, router, missing); err != nil {
+			return nil, err
+		}
+	}
+	return refs, nil
+}
+
+// selectAcquiredRefs returns those of refs that a link names and whose acquisition is not queued.
+func selectAcquiredRefs(ctx context.Context, router *shard.Router, refs []index.Ref) (acquired []index.Ref, _ error) {
+	paths := make([]core.Path, len(refs))
+	for position, ref := range refs {
+		paths[position] = ref.Path
+	}
+	resolutions, err := namespace.NewClient(router).ResolveAll(ctx, paths)
+	for position, resolution := range resolutions {
+		if resolution.File.Ref == refs[position].ID && resolution.Acquisition == nil {
+			acquired = append(acquired, refs[position])
+		}
+	}
+	return acquired, err
 }

@@ -1,4 +1,4 @@
-// Package maintenance runs the background half of the protocol: it resolves pending refs and blobs,
+// Package maintenance runs the background half of the protocol: it resolves pending blobs,
 // delivers the outboxes, reclaims unreferenced content, reconciles a node's disk with the index, finds
 // misplaced replicas and evens out disk usage.
 //
@@ -20,13 +20,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
-	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
-	// pendingEpochCount is the number of whole epochs that a save has before it is fenced.
+	// pendingEpochCount is the number of whole epochs after which a new blob is looked up.
 	pendingEpochCount = 1
 	batchSize         = 256
 	// auditPause separates the batches of an audit.
@@ -35,11 +35,13 @@ const (
 
 // Config configures a Service.
 type Config struct {
-	Router  *shard.Router
-	Blobs   *blob.Store
-	Content *content.Service
-	Members core.Membership
-	Logger  *slog.Logger
+	Router    *shard.Router
+	Blobs     *blob.Store
+	Content   *content.Service
+	Members   core.Membership
+	Repairer  *repair.Repairer
+	Watermark *watermark.Tracker
+	Logger    *slog.Logger
 	// ReclaimDelay is how long content without refs stays linkable, rounded up to whole epochs.
 	ReclaimDelay time.Duration
 	// AuditInterval is the mean time between audits of the confirmed refs and blobs (24 hours).
@@ -50,11 +52,10 @@ type Config struct {
 
 // Service is the background work of one node.
 type Service struct {
-	config   Config
-	self     core.NodeID
-	epochs   *core.EpochClock
-	index    *index.Client
-	repairer *repair.Repairer
+	config Config
+	self   core.NodeID
+	epochs *core.EpochClock
+	index  *index.Client
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
 	// These hold the receivers of outbox rows whose last delivery failed.
@@ -67,7 +68,7 @@ type Service struct {
 	placement           placementAudit
 }
 
-// New returns a Service. Pass NewMachines to the shard store, then call Run.
+// New returns a Service. Its deliveries and tasks run on shard leaders, and Run maintains the local disk.
 func New(config Config) *Service {
 	config.AuditInterval = cmp.Or(config.AuditInterval, 24*time.Hour)
 	endpoint := config.Router.Endpoint()
@@ -76,20 +77,15 @@ func New(config Config) *Service {
 	return s
 }
 
-// NewMachines returns the namespace and index machines with the tasks of their leaders.
-func (s *Service) NewMachines() []*shard.Machine {
-	namespaceMachine := namespace.NewMachine(namespace.Releases.NewTask(s.deliverReleases))
-	indexMachine := index.NewMachine(
+// ListIndexTasks returns the tasks of an index leader.
+func (s *Service) ListIndexTasks() []shard.Task {
+	return []shard.Task{
 		index.Deletions.NewTask(s.deliverDeletions),
-		index.NewPendingRefTask(s.getResolveEpoch, s.resolvePendingRefs),
-		index.NewReclaimTask(s.getReclaimEpoch),
+		index.NewPendingRefTask(s.resolveRefs),
+		index.NewReclaimTask(s.config.Watermark, s.getReclaimEpoch),
 		s.auditRefs,
 		s.measureReclaimableBytes,
-	)
-	s.repairer = repair.New(repair.Config{
-		Router: s.config.Router, Content: s.config.Content, Members: s.config.Members, Logger: s.config.Logger,
-	}, indexMachine)
-	return []*shard.Machine{namespaceMachine, indexMachine}
+	}
 }
 
 // Run maintains the local blob store until ctx ends.
@@ -105,7 +101,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // RepairProgress returns the counters of the repairs that this node directs.
-func (s *Service) RepairProgress() *repair.Progress { return &s.repairer.Progress }
+func (s *Service) RepairProgress() *repair.Progress { return &s.config.Repairer.Progress }
 
 // CountFailures returns the number of background actions that have failed since the node started.
 func (s *Service) CountFailures() int64 { return s.failureCount.Load() }

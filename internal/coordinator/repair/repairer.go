@@ -55,15 +55,17 @@ type Repairer struct {
 	jobs map[core.Fingerprint]*job
 }
 
-// New returns a Repairer, and adds its query and tasks to the index machine.
-func New(config Config, machine *shard.Machine) *Repairer {
-	r := &Repairer{
+// New returns a Repairer.
+func New(config Config) *Repairer {
+	return &Repairer{
 		config: config, index: index.NewClient(config.Router), backgroundSlots: semaphore.NewWeighted(maxBackgroundRepairs),
 		urgentJobs: make(chan *job), jobs: map[core.Fingerprint]*job{},
 	}
-	repairQuery.Handle(machine, r.serveRepair)
-	machine.Tasks = append(machine.Tasks, r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.requestThirdReplicas)
-	return r
+}
+
+// ListTasks returns the tasks of an index leader.
+func (r *Repairer) ListTasks() []shard.Task {
+	return []shard.Task{r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.requestThirdReplicas}
 }
 
 // FindPresent returns the replicas of stored whose hosts confirm them now, one for each host. It
@@ -90,8 +92,22 @@ func FindPresent(
 	return SelectDistinctHosts(members, present)
 }
 
-// replicateFunc is content.Service.Replicate or its paced variant.
-type replicateFunc func(context.Context, core.Content, []core.Location) (core.Location, core.Epoch, error)
+// verifyReplicas is FindPresent for all replicas. Unless a save waits, a node that is alive gets the
+// whole probeTimeout to answer. The repair would otherwise keep replacing the replicas of slow hosts.
+func (r *Repairer) verifyReplicas(ctx context.Context, stored core.Content, isUrgent bool) []core.Location {
+	present := FindPresent(ctx, r.config.Content, r.config.Members, stored, len(stored.Replicas))
+	late := make([][]core.Location, len(stored.Replicas))
+	var probes sync.WaitGroup
+	for position, replica := range stored.Replicas {
+		member, _ := r.config.Members.GetMember(replica.Node)
+		if !isUrgent && member.Liveness == core.Alive && !slices.Contains(present, replica) {
+			single := core.Content{Fingerprint: stored.Fingerprint, Replicas: []core.Location{replica}}
+			probes.Go(func() { late[position] = FindPresent(ctx, r.config.Content, r.config.Members, single, 1) })
+		}
+	}
+	probes.Wait()
+	return SelectDistinctHosts(r.config.Members, append(present, slices.Concat(late...)...))
+}
 
 // goal describes one repair.
 type goal struct {
@@ -114,17 +130,13 @@ func (r *Repairer) repairContent(ctx context.Context, target goal) ([]core.Locat
 			return nil, err
 		}
 		stored := entry.ToContent(target.fingerprint)
-		present := FindPresent(ctx, r.config.Content, r.config.Members, stored, len(stored.Replicas))
+		present := r.verifyReplicas(ctx, stored, target.isUrgent)
 		next := computePlan(r.config.Members, &entry, present, target.evacuated)
 		isComplete := next.missingCount == 0 && len(next.keep) == len(stored.Replicas)
 		if isComplete || (target.isUrgent && len(present) >= index.MinReplicaCount) {
 			return stored.Replicas, nil
 		}
-		replicate := r.config.Content.ReplicateInBackground
-		if target.isUrgent {
-			replicate = r.config.Content.Replicate
-		}
-		err = r.executeStep(ctx, stored, next, replicate)
+		err = r.executeStep(ctx, stored, next, target.isUrgent)
 		if err != nil && !errors.Is(err, core.ErrPrecondition) && !errors.Is(err, core.ErrFenced) {
 			return nil, fmt.Errorf("repair %s: %w", target.fingerprint, err)
 		}
@@ -134,9 +146,13 @@ func (r *Repairer) repairContent(ctx context.Context, target goal) ([]core.Locat
 }
 
 // executeStep makes at most one copy and updates the entry. If that fails, the resolver removes the copy.
-func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next plan, replicate replicateFunc) error {
+func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next plan, isUrgent bool) error {
 	if next.missingCount == 0 {
 		return r.index.SetReplicas(ctx, stored, next.keep, r.config.Router.Endpoint().Epochs().Now())
+	}
+	replicate := r.config.Content.ReplicateInBackground
+	if isUrgent {
+		replicate = r.config.Content.Replicate
 	}
 	added, epoch, err := replicate(ctx, stored, slices.Concat(next.keep, next.excluded))
 	if err != nil {
@@ -147,7 +163,7 @@ func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next pl
 	coverage.Mark("repair copied a blob")
 	remaining := stored
 	remaining.Replicas = append(slices.Clone(next.keep), added)
-	verified := FindPresent(ctx, r.config.Content, r.config.Members, remaining, len(remaining.Replicas))
+	verified := r.verifyReplicas(ctx, remaining, isUrgent)
 	if len(verified) < max(len(remaining.Replicas), index.MinReplicaCount) {
 		remaining.Replicas = append(slices.Clone(stored.Replicas), added)
 	}

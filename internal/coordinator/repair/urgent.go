@@ -6,16 +6,11 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // pollTimeout bounds one query for a running repair. The caller asks again.
 const pollTimeout = time.Second
-
-// repairQuery returns the repaired content, or one without replicas while the repair runs.
-var repairQuery = shard.NewQuery[codec.Empty, core.Content](shard.Index, index.RepairQueryCode).AllowStale()
 
 // job is an on-demand repair, shared by all the saves that wait for its content.
 type job struct {
@@ -25,21 +20,10 @@ type job struct {
 	err         error
 }
 
-// AwaitReplicas has the index leader restore two replicas of some content, and returns the listed replicas
-// once two hosts have confirmed theirs. It returns core.ErrContentMissing if no source is left.
-func AwaitReplicas(ctx context.Context, router *shard.Router, fingerprint core.Fingerprint) ([]core.Location, error) {
-	for {
-		repaired, err := repairQuery.Call(ctx, router, shard.Header{Key: index.EncodeKey(fingerprint)}, &codec.Empty{})
-		if err != nil || len(repaired.Replicas) > 0 {
-			return repaired.Replicas, err
-		}
-	}
-}
-
-func (r *Repairer) serveRepair(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
+// PollRepair is index.MachineConfig.PollRepair.
+func (r *Repairer) PollRepair(ctx context.Context, fingerprint core.Fingerprint) ([]core.Location, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	fingerprint := index.DecodeKey(key)
 	r.mu.Lock()
 	shared, isRunning := r.jobs[fingerprint]
 	if !isRunning {
@@ -56,13 +40,13 @@ func (r *Repairer) serveRepair(ctx context.Context, _ *shard.Reader, key shard.K
 	}
 	select {
 	case <-shared.done:
-		return core.Content{Replicas: shared.replicas}, shared.err
+		return shared.replicas, shared.err
 	case <-ctx.Done():
-		return core.Content{}, nil
+		return nil, nil
 	}
 }
 
-// runUrgentJobs is the task that runs the jobs of serveRepair.
+// runUrgentJobs is the task that runs the jobs of PollRepair.
 func (r *Repairer) runUrgentJobs(ctx context.Context, _ *shard.Leader) {
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -19,13 +19,13 @@ func (v *Volume) CheckContent(ctx context.Context, fingerprint core.Fingerprint)
 	if fingerprint == core.EmptyFingerprint {
 		return nil
 	}
-	probed, _ := v.locations.Get(fingerprint)
+	probed, _ := v.entries.Get(fingerprint)
 	for range maxAttempts {
-		presence := v.probeContent(ctx, probed)
+		presence := v.probeContent(ctx, probed.ToContent(fingerprint))
 		if presence == content.Present {
 			return nil
 		}
-		switch current, err := v.refreshLocations(ctx, fingerprint); {
+		switch current, err := v.refreshEntry(ctx, fingerprint); {
 		case err != nil:
 			return err
 		case !slices.Equal(current.Replicas, probed.Replicas):

@@ -64,7 +64,7 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 
 // linkAlias returns core.ErrContentMissing if the alias or its content does not exist.
 func (v *Volume) linkAlias(ctx context.Context, target Target, aliasPath core.Path, size int64) (SaveResult, error) {
-	alias, err := v.namespace.Stat(ctx, aliasPath)
+	alias, err := v.Stat(ctx, aliasPath)
 	if errors.Is(err, core.ErrNotFound) {
 		err = core.ErrContentMissing
 	}

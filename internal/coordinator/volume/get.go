@@ -6,10 +6,43 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
+
+// Stat returns the file at path. The index has an entry for its content by then.
+func (v *Volume) Stat(ctx context.Context, path core.Path) (core.File, error) {
+	if err := path.Validate(); err != nil {
+		return core.File{}, err
+	}
+	resolved, err := v.namespace.Resolve(ctx, path)
+	if err == nil && resolved.Acquisition != nil {
+		err = v.completeCommit(ctx, &resolved)
+	}
+	return resolved.File, err
+}
+
+// completeCommit lists the blobs of a link that has overtaken its Commit, or whose coordinator died
+// before that. Whoever sees the link can then find the content by its hash.
+func (v *Volume) completeCommit(ctx context.Context, link *namespace.Resolution) error {
+	sealed := link.Acquisition.Content
+	if len(sealed.Replicas) == 0 {
+		return nil
+	}
+	entry, err := v.findEntry(ctx, sealed.Fingerprint)
+	if slices.Contains(entry.Replicas, sealed.Replicas[0]) || err != nil && !errors.Is(err, core.ErrContentMissing) {
+		return err
+	}
+	coverage.Mark("read completed a commit")
+	v.entries.Remove(sealed.Fingerprint)
+	ref := index.Ref{Fingerprint: sealed.Fingerprint, ID: link.File.Ref, Epoch: link.Acquisition.Epoch}
+	_, err = v.index.Commit(ctx, index.Acquisition{Ref: ref, Sealed: sealed})
+	return refuseUnknown(err)
+}
 
 // Get opens the bytes of path that selectRange chooses.
 func (v *Volume) Get(ctx context.Context, path core.Path, selectRange RangeSelector) (core.File, io.ReadCloser, error) {
@@ -54,24 +87,32 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 	if selected.Length == 0 {
 		return io.NopCloser(bytes.NewReader(nil)), nil
 	}
-	refresh := func(ctx context.Context) (core.Content, error) { return v.refreshLocations(ctx, fingerprint) }
-	stored, isCached := v.locations.Get(fingerprint)
-	if !isCached {
-		var err error
-		if stored, err = refresh(ctx); err != nil {
-			return nil, err
-		}
+	entry, err := v.findEntry(ctx, fingerprint)
+	if err != nil {
+		return nil, err
 	}
-	return v.config.Content.Open(ctx, stored, selected.Offset, selected.Length, refresh)
+	refresh := func(ctx context.Context) (core.Content, error) {
+		current, err := v.refreshEntry(ctx, fingerprint)
+		return current.ToContent(fingerprint), err
+	}
+	return v.config.Content.Open(ctx, entry.ToContent(fingerprint), selected.Offset, selected.Length, refresh)
 }
 
-// refreshLocations reads the entry of fingerprint linearizably, and updates the cache.
-func (v *Volume) refreshLocations(ctx context.Context, fingerprint core.Fingerprint) (core.Content, error) {
+// findEntry returns an entry that may be stale. Its core.ErrContentMissing is not.
+func (v *Volume) findEntry(ctx context.Context, fingerprint core.Fingerprint) (index.Entry, error) {
+	if cached, isCached := v.entries.Get(fingerprint); isCached {
+		return cached, nil
+	}
+	return v.refreshEntry(ctx, fingerprint)
+}
+
+// refreshEntry reads the entry of fingerprint linearizably, and updates the cache.
+func (v *Volume) refreshEntry(ctx context.Context, fingerprint core.Fingerprint) (index.Entry, error) {
 	entry, err := v.index.Lookup(ctx, fingerprint)
 	if err != nil {
-		v.locations.Remove(fingerprint)
-		return core.Content{}, err
+		v.entries.Remove(fingerprint)
+		return index.Entry{}, err
 	}
-	v.locations.Add(fingerprint, entry.ToContent(fingerprint))
-	return entry.ToContent(fingerprint), nil
+	v.entries.Add(fingerprint, entry)
+	return entry, nil
 }

@@ -31,7 +31,7 @@ func (v *Volume) ResolveMD5(ctx context.Context, file core.File) (core.File, cor
 
 // findMD5 tries the link, the cache, the index and then the bytes.
 func (v *Volume) findMD5(ctx context.Context, file core.File) (core.MD5, error) {
-	switch cached, _ := v.locations.Get(file.Fingerprint); {
+	switch cached, _ := v.entries.Get(file.Fingerprint); {
 	case file.Size == 0:
 		return md5.Sum(nil), nil
 	case !file.MD5.IsZero():
@@ -39,7 +39,7 @@ func (v *Volume) findMD5(ctx context.Context, file core.File) (core.MD5, error) 
 	case !cached.MD5.IsZero():
 		return cached.MD5, nil
 	}
-	entry, err := v.lookupEntry(ctx, file.Fingerprint)
+	entry, err := v.refreshEntry(ctx, file.Fingerprint)
 	if err != nil || !entry.MD5.IsZero() {
 		return entry.MD5, err
 	}
@@ -55,20 +55,11 @@ func (v *Volume) findMD5(ctx context.Context, file core.File) (core.MD5, error) 
 		}
 		// No entry ever ends this claim. The waiters that it passes to find the MD5, or resume.
 		defer v.index.AbandonClaim(context.WithoutCancel(ctx), claim.Fingerprint, claim.Claimant, entry.Size)
-		if entry, err = v.lookupEntry(ctx, file.Fingerprint); err != nil || !entry.MD5.IsZero() {
+		if entry, err = v.refreshEntry(ctx, file.Fingerprint); err != nil || !entry.MD5.IsZero() {
 			return entry.MD5, err
 		}
 	}
 	return v.computeMD5(ctx, file, entry.MD5Progress, claim)
-}
-
-// lookupEntry reads the entry of fingerprint linearizably, and caches its locations and its MD5.
-func (v *Volume) lookupEntry(ctx context.Context, fingerprint core.Fingerprint) (index.Entry, error) {
-	entry, err := v.index.Lookup(ctx, fingerprint)
-	if err == nil {
-		v.locations.Add(fingerprint, entry.ToContent(fingerprint))
-	}
-	return entry, err
 }
 
 // computeMD5 hashes the content of file from progress on, and records the result in the index. If

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
+
+// stagedClaimTimeout bounds the wait of a small, staged body for another upload of its content.
+const stagedClaimTimeout = time.Second
 
 // Put saves a body.
 func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error) {
@@ -16,8 +21,9 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	}
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
 	if request.isDigestFirst() {
-		if result, err := v.linkOrClaim(ctx, &request.Target, request.Size, true, claim); !errors.Is(err, core.ErrContentMissing) {
-			return result, err
+		s := v.newSave(&request.Target, bytesInBody, claim, request.Size)
+		if ended, err := s.runSteps(ctx); err != nil || ended == linked {
+			return s.result, err
 		}
 	} else if request.Size != core.UnknownSize && request.Size < index.ClaimProgressBytes {
 		// A small save is slow only in an overloaded cluster, to which its renewals would add load.
@@ -54,16 +60,28 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 	if request.AmendAttributes != nil {
 		request.AmendAttributes(&request.Attributes)
 	}
-	stored, err := v.findContent(ctx, index.Claim{Fingerprint: fingerprint})
-	if err != nil && !errors.Is(err, core.ErrContentMissing) {
-		return SaveResult{}, err
+	return v.saveUpload(ctx, request, upload, !claim.Fingerprint.IsZero())
+}
+
+// saveUpload saves the staged body of request. hasClaim means that the caller holds or renews a claim.
+func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *content.Upload, hasClaim bool) (SaveResult, error) {
+	claim := index.Claim{Fingerprint: upload.Fingerprint()}
+	isSmall := upload.Size() < index.ClaimProgressBytes
+	if isSmall && !hasClaim {
+		// Every blob that a save seals is listed. Without a claim, a burst of one new small file would
+		// list thousands. The wait is short, because this save could proceed at once.
+		claim.Claimant, claim.HasBody, claim.MaxWait = string(request.Path), true, stagedClaimTimeout
 	}
-	stored.Fingerprint, stored.Size = fingerprint, upload.Size()
-	request.omitsMD5 = request.GetMD5 == nil && !request.MaySkipBody
-	if stored.MD5.IsZero() && request.GetMD5 != nil {
-		stored.MD5 = request.GetMD5()
+	s := v.newSave(&request.Target, bytesStaged, claim, upload.Size())
+	s.upload, s.getMD5 = upload, request.GetMD5
+	if isSmall && request.isDigestFirst() {
+		s.next = stepSeal // the lookup has just missed
 	}
-	return (&save{Volume: v, target: &request.Target, content: stored, upload: upload}).runAttempts(ctx)
+	_, err := s.runSteps(ctx)
+	if err != nil && claim.Claimant != "" && s.next == stepSeal {
+		v.index.AbandonClaim(context.WithoutCancel(ctx), claim.Fingerprint, claim.Claimant, 0)
+	}
+	return s.result, err
 }
 
 // Link saves stored content by hash.
@@ -71,50 +89,21 @@ func (v *Volume) Link(ctx context.Context, request LinkRequest) (SaveResult, err
 	if err := v.validateTarget(&request.Target); err != nil {
 		return SaveResult{}, err
 	}
-	return v.linkOrClaim(ctx, &request.Target, request.Size, request.CanUpload || request.Claimant != "", index.Claim{
+	source := bytesUnavailable
+	if request.CanUpload || request.Claimant != "" {
+		source = bytesOnRequest
+	}
+	claim := index.Claim{
 		Fingerprint: request.Fingerprint, Claimant: request.Claimant, IsReentrant: request.IsReentrant, MaxWait: request.MaxWait,
-	})
-}
-
-// linkOrClaim returns core.ErrContentMissing if the caller must supply the bytes.
-func (v *Volume) linkOrClaim(ctx context.Context, target *Target, size int64, canUpload bool, claim index.Claim) (SaveResult, error) {
-	for isCached := v.locations.Contains(claim.Fingerprint); ; isCached = false {
-		stored, err := v.findContent(ctx, claim)
-		if errors.Is(err, core.ErrContentMissing) && !claim.HasBody {
-			// The miss may come from a deposed leader. With a body, that costs only an upload, but this
-			// caller reports it to a client.
-			stored, err = v.refreshLocations(ctx, claim.Fingerprint)
-		}
-		if err != nil {
-			return SaveResult{}, fmt.Errorf("SHA-256 %s: %w", claim.Fingerprint, err)
-		}
-		if size != core.UnknownSize && size != stored.Size {
-			return SaveResult{}, fmt.Errorf("%w: declared size %d, but the content with SHA-256 %s has %d bytes",
-				core.ErrSizeMismatch, size, claim.Fingerprint, stored.Size)
-		}
-		// After a miss on a cached location, the second pass takes the claim.
-		if result, err := (&save{Volume: v, target: target, content: stored, canUpload: canUpload}).runAttempts(ctx); !isCached || !errors.Is(err, core.ErrContentMissing) {
-			return result, err
-		}
 	}
-}
-
-// findContent returns where content seems to be stored, or core.ErrContentMissing.
-func (v *Volume) findContent(ctx context.Context, claim index.Claim) (core.Content, error) {
-	if claim.Fingerprint == core.EmptyFingerprint {
-		return core.Content{Fingerprint: core.EmptyFingerprint}, nil
+	s := v.newSave(&request.Target, source, claim, request.Size)
+	switch ended, err := s.runSteps(ctx); {
+	case err != nil || ended == linked:
+		return s.result, err
+	case ended == unconfirmed:
+		return SaveResult{}, fmt.Errorf("%w of %s", ErrUnconfirmed, request.Fingerprint)
 	}
-	if cached, ok := v.locations.Get(claim.Fingerprint); ok {
-		return cached, nil
-	}
-	entry, err := v.index.FindOrClaim(ctx, claim)
-	if err != nil {
-		return core.Content{}, err
-	}
-	if entry == nil {
-		return core.Content{}, core.ErrContentMissing
-	}
-	return entry.ToContent(claim.Fingerprint), nil
+	return SaveResult{}, fmt.Errorf("SHA-256 %s: %w", request.Fingerprint, core.ErrContentMissing)
 }
 
 // Copy links the content of source at another path.

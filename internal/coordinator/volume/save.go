@@ -4,153 +4,124 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
-const (
-	// maxAttempts bounds the restarts of an operation that was fenced or that lost a race.
-	maxAttempts = 8
-	// cleanupTimeout bounds a removal that only anticipates the resolver.
-	cleanupTimeout = 500 * time.Millisecond
+// maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
+const maxAttempts = 8
+
+var (
+	// ErrUnconfirmed asks for the bytes of content that the index lists. They restore its replicas.
+	ErrUnconfirmed = fmt.Errorf("%w: no host confirms a replica", core.ErrContentMissing)
+
+	errKeyReused = fmt.Errorf("%w: the idempotency key was already used for other content", core.ErrInvalid)
 )
 
-var errKeyReused = fmt.Errorf("%w: the idempotency key was already used for other content", core.ErrInvalid)
+// step is the state of a save. A duplicate goes through stepLookUp, stepProbe and stepLink, and new
+// content through stepLookUp, stepSeal and stepCommit. Either waits for one log write.
+type step uint8
 
-// save creates blobs, a ref and a link, in that order (safety rule 1). It removes what it created
-// only after a recorded result proves that nothing can name it (safety rule 4).
+const (
+	stepLookUp  step = iota // ask the cache or the index leader, and take the claim after a miss
+	stepRefresh             // read the entry linearizably
+	stepRenew               // get a current epoch to link with, by a log write
+	stepProbe               // have two hosts confirm their replicas
+	stepRepair              // have the index leader copy a replica
+	stepLink                // link stored content
+	stepSeal                // make the upload durable on two hosts
+	stepCommit              // link the sealed blobs, and list them in the index
+	stepCount
+
+	// The remaining values end a save.
+	linked
+	notStored   // there is no entry, or every host lacks its replica
+	unconfirmed // there is an entry, but no host confirms a replica
+)
+
+// byteSource says where a save gets the bytes if they are not stored.
+type byteSource uint8
+
+const (
+	bytesUnavailable byteSource = iota // as in a copy
+	bytesOnRequest                     // the client sends them after it is told of the miss
+	bytesInBody                        // the request has a body that is not read yet
+	bytesStaged                        // save.upload holds them
+)
+
+// save is the state machine that links content at a path. It removes nothing: whatever it leaves
+// unlinked is reclaimed once the watermark has passed it, as after a crash of the coordinator.
 type save struct {
 	*Volume
 	target *Target
-	// content has the replicas that the index listed when last asked, or none.
-	content core.Content
-	// upload holds the client's bytes. It is nil in a save by hash.
+	source byteSource
+	// claim names the content, and says how to wait for another upload of it.
+	claim index.Claim
+	// size is the declared or measured size, or core.UnknownSize.
+	size int64
+	// upload and getMD5 belong to bytesStaged. getMD5 may be nil.
 	upload *content.Upload
-	// canUpload has the meaning of LinkRequest.CanUpload.
-	canUpload bool
+	getMD5 func() core.MD5
 
-	// The remaining fields belong to one attempt.
-	ref index.Ref
-	// sealed lists the blobs made from upload, and sealedEpoch is their lowest epoch.
-	sealed      []core.Location
-	sealedEpoch core.Epoch
+	next      step
+	runCounts [stepCount]uint8
+	// entry is the last answer of the index or, after stepSeal, the sealed blobs and their epoch.
+	entry  index.Entry
+	result SaveResult
 }
 
-// retryFenced repeats attempt while it is definitely fenced (safety rule 10).
-func retryFenced(attempt func() error) error {
-	for range maxAttempts {
-		if err := attempt(); !errors.Is(err, core.ErrFenced) {
-			return err
+func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, size int64) *save {
+	return &save{Volume: v, target: target, source: source, claim: claim, size: size}
+}
+
+// runSteps returns the value that has ended the save. After an error, s.next is the step that failed.
+func (s *save) runSteps(ctx context.Context) (step, error) {
+	for hasPriority := false; s.next < stepCount; {
+		if !hasPriority && s.next != stepLookUp { // a lookup may wait for a large upload
+			hasPriority = true
+			defer s.config.Content.PrioritizeSave(s.upload)()
 		}
+		s.runCounts[s.next]++
+		if s.runCounts[s.next] > maxAttempts {
+			return 0, fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
+				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts)
+		}
+		next, err := s.runStep(ctx)
+		if err != nil {
+			return 0, err
+		}
+		s.next = next
 	}
-	return fmt.Errorf("%w: the operation was fenced %d times", core.ErrUnavailable, maxAttempts)
+	return s.next, nil
 }
 
-func (s *save) runAttempts(ctx context.Context) (SaveResult, error) {
-	defer s.config.Content.PrioritizeSave(s.upload)()
-	result := SaveResult{Deduplicated: s.content.Size > 0}
-	err := retryFenced(func() (err error) {
-		s.sealed = nil
-		s.renewRef(s.epochs.Now())
-		if s.content.Size > 0 {
-			if err := s.acquireRef(ctx); err != nil {
-				s.locations.Remove(s.content.Fingerprint)
-				return refuseUnknown(err)
-			}
-			s.locations.Add(s.content.Fingerprint, s.content)
-			result.Deduplicated = result.Deduplicated && !slices.Equal(s.content.Replicas, s.sealed)
-		}
-		result.File, err = s.linkPath(ctx)
-		return err
-	})
-	return result, err
+func (s *save) runStep(ctx context.Context) (step, error) {
+	switch s.next {
+	case stepLookUp:
+		return s.lookUpEntry(ctx)
+	case stepRefresh:
+		return s.acceptEntry(s.refreshEntry(ctx, s.claim.Fingerprint))
+	case stepRenew:
+		return s.renewEntry(ctx)
+	case stepProbe:
+		return s.confirmReplicas(ctx)
+	case stepRepair:
+		return s.awaitRepair(ctx)
+	case stepLink:
+		return s.linkStored(ctx)
+	case stepSeal:
+		return s.sealUpload(ctx)
+	default:
+		return s.linkSealed(ctx)
+	}
 }
 
-// refuseUnknown reclassifies a failure before the link: whatever became of the ref, no path changed.
+// refuseUnknown reclassifies the failure of a command that changes no path, whatever became of it.
 func refuseUnknown(err error) error {
 	if errors.Is(err, core.ErrOutcomeUnknown) {
 		return fmt.Errorf("%w: the index did not confirm the content (%s)", core.ErrUnavailable, err.Error())
 	}
 	return err
-}
-
-func (s *save) renewRef(epoch core.Epoch) {
-	s.ref = index.Ref{Fingerprint: s.content.Fingerprint, ID: core.NewID[core.RefID](), Path: s.target.Path, Epoch: epoch}
-}
-
-// acquireRef returns once the index holds s.ref and two hosts are known to hold the content.
-func (s *save) acquireRef(ctx context.Context) error {
-	if s.upload == nil || len(s.content.Replicas) > 0 {
-		err := s.addRef(ctx)
-		if s.upload == nil || !errors.Is(err, core.ErrContentMissing) {
-			return err
-		}
-	}
-	return s.commitUpload(ctx)
-}
-
-// addRef references stored content. The hosts confirm their replicas during the log write.
-func (s *save) addRef(ctx context.Context) error {
-	expected := s.content
-	probed := make(chan []core.Location, 1)
-	go func() { probed <- s.probeReplicas(ctx, expected) }()
-	entry, err := s.index.AddRef(ctx, s.ref, s.content.MD5)
-	present := <-probed
-	if err != nil {
-		return err
-	}
-	s.content = entry.ToContent(s.content.Fingerprint)
-	if !slices.Equal(entry.Replicas, expected.Replicas) {
-		present = s.probeReplicas(ctx, s.content)
-	}
-	return s.ensureRedundancy(ctx, present)
-}
-
-// commitUpload stores the upload and creates its entry, unless another upload was faster.
-func (s *save) commitUpload(ctx context.Context) error {
-	if err := s.sealUpload(ctx); err != nil {
-		return err
-	}
-	s.renewRef(s.sealedEpoch)
-	entry, err := s.index.Commit(ctx, s.ref, core.Content{Size: s.content.Size, Replicas: s.sealed, MD5: s.content.MD5})
-	if err != nil {
-		return err
-	}
-	if s.content.Replicas = entry.Replicas; slices.Equal(entry.Replicas, s.sealed) {
-		return nil
-	}
-	coverage.Mark("upload lost to a concurrent one")
-	return s.ensureRedundancy(ctx, s.probeReplicas(ctx, s.content))
-}
-
-// sealUpload makes the upload durable, once in each attempt.
-func (s *save) sealUpload(ctx context.Context) (err error) {
-	if s.sealed == nil {
-		s.sealed, s.sealedEpoch, err = s.upload.Seal(ctx)
-	}
-	return err
-}
-
-func (s *save) linkPath(ctx context.Context) (core.File, error) {
-	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.ref.Epoch)
-	file := core.File{Fingerprint: s.content.Fingerprint, Size: s.content.Size, Ref: s.ref.ID, Attributes: s.target.Attributes, MD5: s.content.MD5}
-	if s.target.omitsMD5 {
-		file.MD5 = core.MD5{}
-	}
-	linked, err := s.namespace.Link(ctx, header, file, s.target.Precondition)
-	isRepeat := err == nil && linked.Ref != s.ref.ID
-	if isRejected := errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrFenced); (isRepeat || isRejected) && file.Size > 0 {
-		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-		defer cancel()
-		s.index.ReleaseRefs(ctx, []index.Ref{s.ref})
-	}
-	if isRepeat && linked.Fingerprint != file.Fingerprint {
-		err = errKeyReused
-	}
-	return linked, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -12,17 +13,21 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-const locationCacheSize = 128 << 10
+const entryCacheSize = 128 << 10
 
 // Config holds the dependencies of a Volume.
 type Config struct {
-	Router  *shard.Router
-	Content *content.Service
-	Members core.Membership
-	Clock   core.WallClock
+	Router    *shard.Router
+	Content   *content.Service
+	Members   core.Membership
+	Clock     core.WallClock
+	Watermark *watermark.Tracker
+	// IsReclaimSuspended returns true while a forced recovery may have lost entries.
+	IsReclaimSuspended func() bool
 }
 
 // Volume is one node's coordinator. It implements api.Volume, which specifies its methods.
@@ -31,25 +36,17 @@ type Volume struct {
 	epochs    *core.EpochClock
 	namespace namespace.Client
 	index     *index.Client
-	// locations remembers where content was last seen. It saves lookups, and proves nothing.
-	locations *lru.Cache[core.Fingerprint, core.Content]
+	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
+	entries *lru.Cache[core.Fingerprint, index.Entry]
 }
 
 // New returns a coordinator.
 func New(config Config) *Volume {
-	locations, _ := lru.New[core.Fingerprint, core.Content](locationCacheSize) // fails only for a size below 1
+	entries, _ := lru.New[core.Fingerprint, index.Entry](entryCacheSize) // fails only for a size below 1
 	return &Volume{
-		config: config, epochs: config.Router.Endpoint().Epochs(), locations: locations,
+		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
 	}
-}
-
-// Stat returns the file at path.
-func (v *Volume) Stat(ctx context.Context, path core.Path) (core.File, error) {
-	if err := path.Validate(); err != nil {
-		return core.File{}, err
-	}
-	return v.namespace.Stat(ctx, path)
 }
 
 // List returns one page of paths.
@@ -63,11 +60,14 @@ func (v *Volume) Delete(ctx context.Context, request DeleteRequest) error {
 		return err
 	}
 	header := request.Idempotency.buildHeader("delete", request.Path, v.epochs.Now())
-	return retryFenced(func() error {
+	for range maxAttempts {
 		// A delete names no ref or blob, so each attempt may take the current epoch.
 		header.Epoch = v.epochs.Now()
-		return v.namespace.Unlink(ctx, header, request.Precondition)
-	})
+		if err := v.namespace.Unlink(ctx, header, request.Precondition); !errors.Is(err, core.ErrFenced) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the delete was fenced %d times", core.ErrUnavailable, maxAttempts)
 }
 
 func (v *Volume) validateTarget(target *Target) error {

@@ -35,7 +35,7 @@ func (r *receiver) executeOperation(
 		if err := writer.FlushBlocks(reportProgress); err != nil {
 			return 0, err
 		}
-		return writer.Seal(command.Key, command.Size)
+		return r.vetoSeal(writer.Seal(command.Key, command.Size))
 	case commandPull:
 		writer.BypassPageCache() // a copy is never a duplicate, and should not evict what clients read
 		return 0, r.pullBlocks(ctx, command.Source, func(data []byte, end blob.Checkpoint) error {

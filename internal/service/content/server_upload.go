@@ -11,7 +11,8 @@ import (
 func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putResponse, error) {
 	response := putResponse{ID: core.NewID[core.BlobID]()}
 	putBlob := func(data []byte, _ blob.Checkpoint) (err error) {
-		response.Epoch, err = s.store.Put(blob.Key{Fingerprint: request.Fingerprint, ID: response.ID}, data)
+		key := blob.Key{Fingerprint: request.Fingerprint, ID: response.ID}
+		response.Epoch, err = s.vetoSeal(s.store.Put(key, data))
 		return err
 	}
 	if len(request.Data) > 0 {

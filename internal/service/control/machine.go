@@ -29,9 +29,9 @@ var (
 	leaderQuery  = shard.NewQuery[codec.Empty, Identity](shard.Control, 21)
 )
 
-// NewMachine returns the control state machine, whose leader receives the heartbeats.
-func (s *Service) NewMachine() *shard.Machine {
-	machine := &shard.Machine{Kind: shard.Control, Tasks: []shard.Task{s.runLeader}}
+// NewMachine returns the control state machine, whose leader receives the heartbeats and runs tasks.
+func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
+	machine := &shard.Machine{Kind: shard.Control, Tasks: append(tasks, s.runLeader)}
 	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
 	handleCommand(machine, registerCommand, applyRegister)
 	handleCommand(machine, removeDisplacedCommand, applyRemoveDisplaced)

@@ -27,12 +27,13 @@ func (c *Client) LookupAll(ctx context.Context, fingerprints []core.Fingerprint)
 	return entries
 }
 
-// MeasureUnreferencedBytes returns the total size of the entries without refs in the leader's shard.
+// MeasureUnreferencedBytes returns the total size of the leader's entries that have lost their last ref.
 func MeasureUnreferencedBytes(leader *shard.Leader) (byteCount int64, err error) {
 	err = leader.Read(func(reader *shard.Reader) {
 		for row := range reader.Scan(shard.Row{Table: unreferencedTable}) {
-			entry, _ := getEntry(reader, row.Key)
-			byteCount += entry.Size
+			if entry, _ := getEntry(reader, row.Key); !entry.IsNew {
+				byteCount += entry.Size
+			}
 		}
 	})
 	return byteCount, err

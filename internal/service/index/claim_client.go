@@ -24,7 +24,7 @@ type Claim struct {
 }
 
 // FindOrClaim returns the entry of the content, as soon as it exists, or nil when the caller should
-// upload. The answer may be stale: only AddRef proves that content is stored (safety rule 8).
+// upload. The answer may be stale: only a link with its LinkEpoch proves that the content is stored.
 func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
 	header := shard.Header{Key: EncodeKey(claim.Fingerprint)}
 	request := &claimRequest{Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant}

@@ -50,7 +50,7 @@ func (c *claimTable) endClaim(key shard.Key) {
 }
 
 func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key shard.Key, request *claimRequest) (claimResponse, error) {
-	if entry, exists := getEntry(reader, key); exists {
+	if entry, exists := lookUpEntry(reader, key); exists {
 		return claimResponse{Entry: &entry}, nil
 	}
 	var response claimResponse
@@ -64,7 +64,7 @@ func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key s
 		changed, remaining = current.changed, current.getDeadline().Sub(now)
 	})
 	// The entry may have appeared, and ended the previous claim, since the first read.
-	if entry, exists := getEntry(reader, key); exists {
+	if entry, exists := lookUpEntry(reader, key); exists {
 		c.endClaim(key)
 		return claimResponse{Entry: &entry}, nil
 	}

@@ -2,12 +2,14 @@ package index
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -25,19 +27,6 @@ func (c *Client) Lookup(ctx context.Context, fingerprint core.Fingerprint) (Entr
 	return lookupQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
 }
 
-// AddRef adds ref, as pending, to the entry of its content, or returns core.ErrContentMissing. A
-// ref ID is good for one call of AddRef or Commit.
-func (c *Client) AddRef(ctx context.Context, ref Ref, md5 core.MD5) (Entry, error) {
-	return c.Commit(ctx, ref, core.Content{MD5: md5})
-}
-
-// Commit is AddRef that first creates an absent entry with the given size and replicas. The epoch
-// of ref must not exceed that of any of the replicas (safety rule 10).
-func (c *Client) Commit(ctx context.Context, ref Ref, sealed core.Content) (Entry, error) {
-	header := shard.Header{Key: EncodeKey(ref.Fingerprint), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
-	return addRefCommand.Call(ctx, c.router, header, &addRefRequest{Ref: ref.ID, Path: ref.Path, Size: sealed.Size, Replicas: sealed.Replicas, MD5: sealed.MD5})
-}
-
 // SetReplicas replaces the replica list of current, or returns core.ErrPrecondition if that is no
 // longer the list. To unlist a replica, the caller must have verified two of those that remain. The
 // epoch must not exceed that of any blob added.
@@ -47,19 +36,27 @@ func (c *Client) SetReplicas(ctx context.Context, current core.Content, replicas
 	return err
 }
 
-// ConfirmRefs ends the pending state of refs that a link was seen to name. A ref for which this
-// fails is resolved again.
-func (c *Client) ConfirmRefs(ctx context.Context, refs []Ref) {
-	confirmRefCommand.CallBatch(ctx, c.router, listRefCalls[codec.Empty](refs))
+// RestoreRefs adds those of refs that their entries lack. No acquisition of one may be queued.
+func (c *Client) RestoreRefs(ctx context.Context, refs []Ref) error {
+	calls := make([]shard.Call[acquireRequest, codec.Empty], len(refs))
+	epoch := c.router.Endpoint().Epochs().Now()
+	for index, ref := range refs {
+		calls[index].Header = shard.Header{Key: EncodeKey(ref.Fingerprint), ID: core.NewID[core.CommandID](), Epoch: epoch}
+		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path}
+	}
+	restoreRefCommand.CallBatch(ctx, c.router, calls)
+	for _, call := range calls {
+		if call.Err != nil && !errors.Is(call.Err, core.ErrContentMissing) {
+			return call.Err
+		}
+	}
+	return nil
 }
 
 // ReleaseRefs removes refs that no link names or can come to name, and reports which are gone. It
 // uses only their Fingerprint and ID.
 func (c *Client) ReleaseRefs(ctx context.Context, refs []Ref) (isReleased []bool) {
 	calls := listRefCalls[codec.Empty](refs)
-	for index := range calls {
-		calls[index].Epoch = c.router.Endpoint().Epochs().Now()
-	}
 	releaseRefCommand.CallBatch(ctx, c.router, calls)
 	for index := range calls {
 		isReleased = append(isReleased, calls[index].Err == nil)
@@ -103,12 +100,25 @@ func (c *Client) RequestRepairs(ctx context.Context, fingerprints []core.Fingerp
 	return err
 }
 
-// FenceShards raises the floor of every index shard above epoch. Each shard names the start of the
-// next, so a stale shard map cannot omit one.
-func (c *Client) FenceShards(ctx context.Context, epoch core.Epoch) (err error) {
-	for header := (shard.Header{}); ; {
-		if header.Key, err = fenceCommand.Call(ctx, c.router, header, &epoch); err != nil || header.Key == "" {
-			return err
+// FenceShards waits until the watermark is above epoch, and then raises the floor of every index shard
+// above it. Each blob of that epoch is then listed already, or never will be.
+func (c *Client) FenceShards(ctx context.Context, tracker *watermark.Tracker, epoch core.Epoch) error {
+	if err := tracker.WaitUntilAbove(ctx, epoch); err != nil {
+		return err
+	}
+	_, err := fenceCommand.CallAllShards(ctx, c.router, epoch, getEnd)
+	return err
+}
+
+func getEnd(end shard.Key) shard.Key { return end }
+
+// AwaitRepair has the index leader restore two replicas of some content, and returns the listed replicas
+// once two hosts have confirmed theirs. It returns core.ErrContentMissing if no source is left.
+func (c *Client) AwaitRepair(ctx context.Context, fingerprint core.Fingerprint) ([]core.Location, error) {
+	for {
+		repaired, err := repairQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
+		if err != nil || len(repaired.Replicas) > 0 {
+			return repaired.Replicas, err
 		}
 	}
 }

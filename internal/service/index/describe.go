@@ -3,5 +3,5 @@ package index
 // IsClaimRequest reports whether frame, an encoded call to a peer, asks for a claim.
 func IsClaimRequest(frame []byte) bool { return claimQuery.MatchRequest(frame) }
 
-// IsAddRefRequest reports whether frame, an encoded call to a peer, is an AddRef or a Commit.
-func IsAddRefRequest(frame []byte) bool { return addRefCommand.MatchRequest(frame) }
+// IsCommitRequest reports whether frame, an encoded call to a peer, is a Commit.
+func IsCommitRequest(frame []byte) bool { return commitCommand.MatchRequest(frame) }

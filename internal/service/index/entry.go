@@ -51,8 +51,24 @@ func (e *Entry) measureCounters() shard.Counters {
 	return shard.Counters{Rows: 1 + e.RefCount, Items: 1, Bytes: e.Size}
 }
 
-func serveLookup(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (Entry, error) {
+func setEntry(tx *shard.Transaction, key shard.Key, entry *Entry) {
+	tx.Set(shard.Row{Table: entryTable, Key: key}, entry)
+}
+
+// lookUpEntry is getEntry with a LinkEpoch. While the entry has refs, that is the logged epoch, because
+// the release of the last ref raises ReleaseEpoch to it. The node's own epoch would not do: the log may
+// lag behind it.
+func lookUpEntry(reader *shard.Reader, key shard.Key) (Entry, bool) {
 	entry, exists := getEntry(reader, key)
+	entry.LinkEpoch = reader.LoggedEpoch()
+	if entry.RefCount == 0 {
+		entry.LinkEpoch = min(entry.LinkEpoch, entry.ReleaseEpoch)
+	}
+	return entry, exists
+}
+
+func serveLookup(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (Entry, error) {
+	entry, exists := lookUpEntry(reader, key)
 	if !exists {
 		return entry, newMissingError(key)
 	}
@@ -63,18 +79,6 @@ func newMissingError(key shard.Key) error {
 	return fmt.Errorf("%w: SHA-256 %s", core.ErrContentMissing, DecodeKey(key))
 }
 
-// applyReclaim implements safety rule 5: a ref may have been added since it was proposed.
-func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
-	if entry, exists := getEntry(&tx.Reader, key); exists && entry.RefCount == 0 {
-		relistReplicas(tx, key, entry.Replicas, nil)
-		tx.Delete(shard.Row{Table: entryTable, Key: key})
-		tx.Delete(makeUnreferencedRow(key, &entry))
-		coverage.Mark("entry reclaimed")
-		tx.Counters().Subtract(entry.measureCounters())
-	}
-	return codec.Empty{}, nil
-}
-
 // applySetReplicas implements safety rule 9: the replicas that the caller verified are all still
 // listed, so no other command has queued their deletion.
 func applySetReplicas(tx *shard.Transaction, key shard.Key, request *setReplicasRequest) (codec.Empty, error) {
@@ -83,9 +87,14 @@ func applySetReplicas(tx *shard.Transaction, key shard.Key, request *setReplicas
 		coverage.Mark("replica list changed under a repair")
 		return codec.Empty{}, fmt.Errorf("%w: the replicas of %s have changed", core.ErrPrecondition, DecodeKey(key))
 	}
+	isListed := func(location core.Location) bool { return slices.Contains(entry.Replicas, location) }
+	added := slices.DeleteFunc(slices.Clone(request.Replicas), isListed)
+	if len(omitRetiredNodes(tx, added)) < len(added) {
+		return codec.Empty{}, fmt.Errorf("%w: the removal of the node of a new replica has begun", core.ErrFenced)
+	}
 	relistReplicas(tx, key, entry.Replicas, request.Replicas)
 	entry.Replicas = request.Replicas
-	tx.Set(shard.Row{Table: entryTable, Key: key}, &entry)
+	setEntry(tx, key, &entry)
 	if len(entry.Replicas) != MinReplicaCount || entry.RefCount >= sharedRefCount {
 		requestRepair(tx, key, entry.Replicas[len(entry.Replicas)-1].Blob)
 	}

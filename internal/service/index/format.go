@@ -3,7 +3,9 @@
 //
 // Invariants:
 //   - An entry's RefCount equals the number of its ref rows, and changes only with them.
-//   - An entry is removed only by a command that finds its RefCount zero when applied.
+//   - An entry is removed only by a command that finds no ref, and its ReleaseEpoch below the floor.
+//   - The floor never passes the cluster's watermark. Whoever raises it must ensure that.
+//   - A blob is listed at most once.
 //   - The command that unlists a blob also queues its deletion, by blob ID.
 package index
 
@@ -16,7 +18,7 @@ import (
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Entry refValue addRefRequest setReplicasRequest claimRequest claimResponse renewRequest
-//msgp:vartuple SharedContent ranking MD5Progress recordMD5Request
+//msgp:vartuple commitRequest commitResult acquireRequest SharedContent ranking MD5Progress recordMD5Request
 
 // The key of every table is the 32 bytes of a fingerprint.
 const (
@@ -24,7 +26,7 @@ const (
 	entryTable shard.Table = 1
 	// refTable holds a refValue for each ref ID.
 	refTable = 2 | shard.WithID
-	// pendingTable repeats the rows of the unconfirmed refs, partitioned by their epoch.
+	// pendingTable repeats the rows of the refs that format 1 left unconfirmed, partitioned by their epoch.
 	pendingTable = 3 | shard.Partitioned | shard.WithID
 	// unreferencedTable lists the entries without refs, partitioned by Entry.ReleaseEpoch.
 	unreferencedTable = 4 | shard.Partitioned
@@ -37,11 +39,8 @@ const (
 	sharedTable = 7 | shard.Partitioned
 )
 
-// RepairQueryCode is the operation code that is reserved for package repair.
-const RepairQueryCode = 14
-
 var (
-	addRefCommand        = shard.NewCommand[addRefRequest, Entry](shard.Index, 1)
+	addRefCommand        = shard.NewCommand[addRefRequest, codec.Empty](shard.Index, 1)
 	confirmRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 2)
 	releaseRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
 	reclaimCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 4)
@@ -49,11 +48,16 @@ var (
 	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
 	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
 	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
+	commitCommand        = shard.NewCommand[commitRequest, commitResult](shard.Index, 17)
+	acquireCommand       = shard.NewCommand[acquireRequest, codec.Empty](shard.Index, 18)
+	renewEntryCommand    = shard.NewCommand[codec.Empty, Entry](shard.Index, 19)
+	restoreRefCommand    = shard.NewCommand[acquireRequest, codec.Empty](shard.Index, 20)
 	recordMD5Command     = shard.NewCommand[recordMD5Request, codec.Empty](shard.Index, 31)
 	lookupQuery          = shard.NewQuery[codec.Empty, Entry](shard.Index, 8)
 	refQuery             = shard.NewQuery[core.RefID, refValue](shard.Index, 9)
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
 	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
+	repairQuery          = shard.NewQuery[codec.Empty, core.Content](shard.Index, 14).AllowStale()
 	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
 	// Deletions holds the node of each unlisted blob, by fingerprint and blob ID, until it is deleted.
@@ -68,11 +72,16 @@ type Entry struct {
 	Size     int64
 	Replicas []core.Location
 	RefCount int64
-	// ReleaseEpoch is when RefCount last fell to zero.
+	// ReleaseEpoch matters while RefCount is zero. It is then at least every LinkEpoch given out.
 	ReleaseEpoch core.Epoch
 	// MD5 is zero until a save or a reader has computed it. MD5Progress matters only until then.
 	MD5         core.MD5
 	MD5Progress MD5Progress
+	// IsNew means that the entry has never had a ref.
+	IsNew bool
+	// LinkEpoch is set only in an answer. However stale that is, the entry still exists whenever the
+	// namespace accepts a link with this epoch, and stays until it has the link's ref.
+	LinkEpoch core.Epoch
 }
 
 // MD5Progress is the marshaled state of a crypto/md5 hash after the first Offset bytes of a content.
@@ -101,6 +110,26 @@ type refValue struct {
 	Epoch core.Epoch
 }
 
+// commitRequest lists Replicas in an entry, which it creates if necessary.
+type commitRequest struct {
+	Size     int64
+	Replicas []core.Location
+	MD5      core.MD5
+}
+
+type commitResult struct {
+	// HasRetiredBlob means that a blob was left out, because the removal of its node has begun.
+	HasRetiredBlob bool
+}
+
+type acquireRequest struct {
+	Ref  core.RefID
+	Path core.Path
+	// Commit has no Replicas if the save sealed nothing.
+	Commit commitRequest
+}
+
+// addRefRequest occurs only in the logs of format 1.
 type addRefRequest struct {
 	Ref  core.RefID
 	Path core.Path

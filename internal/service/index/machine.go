@@ -1,16 +1,30 @@
 package index
 
 import (
+	"context"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// NewMachine returns the index state machine. tasks process its queues, and deliver Deletions.
-func NewMachine(tasks ...shard.Task) *shard.Machine {
+// MachineConfig holds the parts of the index that reach the blob stores and the namespace.
+type MachineConfig struct {
+	// Tasks process the queues of the index, and deliver Deletions.
+	Tasks     []shard.Task
+	Watermark *watermark.Tracker
+	// PollRepair starts or joins the repair of some content. It returns the listed replicas once two
+	// hosts have confirmed theirs, or none after a short wait.
+	PollRepair func(context.Context, core.Fingerprint) ([]core.Location, error)
+}
+
+// NewMachine returns the index state machine.
+func NewMachine(config MachineConfig) *shard.Machine {
 	machine := &shard.Machine{
-		Kind: shard.Index, PrimaryTable: entryTable, Tasks: tasks,
+		Kind: shard.Index, PrimaryTable: entryTable, Tasks: config.Tasks,
+		GetFloorLimit: config.Watermark.RaiseToDueEpoch,
 		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry
 			reader.Decode(value, &entry)
@@ -18,11 +32,15 @@ func NewMachine(tasks ...shard.Task) *shard.Machine {
 		},
 	}
 	claims := &claimTable{claims: map[shard.Key]*claim{}}
-	addRefCommand.Handle(machine, refuseRetiredNodes(claims.applyAddRef))
+	commitCommand.Handle(machine, claims.applyCommit)
+	acquireCommand.Handle(machine, applyAcquire)
+	restoreRefCommand.Handle(machine, applyRestoreRef)
+	renewEntryCommand.Handle(machine, applyRenewEntry)
+	addRefCommand.Handle(machine, applyAddRef)
 	confirmRefCommand.Handle(machine, applyConfirmRef)
 	releaseRefCommand.Handle(machine, applyReleaseRef)
 	reclaimCommand.Handle(machine, applyReclaim)
-	setReplicasCommand.Handle(machine, refuseRetiredNodes(applySetReplicas))
+	setReplicasCommand.Handle(machine, applySetReplicas)
 	retireCommand.Handle(machine, applyRetire)
 	requestRepairCommand.Handle(machine, applyRequestRepair)
 	finishRepairCommand.Handle(machine, applyFinishRepair)
@@ -36,6 +54,10 @@ func NewMachine(tasks ...shard.Task) *shard.Machine {
 	rankingQuery.Handle(machine, serveRanking)
 	claimQuery.Handle(machine, claims.serveClaim)
 	renewQuery.Handle(machine, claims.serveRenew)
+	repairQuery.Handle(machine, func(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
+		replicas, err := config.PollRepair(ctx, DecodeKey(key))
+		return core.Content{Replicas: replicas}, err
+	})
 	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
 		return slices.ContainsFunc(entry.Replicas, func(location core.Location) bool { return location.Blob == id })

@@ -30,7 +30,7 @@ func applyRecordMD5(tx *shard.Transaction, key shard.Key, request *recordMD5Requ
 	isAdvance := !request.MD5.IsZero() || request.Progress.Offset > entry.MD5Progress.Offset
 	if exists && entry.MD5.IsZero() && isAdvance {
 		entry.MD5, entry.MD5Progress = request.MD5, request.Progress
-		tx.Set(shard.Row{Table: entryTable, Key: key}, &entry)
+		setEntry(tx, key, &entry)
 	}
 	return codec.Empty{}, nil
 }

@@ -13,32 +13,9 @@ import (
 // The functions in this file give a shard's leader its background work. Package maintenance
 // supplies the policy.
 
-// NewPendingRefTask returns a task that passes the pending refs below getDueEpoch to resolve.
-func NewPendingRefTask(getDueEpoch func() core.Epoch, resolve func(context.Context, []Ref)) shard.Task {
-	return shard.Queue[Ref]{
-		Table: pendingTable, Decode: decodeRef, Process: resolve,
-		GetDueBound: func(context.Context) uint64 { return uint64(getDueEpoch()) },
-	}.Run
-}
-
 // VisitRefs passes all refs of the leader's shard to visit, in batches.
 func VisitRefs(ctx context.Context, leader *shard.Leader, visit func(context.Context, []Ref)) {
 	shard.Queue[Ref]{Table: refTable, Decode: decodeRef, Process: visit, IsSerial: true}.RunPass(ctx, leader)
-}
-
-// NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
-func NewReclaimTask(getDueEpoch func() core.Epoch) shard.Task {
-	type reclaimCall = shard.Call[codec.Empty, codec.Empty]
-	return func(ctx context.Context, leader *shard.Leader) {
-		shard.Queue[reclaimCall]{
-			Table:       unreferencedTable,
-			GetDueBound: func(context.Context) uint64 { return uint64(getDueEpoch()) },
-			Decode: func(_ *shard.Reader, row shard.Row, _ []byte) reclaimCall {
-				return reclaimCall{Header: shard.Header{Key: row.Key}}
-			},
-			Process: func(ctx context.Context, calls []reclaimCall) { reclaimCommand.CallBatch(ctx, leader.Router(), calls) },
-		}.Run(ctx, leader)
-	}
 }
 
 type repairCall = shard.Call[core.CommandID, codec.Empty]

@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -12,13 +11,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// Ref keeps content stored for one attempt to link it at Path.
+// Ref keeps content stored for the link at Path. Epoch is that of the link's command.
 type Ref struct {
 	Fingerprint core.Fingerprint
 	ID          core.RefID
 	Path        core.Path
 	Epoch       core.Epoch
 }
+
+// GetKey returns the key of the ref in the index.
+func (r Ref) GetKey() shard.Key { return EncodeKey(r.Fingerprint) }
 
 // ListRefItems returns refs as items for namespace.RefResolver.
 func ListRefItems(refs []Ref) []fence.Item {
@@ -39,49 +41,48 @@ func decodeRef(reader *shard.Reader, row shard.Row, data []byte) Ref {
 	return newRef(row, value)
 }
 
-func makePendingRow(key shard.Key, id core.RefID, epoch core.Epoch) shard.Row {
-	return shard.Row{Table: pendingTable, Partition: uint64(epoch), Key: key, ID: id}
-}
-
-func makeUnreferencedRow(key shard.Key, entry *Entry) shard.Row {
-	return shard.Row{Table: unreferencedTable, Partition: uint64(entry.ReleaseEpoch), Key: key}
-}
-
-// applyAddRef adds a pending ref. The command's ID is the ref's, so it applies at most once.
-func (c *claimTable) applyAddRef(tx *shard.Transaction, key shard.Key, request *addRefRequest) (Entry, error) {
+// applyAcquire adds the ref of a link. The command's ID is the ref's, so it applies at most once.
+func applyAcquire(tx *shard.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
+	if len(request.Commit.Replicas) > 0 {
+		commitCommand.ApplyWithin(tx, key, deriveCommitID(request.Ref), &request.Commit)
+	}
 	entry, exists := getEntry(&tx.Reader, key)
-	switch {
-	case !exists && len(request.Replicas) == 0:
-		return entry, newMissingError(key)
-	case !exists:
-		entry = Entry{Size: request.Size, Replicas: request.Replicas}
-		relistReplicas(tx, key, nil, entry.Replicas)
-		tx.Counters().Add(entry.measureCounters())
-		tx.AfterCommit(func() { c.endClaim(key) })
-	case entry.RefCount == 0:
-		coverage.Mark("unreferenced entry linked again")
-		tx.Delete(makeUnreferencedRow(key, &entry))
+	if !exists { // only after a forced recovery
+		return codec.Empty{}, newMissingError(key)
 	}
-	entry.MD5 = cmp.Or(entry.MD5, request.MD5)
-	value := &refValue{Path: request.Path, Epoch: tx.Epoch()}
-	tx.Set(shard.Row{Table: refTable, Key: key, ID: request.Ref}, value)
-	tx.Set(makePendingRow(key, request.Ref, value.Epoch), value)
-	tx.Counters().Rows++
-	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
-	if entry.RefCount++; entry.RefCount == sharedRefCount {
-		requestRepair(tx, key, request.Ref)
-	}
-	tx.Set(shard.Row{Table: entryTable, Key: key}, &entry)
-	return entry, nil
-}
-
-// applyConfirmRef takes the ref's epoch from the command.
-func applyConfirmRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (codec.Empty, error) {
-	tx.Delete(makePendingRow(key, *id, tx.Epoch()))
+	entry.MD5 = cmp.Or(entry.MD5, request.Commit.MD5)
+	insertRef(tx, key, &entry, request.Ref, request.Path)
 	return codec.Empty{}, nil
 }
 
-// applyReleaseRef removes a ref, if it exists. The reclaim delay starts at the command's epoch.
+// applyRestoreRef is applyAcquire for a ref that the index may have already.
+func applyRestoreRef(tx *shard.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
+	if tx.Has(shard.Row{Table: refTable, Key: key, ID: request.Ref}) {
+		return codec.Empty{}, nil
+	}
+	return applyAcquire(tx, key, request)
+}
+
+// insertRef adds a ref that entry does not have, and writes entry.
+func insertRef(tx *shard.Transaction, key shard.Key, entry *Entry, id core.RefID, path core.Path) {
+	if entry.RefCount == 0 {
+		tx.Delete(makeUnreferencedRow(key, entry))
+		if !entry.IsNew {
+			coverage.Mark("unreferenced entry linked again")
+		}
+	}
+	tx.Set(shard.Row{Table: refTable, Key: key, ID: id}, &refValue{Path: path, Epoch: tx.Epoch()})
+	tx.Counters().Rows++
+	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
+	entry.RefCount++
+	entry.IsNew = false
+	if entry.RefCount == sharedRefCount {
+		requestRepair(tx, key, id)
+	}
+	setEntry(tx, key, entry)
+}
+
+// applyReleaseRef removes a ref, if it exists.
 func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (codec.Empty, error) {
 	row := shard.Row{Table: refTable, Key: key, ID: *id}
 	var value refValue
@@ -97,14 +98,15 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount-1)
 	switch entry.RefCount--; entry.RefCount {
 	case 0:
-		entry.ReleaseEpoch = tx.Epoch()
+		// Lookups have answered with the logged epoch until now. Format 1 has only the command's.
+		entry.ReleaseEpoch = max(tx.LoggedEpoch(), tx.Epoch())
 		tx.Set(makeUnreferencedRow(key, &entry), &codec.Empty{})
 	case sharedRefCount - 1:
 		requestID := *id
 		requestID[0]++ // applyAddRef may have made a request under the ref's own ID
 		requestRepair(tx, key, requestID)
 	}
-	tx.Set(shard.Row{Table: entryTable, Key: key}, &entry)
+	setEntry(tx, key, &entry)
 	return codec.Empty{}, nil
 }
 

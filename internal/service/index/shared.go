@@ -91,28 +91,12 @@ func selectMostShared(contents []SharedContent) []SharedContent {
 // of each shard. If a shard has more than maxRankedRows candidates, an omitted entry can have more
 // refs than a returned one, but fewer than twice as many.
 func (c *Client) ListMostShared(ctx context.Context) (contents []SharedContent, _ error) {
-	var queued []shard.Call[codec.Empty, ranking]
-	isQueued := map[shard.Key]bool{}
-	queueShard := func(start shard.Key) {
-		if !isQueued[start] {
-			queued, isQueued[start] = append(queued, shard.Call[codec.Empty, ranking]{Header: shard.Header{Key: start}}), true
-		}
+	calls, err := rankingQuery.CallAllShards(ctx, c.router, codec.Empty{}, func(r ranking) shard.Key { return r.End })
+	if err != nil {
+		return nil, err
 	}
-	queueShard("")
-	for _, descriptor := range c.router.Map().List(shard.Index) {
-		queueShard(descriptor.Start)
-	}
-	for len(queued) > 0 {
-		calls := queued
-		queued = nil
-		rankingQuery.CallBatch(ctx, c.router, calls)
-		for _, call := range calls {
-			if call.Err != nil {
-				return nil, call.Err
-			}
-			contents = append(contents, call.Response.Contents...)
-			queueShard(call.Response.End) // new only if the map has missed a split
-		}
+	for _, call := range calls {
+		contents = append(contents, call.Response.Contents...)
 	}
 	return selectMostShared(contents), nil
 }

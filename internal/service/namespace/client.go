@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -15,13 +16,16 @@ type Client struct{ router *shard.Router }
 // NewClient returns a client that calls through router.
 func NewClient(router *shard.Router) Client { return Client{router: router} }
 
-// Link points the path header.Key at file, whose ref the index must already hold. If header repeats
-// an earlier command, the result has the Ref and content of that command.
-func (c Client) Link(ctx context.Context, header shard.Header, file core.File, precondition core.Precondition) (core.File, error) {
+// Link points the path header.Key at file. header.Epoch is the lowest epoch of blobs, the blobs that
+// the save has sealed, or without any the LinkEpoch of the content's index entry. If header repeats an
+// earlier command, the result has the Ref and content of that command.
+func (c Client) Link(
+	ctx context.Context, header shard.Header, file core.File, blobs []core.Location, precondition core.Precondition,
+) (core.File, error) {
 	file.Path = ""
 	// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
 	file.IsTemporary = isTemporary(core.Path(header.Key), &file.Attributes)
-	linked, err := linkCommand.Call(ctx, c.router, header, &linkRequest{File: file, Precondition: precondition})
+	linked, err := linkCommand.Call(ctx, c.router, header, &linkRequest{File: file, Precondition: precondition, Blobs: blobs})
 	return core.File{
 		Path: core.Path(header.Key), Attributes: file.Attributes, IsTemporary: file.IsTemporary,
 		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
@@ -34,9 +38,26 @@ func (c Client) Unlink(ctx context.Context, header shard.Header, precondition co
 	return err
 }
 
-// Stat returns the file at path, or core.ErrNotFound.
-func (c Client) Stat(ctx context.Context, path core.Path) (core.File, error) {
+// Resolve returns the link at path, or core.ErrNotFound.
+func (c Client) Resolve(ctx context.Context, path core.Path) (Resolution, error) {
 	return statQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &codec.Empty{})
+}
+
+// ResolveAll is Resolve with one request for each shard. An absent path gets the zero value.
+func (c Client) ResolveAll(ctx context.Context, paths []core.Path) ([]Resolution, error) {
+	calls := make([]shard.Call[codec.Empty, Resolution], len(paths))
+	for index, path := range paths {
+		calls[index].Key = shard.Key(path)
+	}
+	statQuery.CallBatch(ctx, c.router, calls)
+	resolutions := make([]Resolution, len(paths))
+	for index, call := range calls {
+		if call.Err != nil && !errors.Is(call.Err, core.ErrNotFound) {
+			return nil, call.Err
+		}
+		resolutions[index] = call.Response
+	}
+	return resolutions, nil
 }
 
 // ScanLinks yields all links, hidden ones too. A record's Key is the path.

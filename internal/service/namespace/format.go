@@ -2,8 +2,10 @@
 // point of a write.
 //
 // Invariants:
-//   - Every link to nonempty content names a ref that the index holds.
-//   - The command that removes or replaces a link also queues the release of its ref.
+//   - The command that links nonempty content also queues the acquisition of its ref, and the one that
+//     removes or replaces the link queues its release.
+//   - A release is sent only after the index has acknowledged the acquisition.
+//   - The watermark of a key only rises (watermark.go).
 package namespace
 
 import (
@@ -14,13 +16,15 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple linkRequest linkResult listRequest listResponse
+//msgp:vartuple linkRequest linkResult Acquisition Resolution watermarkReport listRequest listResponse
 
 const (
 	// linkTable maps a path to a core.File without its Path.
 	linkTable shard.Table = 1
 	// expiryTable maps the expiry period and path of each expiring link to its core.RefID.
 	expiryTable = 2 | shard.Partitioned
+	// acquisitionTable holds the rows of Acquisitions.
+	acquisitionTable = 3 | shard.WithID
 	// expiryPeriod is the width of a partition of expiryTable, in milliseconds.
 	expiryPeriod = 1000
 )
@@ -28,11 +32,17 @@ const (
 var (
 	linkCommand   = shard.NewCommand[linkRequest, linkResult](shard.Namespace, 1)
 	unlinkCommand = shard.NewCommand[core.Precondition, codec.Empty](shard.Namespace, 2)
-	statQuery     = shard.NewQuery[codec.Empty, core.File](shard.Namespace, 3)
+	statQuery     = shard.NewQuery[codec.Empty, Resolution](shard.Namespace, 3)
 	listQuery     = shard.NewQuery[listRequest, listResponse](shard.Namespace, 4)
+
+	raiseFloorCommand = shard.NewCommand[core.Epoch, codec.Empty](shard.Namespace, 7)
+	reportQuery       = shard.NewQuery[codec.Empty, watermarkReport](shard.Namespace, 8).AllowStale()
+	watermarkQuery    = shard.NewQuery[core.Epoch, core.Epoch](shard.Namespace, 9).AllowStale()
 
 	markTemporaryCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
 
+	// Acquisitions holds the refs of new links, by path and ref ID, until the index has them.
+	Acquisitions = shard.NewOutbox[Acquisition](shard.Namespace, acquisitionTable)
 	// Releases holds the refs of removed links, by path and ref ID, until the index has released them.
 	Releases = shard.NewOutbox[core.Fingerprint](shard.Namespace, shard.OutboxTable)
 
@@ -43,6 +53,29 @@ var (
 type linkRequest struct {
 	File         core.File
 	Precondition core.Precondition
+	// Blobs lists the blobs that the save has sealed, if any.
+	Blobs []core.Location
+}
+
+// Acquisition is what the index must learn of a link.
+type Acquisition struct {
+	// Content lists only the blobs that the save has sealed.
+	Content core.Content
+	// Epoch is that of the link's command. It holds the watermark back.
+	Epoch core.Epoch
+}
+
+// Resolution is a link, and its Acquisition until the index has acknowledged that.
+type Resolution struct {
+	File        core.File
+	Acquisition *Acquisition
+}
+
+// watermarkReport describes the shard that ends at End.
+type watermarkReport struct {
+	Floor     core.Epoch
+	Watermark core.Epoch
+	End       shard.Key
 }
 
 // linkResult describes the link made, which for a repeated idempotency key is the first attempt's.

@@ -9,10 +9,21 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// NewMachine returns the namespace state machine. One of tasks must deliver Releases.
-func NewMachine(tasks ...shard.Task) *shard.Machine {
+// MachineConfig holds the deliveries of the namespace's outboxes to the index.
+type MachineConfig struct {
+	DeliverAcquisitions shard.Delivery[Acquisition]
+	DeliverReleases     shard.Delivery[core.Fingerprint]
+}
+
+// NewMachine returns the namespace state machine.
+func NewMachine(config MachineConfig) *shard.Machine {
+	collector := newWatermarkCollector()
+	tasks := []shard.Task{
+		Acquisitions.NewTask(config.DeliverAcquisitions), newReleaseTask(config.DeliverReleases),
+		collector.runRounds, expireLinks, markTemporaryLinks,
+	}
 	machine := &shard.Machine{
-		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: append(tasks, expireLinks, markTemporaryLinks),
+		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: tasks,
 		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},
@@ -22,6 +33,9 @@ func NewMachine(tasks ...shard.Task) *shard.Machine {
 	unlinkCommand.Handle(machine, applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)
 	markTemporaryCommand.Handle(machine, applyMarkTemporary)
+	raiseFloorCommand.Handle(machine, applyRaiseFloor)
+	reportQuery.Handle(machine, serveReport)
+	watermarkQuery.Handle(machine, collector.serveWatermark)
 	statQuery.Handle(machine, serveStat)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
@@ -45,6 +59,10 @@ func applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (link
 	file.Path = core.Path(key)
 	if file.Attributes.Expires != 0 {
 		tx.Set(makeExpiryRow(file), &file.Ref)
+	}
+	if file.Size > 0 && !tx.IsFormat1() { // format 1 added the ref before the link
+		content := core.Content{Fingerprint: file.Fingerprint, Size: file.Size, Replicas: request.Blobs, MD5: file.MD5}
+		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch()})
 	}
 	tx.Counters().Add(measureLink(file))
 	return linkResult{Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified, MD5: file.MD5}, nil
@@ -74,11 +92,22 @@ func releaseLink(tx *shard.Transaction, file *core.File) {
 	tx.Counters().Subtract(measureLink(file))
 }
 
-func serveStat(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (core.File, error) {
-	if current := getLink(reader, key); current != nil {
-		return *current, nil
+// newReleaseTask holds back each release whose acquisition is still queued. At the index it would find
+// no ref, and the ref that the acquisition then added would never be released.
+func newReleaseTask(deliver shard.Delivery[core.Fingerprint]) shard.Task {
+	isAcquired := func(reader *shard.Reader, row shard.Row) bool {
+		return Acquisitions.Get(reader, row.Key, row.ID) == nil
 	}
-	return core.File{}, newNotFoundError(key)
+	return Releases.SelectRows(isAcquired).NewTask(deliver)
+}
+
+// serveStat reads the link first, so a missing acquisition was delivered and is not still to come.
+func serveStat(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.Empty) (Resolution, error) {
+	current := getLink(reader, key)
+	if current == nil {
+		return Resolution{}, newNotFoundError(key)
+	}
+	return Resolution{File: *current, Acquisition: Acquisitions.Get(reader, key, current.Ref)}, nil
 }
 
 // getLink returns nil for an absent path.

@@ -26,6 +26,7 @@ type application struct {
 func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.needsSnapshot {
 		a := &application{Transaction: newTransaction(r.store.config.DB, &r.state), replica: r}
+		a.application = a
 		for len(entries) > 0 && a.err == nil && !a.hasRangeLock {
 			a.applyEntry(entries[0])
 			entries = entries[1:]
@@ -48,6 +49,7 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 		var proposed proposal
 		a.Decode(data, &proposed)
 		a.time = proposed.Time
+		a.state.logEpoch(proposed.Epoch)
 		results = make([]result, len(proposed.Operations))
 		for index := range proposed.Operations {
 			results[index] = a.applyOperation(&proposed.Operations[index])
@@ -118,7 +120,7 @@ func (a *application) commitEntries() (err error) {
 		r.state = r.view.Load().state
 		return err
 	}
-	r.store.endpoint.Epochs().Observe(r.state.Floor)
+	r.store.endpoint.Epochs().Observe(max(r.state.Floor, r.state.LoggedEpoch))
 	r.publishView()
 	for _, function := range a.afterCommit {
 		function()

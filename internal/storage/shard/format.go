@@ -83,9 +83,12 @@ type state struct {
 	IsFrozen bool
 	Counters Counters
 
-	// The remaining fields differ between replicas.
+	// Self and Truncated differ between replicas.
 	Self      ReplicaID
 	Truncated Position
+
+	// LoggedEpoch is the highest epoch of any applied entry. It is zero until the first of format 2.
+	LoggedEpoch core.Epoch
 }
 
 type hardState struct {
@@ -105,6 +108,8 @@ type entry struct {
 type proposal struct {
 	Time       core.Timestamp
 	Operations []operation
+	// Epoch is the leader's, or a higher one of Operations. It is zero in format 1.
+	Epoch core.Epoch
 }
 
 type operation struct {

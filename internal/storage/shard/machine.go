@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
@@ -18,7 +19,9 @@ type Machine struct {
 	// Counters. Measure is nil for a kind that never splits.
 	PrimaryTable Table
 	Measure      func(reader *Reader, key Key, value []byte) Counters
-	Tasks        []Task
+	// GetFloorLimit, if not nil, returns the highest floor to which the pruning of results may rise.
+	GetFloorLimit func(ctx context.Context) core.Epoch
+	Tasks         []Task
 
 	handlers [256]handler
 }

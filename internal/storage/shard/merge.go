@@ -136,6 +136,8 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 		a.recordError(a.batch.Set(row.Key, row.Value, nil))
 	}
 	left.Descriptor, left.Next = merged, right.Next
+	right.logEpoch(left.LoggedEpoch)
+	left.logEpoch(right.LoggedEpoch)
 	left.Floor = max(left.Floor, right.Floor)
 	left.ResultFloor = max(left.ResultFloor, right.ResultFloor)
 	left.ExpiryFloor = max(left.ExpiryFloor, right.ExpiryFloor)

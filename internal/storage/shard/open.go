@@ -51,7 +51,7 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 		return nil, fmt.Errorf("load shard %s: %w", r.id, err)
 	}
 	r.ctx, r.cancel = context.WithCancel(s.group.Context())
-	s.endpoint.Epochs().Observe(loaded.Floor)
+	s.endpoint.Epochs().Observe(max(loaded.Floor, loaded.LoggedEpoch))
 	r.publishView()
 	return r, nil
 }

@@ -27,6 +27,8 @@ type Call[Request, Response any] struct {
 	Request  Request
 	Response Response
 	Err      error
+	// IsAnswered means that Response or Err comes from the shard, so a repeat would change nothing.
+	IsAnswered bool
 }
 
 // caller is the client side of a Command or a Query.
@@ -56,7 +58,40 @@ func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router
 	router.executeCalls(ctx, c.kind, routed)
 	for index := range calls {
 		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
+		calls[index].IsAnswered = routed[index].isAnswered
 	}
+}
+
+// CallAllShards runs the operation on every shard, in parallel, and on some perhaps twice. getEnd
+// returns the Descriptor.End of the shard that gave a response, so a stale shard map cannot omit one.
+func (c caller[Request, Response]) CallAllShards(
+	ctx context.Context, router *Router, request Request, getEnd func(Response) Key,
+) (answered []Call[Request, Response], _ error) {
+	var queued []Call[Request, Response]
+	isQueued := map[Key]bool{}
+	queueShard := func(start Key) {
+		if !isQueued[start] {
+			isQueued[start] = true
+			queued = append(queued, Call[Request, Response]{Header: Header{Key: start}, Request: request})
+		}
+	}
+	queueShard("")
+	for _, descriptor := range router.shards.List(c.kind) {
+		queueShard(descriptor.Start)
+	}
+	for len(queued) > 0 {
+		calls := queued
+		queued = nil
+		c.CallBatch(ctx, router, calls)
+		for _, call := range calls {
+			if call.Err != nil {
+				return nil, call.Err
+			}
+			queueShard(getEnd(call.Response))
+		}
+		answered = append(answered, calls...)
+	}
+	return answered, nil
 }
 
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
@@ -80,6 +115,12 @@ func (c Command[Request, Response]) Handle(machine *Machine, apply func(*Transac
 	machine.registerHandler(c.kind, c.code, handler{apply: func(tx *Transaction, key Key, payload []byte) ([]byte, error) {
 		return runHandler(payload, func(request *Request) (Response, error) { return apply(tx, key, request) })
 	}})
+}
+
+// ApplyWithin applies the command as part of the one that tx runs, with the same epoch. It shares its
+// recorded result with the calls that have id and that epoch, so only the first of them applies.
+func (c Command[Request, Response]) ApplyWithin(tx *Transaction, key Key, id core.CommandID, request *Request) {
+	tx.application.applyOnce(&c.encodeCall(Header{Key: key, ID: id, Epoch: tx.epoch}, request).operation)
 }
 
 // Query is a typed read on a shard's leader.

@@ -19,8 +19,9 @@ const OutboxTable = 48 | WithID
 // Outbox is a table of actions on other shards or nodes that commands have committed to. The leader
 // performs each of them at least once.
 type Outbox[Payload any] struct {
-	kind  Kind
-	table Table
+	kind    Kind
+	table   Table
+	isReady func(*Reader, Row) bool // may be nil
 }
 
 // Delivery performs rows of an Outbox and reports which ones are done.
@@ -37,9 +38,24 @@ func (o Outbox[Payload]) Enqueue(tx *Transaction, key Key, id [16]byte, payload 
 	tx.outboxDelta++
 }
 
+// Get returns the payload of an undelivered row, or nil.
+func (o Outbox[Payload]) Get(reader *Reader, key Key, id [16]byte) *Payload {
+	payload := new(Payload)
+	if !reader.Get(Row{Table: o.table, Key: key, ID: id}, codec.AsMessage(payload)) {
+		return nil
+	}
+	return payload
+}
+
 // ScanShards yields the undelivered rows of all shards.
 func (o Outbox[Payload]) ScanShards(ctx context.Context, router *Router) iter.Seq2[[]Record[Payload], error] {
 	return scanShards[Payload](ctx, router, o.kind, (&Descriptor{Kind: o.kind}).getSpan(o.table, 0))
+}
+
+// SelectRows returns an Outbox whose task leaves a row for a later pass until isReady accepts it.
+func (o Outbox[Payload]) SelectRows(isReady func(*Reader, Row) bool) Outbox[Payload] {
+	o.isReady = isReady
+	return o
 }
 
 // NewTask returns the Task that passes the rows to deliver, and removes those that are done.
@@ -53,7 +69,8 @@ func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 		}
 		defer setStalledCount(0)
 		Queue[Record[Payload]]{
-			Table: o.table,
+			Table:   o.table,
+			IsReady: o.isReady,
 			Decode: func(reader *Reader, row Row, value []byte) Record[Payload] {
 				record := Record[Payload]{Row: row}
 				reader.Decode(value, codec.AsMessage(&record.Value))

@@ -23,7 +23,9 @@ type Queue[Item any] struct {
 	Table Table
 	// GetDueBound, if not nil, returns the lowest partition whose rows are not yet due.
 	GetDueBound func(ctx context.Context) uint64
-	Decode      func(reader *Reader, row Row, value []byte) Item
+	// IsReady, if not nil, returns false for a row that must wait for a later pass.
+	IsReady func(reader *Reader, row Row) bool
+	Decode  func(reader *Reader, row Row, value []byte) Item
 	// Process handles a batch. Rows that it leaves in the table come up again in the next pass.
 	Process func(ctx context.Context, items []Item)
 	// IsSerial prevents concurrent calls of Process, for work that paces itself.
@@ -80,7 +82,9 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 					next, hasNext = row, true
 					return
 				}
-				items = append(items, q.Decode(reader, row, value))
+				if q.IsReady == nil || q.IsReady(reader, row) {
+					items = append(items, q.Decode(reader, row, value))
+				}
 			}
 		})
 		if err != nil {

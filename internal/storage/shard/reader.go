@@ -16,6 +16,7 @@ import (
 type Reader struct {
 	source     pebble.Reader
 	descriptor *Descriptor
+	state      *state // nil unless a Machine gets the Reader
 	keyBuffer  []byte
 	err        error
 	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.

@@ -51,6 +51,18 @@ func (p *pruneRequest) listSpans(kind Kind) []span {
 	return spans
 }
 
+// matchesResults reports whether the request would remove a result of the leader's shard.
+func (p *pruneRequest) matchesResults(leader *Leader) (hasMatch bool, err error) {
+	err = leader.Read(func(reader *Reader) {
+		for _, bounds := range p.listSpans(reader.descriptor.Kind) {
+			for range reader.scanSpans(bounds) {
+				hasMatch = true
+			}
+		}
+	})
+	return hasMatch, err
+}
+
 // applyPrune removes old results, and in the same entry starts to refuse their commands.
 func applyPrune(tx *Transaction, _ Key, prune *pruneRequest) (codec.Empty, error) {
 	tx.state.ResultFloor = max(tx.state.ResultFloor, prune.ResultFloor)
@@ -76,15 +88,12 @@ func pruneResults(ctx context.Context, leader *Leader) {
 			ResultFloor: max(uint64(epochs.Now()), retainedEpochs) - retainedEpochs,
 			ExpiryFloor: uint64(now / expiryPeriod),
 		}
-		hasOldResults := false
-		err = leader.Read(func(reader *Reader) {
-			for _, bounds := range prune.listSpans(kind) {
-				for range reader.scanSpans(bounds) {
-					hasOldResults = true
-				}
-			}
-		})
-		if err == nil && hasOldResults {
+		isNeeded, err := prune.matchesResults(leader)
+		if getFloorLimit := leader.replica.machine.GetFloorLimit; isNeeded && getFloorLimit != nil {
+			prune.ResultFloor = min(prune.ResultFloor, uint64(getFloorLimit(ctx)))
+			isNeeded, err = prune.matchesResults(leader)
+		}
+		if err == nil && isNeeded {
 			_, err = newPruneCommand(kind).Call(ctx, store.config.Router, Header{Key: leader.GetStatus().Descriptor.Start}, prune)
 		}
 		leader.LogFailure(ctx, "prune results", err)

@@ -45,10 +45,11 @@ func (r *Router) Endpoint() *rpc.Endpoint { return r.endpoint }
 func (r *Router) Map() *Map { return r.shards }
 
 type routedCall struct {
-	operation operation
-	isCommand bool
-	wasSent   bool
-	result    result
+	operation  operation
+	isCommand  bool
+	wasSent    bool
+	isAnswered bool
+	result     result
 }
 
 func (c *routedCall) decodeResult(response codec.Message) error {
@@ -147,7 +148,7 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 	var remaining []*routedCall
 	for index, call := range calls {
 		if index < len(received.Results) && !received.Results[index].IsMisrouted {
-			call.result = received.Results[index]
+			call.result, call.isAnswered = received.Results[index], true
 		} else {
 			remaining = append(remaining, call)
 		}

@@ -84,7 +84,10 @@ func (r *replica) runQueries(ctx context.Context, registered *handler, operation
 // part of its range meanwhile, because those rows may have been deleted under the reader.
 func (r *replica) readRows(visit func(*Reader, *state)) error {
 	before := r.view.Load()
-	reader := &Reader{source: r.store.config.DB, descriptor: &before.state.Descriptor, primaryTable: r.machine.PrimaryTable}
+	reader := &Reader{
+		source: r.store.config.DB, primaryTable: r.machine.PrimaryTable,
+		descriptor: &before.state.Descriptor, state: &before.state,
+	}
 	visit(reader, &before.state)
 	if reader.tombstoneCount >= minTombstoneCount {
 		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)

@@ -21,6 +21,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
+// DefaultResultRetention is the default of Config.ResultRetention.
+const DefaultResultRetention = 2 * time.Minute
+
 // Config configures a Store. A zero duration or size selects its default.
 type Config struct {
 	DB *pebble.DB
@@ -75,7 +78,7 @@ type Store struct {
 // shard RPCs. The node must call no peer before.
 func Open(config Config) (*Store, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, 100*time.Millisecond)
-	config.ResultRetention = cmp.Or(config.ResultRetention, 2*time.Minute)
+	config.ResultRetention = cmp.Or(config.ResultRetention, DefaultResultRetention)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 32<<20)
 	config.MaxOutboxRows = cmp.Or(config.MaxOutboxRows, 32<<10)
 	s := &Store{

@@ -112,6 +112,10 @@ func (r *replica) proposeBatch(batch []*submission) {
 	for _, submitted := range batch {
 		proposed.Operations = append(proposed.Operations, submitted.operations...)
 	}
+	proposed.Epoch = r.store.endpoint.Epochs().Now()
+	for index := range proposed.Operations {
+		proposed.Epoch = max(proposed.Epoch, proposed.Operations[index].Epoch)
+	}
 	// With one voter, an acknowledged link would be on one host. Control must admit the second.
 	isReplicated := r.machine.Kind == Control || r.state.Descriptor.CountVoters() > 1
 	r.trackProposal(batch, isReplicated && r.raft.Propose(codec.Encode(&proposed)) == nil)

@@ -13,7 +13,7 @@ import (
 type Transaction struct {
 	Reader
 	batch       *pebble.Batch
-	state       *state
+	application *application // nil unless a command runs
 	time        core.Timestamp
 	epoch       core.Epoch
 	valueBuffer []byte
@@ -24,15 +24,12 @@ type Transaction struct {
 
 func newTransaction(db *pebble.DB, state *state) *Transaction {
 	batch := db.NewIndexedBatch()
-	return &Transaction{Reader: Reader{source: batch, descriptor: &state.Descriptor}, batch: batch, state: state}
+	return &Transaction{Reader: Reader{source: batch, descriptor: &state.Descriptor, state: state}, batch: batch}
 }
 
 // Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
 // of the voters if that was later.
 func (t *Transaction) Time() core.Timestamp { return t.time }
-
-// Epoch returns the epoch that the command carries.
-func (t *Transaction) Epoch() core.Epoch { return t.epoch }
 
 // Counters returns the shard's counters, for the command to update.
 func (t *Transaction) Counters() *Counters { return &t.state.Counters }
@@ -42,9 +39,6 @@ func (t *Transaction) Set(row Row, value codec.Message) { t.setRaw(t.encodeKey(&
 
 // Delete removes row, if it exists.
 func (t *Transaction) Delete(row Row) { t.recordError(t.batch.Delete(t.encodeKey(&row), nil)) }
-
-// Fence raises the shard's floor above epoch, so that no later command with that epoch applies.
-func (t *Transaction) Fence(epoch core.Epoch) { t.state.Floor = max(t.state.Floor, epoch+1) }
 
 // AfterCommit runs function, which must not block, once queries can see the command's writes.
 func (t *Transaction) AfterCommit(function func()) { t.afterCommit = append(t.afterCommit, function) }

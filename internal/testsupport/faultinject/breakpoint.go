@@ -20,15 +20,20 @@ const (
 	StepCommit Step = "commit"
 	StepProbe  Step = "probe"
 	StepLink   Step = "link"
+	// StepCommitAndLink is both calls, which a save of new content makes in parallel.
+	StepCommitAndLink Step = "commit and link"
 )
 
 // matchersByStep refers to the declaration of each call, so the removal of one is a compile error.
 var matchersByStep = map[Step]func(request []byte) bool{
 	StepClaim:  index.IsClaimRequest,
 	StepSeal:   content.IsPutRequest,
-	StepCommit: index.IsAddRefRequest,
+	StepCommit: index.IsCommitRequest,
 	StepProbe:  content.IsProbeRequest,
 	StepLink:   namespace.IsLinkRequest,
+	StepCommitAndLink: func(request []byte) bool {
+		return index.IsCommitRequest(request) || namespace.IsLinkRequest(request)
+	},
 }
 
 // Breakpoint suspends the calls of one step that name Fingerprint, for as long as it is set. A call

@@ -9,11 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
 
@@ -49,9 +51,15 @@ func (s *simulation) checkLink(ctx context.Context, n *node.Node, path core.Path
 		return err
 	}
 	client := index.NewClient(n.Router)
-	missing, _ := client.FindMissingRefs(ctx, []index.Ref{{Fingerprint: file.Fingerprint, ID: file.Ref, Path: path}})
-	if len(missing) > 0 && isStillLinked(ctx, n, file) {
-		s.reportLoss("a link has no ref: path %s, write %s", path, toValue(file))
+	_, err = client.Lookup(ctx, file.Fingerprint)
+	if errors.Is(err, core.ErrContentMissing) && isStillLinked(ctx, n, file) {
+		s.reportLoss("a link has no entry: path %s, write %s", path, toValue(file))
+	}
+	dangling, _ := maintenance.FindDanglingRefs(ctx, n.Router, []shard.Record[core.File]{
+		{Row: shard.Row{Key: shard.Key(path)}, Value: file},
+	})
+	if len(dangling) > 0 {
+		s.reportLoss("a link has neither a ref nor a queued acquisition: path %s, write %s", path, toValue(file))
 	}
 	return s.checkEntry(ctx, client, file.Fingerprint)
 }

@@ -1,0 +1,122 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+)
+
+// The steps in this file decide whether a save can do without its bytes. They change no path.
+
+func (s *save) lookUpEntry(ctx context.Context) (step, error) {
+	fingerprint := s.claim.Fingerprint
+	if fingerprint == core.EmptyFingerprint {
+		return s.acceptEntry(index.Entry{LinkEpoch: s.epochs.Now()}, nil)
+	}
+	cached, _ := s.entries.Get(fingerprint)
+	// A forced recovery may have lost the entry although its epoch is recent.
+	if s.runCounts[stepLookUp] == 1 && s.config.Watermark.IsRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() {
+		return s.acceptEntry(cached, nil)
+	}
+	found, err := s.index.FindOrClaim(ctx, s.claim)
+	switch {
+	case err != nil:
+		return 0, err
+	case found != nil:
+		return s.acceptEntry(*found, nil)
+	case s.source == bytesInBody || s.source == bytesStaged:
+		return s.handleMiss(), nil
+	}
+	// The miss may come from a deposed leader. With a body that costs only an upload, but this save
+	// reports it to a client.
+	return stepRefresh, nil
+}
+
+func (s *save) handleMiss() step {
+	if s.source == bytesStaged {
+		return stepSeal
+	}
+	return notStored
+}
+
+// acceptEntry continues from an answer of the index.
+func (s *save) acceptEntry(entry index.Entry, err error) (step, error) {
+	s.entry = entry
+	switch {
+	case errors.Is(err, core.ErrContentMissing):
+		return s.handleMiss(), nil
+	case err != nil:
+		return 0, err
+	case s.size != core.UnknownSize && s.size != entry.Size:
+		return 0, fmt.Errorf("%w: declared size %d, but the content with SHA-256 %s has %d bytes",
+			core.ErrSizeMismatch, s.size, s.claim.Fingerprint, entry.Size)
+	case entry.Size == 0:
+		return stepLink, nil
+	case s.next != stepRenew && !s.config.Watermark.IsRecent(entry.LinkEpoch):
+		return stepRenew, nil
+	}
+	return stepProbe, nil
+}
+
+func (s *save) renewEntry(ctx context.Context) (step, error) {
+	coverage.Mark("save renewed an entry")
+	entry, err := s.index.RenewEntry(ctx, s.claim.Fingerprint)
+	if errors.Is(err, core.ErrContentMissing) {
+		return stepLookUp, nil // to take the claim
+	}
+	return s.acceptEntry(entry, refuseUnknown(err))
+}
+
+func (s *save) probeReplicas(ctx context.Context) (present []core.Location) {
+	stored := s.entry.ToContent(s.claim.Fingerprint)
+	return repair.FindPresent(ctx, s.config.Content, s.config.Members, stored, index.MinReplicaCount)
+}
+
+// confirmReplicas precedes the link, because that is a write too: it may replace a good file, and is
+// acknowledged as durable on two hosts.
+func (s *save) confirmReplicas(ctx context.Context) (step, error) {
+	present := s.probeReplicas(ctx)
+	if len(present) >= index.MinReplicaCount {
+		return stepLink, nil
+	}
+	switch current, err := s.refreshEntry(ctx, s.claim.Fingerprint); {
+	case errors.Is(err, core.ErrContentMissing):
+		return stepLookUp, nil // to take the claim
+	case err != nil || !slices.Equal(current.Replicas, s.entry.Replicas):
+		return s.acceptEntry(current, err)
+	case s.source == bytesStaged:
+		coverage.Mark("duplicate upload healed its content")
+		return stepSeal, nil
+	case len(present) == 0 && s.source != bytesUnavailable:
+		return unconfirmed, nil
+	}
+	return stepRepair, nil
+}
+
+// awaitRepair also tells lost content from unreachable content.
+func (s *save) awaitRepair(ctx context.Context) (step, error) {
+	coverage.Mark("link waited for a repair")
+	replicas, err := s.index.AwaitRepair(ctx, s.claim.Fingerprint)
+	if err == nil {
+		s.entry.Replicas = replicas
+		if s.entry.LinkEpoch < s.config.Watermark.GetDueEpoch() { // the copy took long
+			return stepRenew, nil
+		}
+		return stepLink, nil
+	}
+	if !errors.Is(err, core.ErrContentMissing) {
+		return 0, refuseUnknown(err)
+	}
+	// The repair is shared and may predate this save, so it may have tried replicas that were replaced.
+	current, err := s.refreshEntry(ctx, s.claim.Fingerprint)
+	if err == nil && slices.Equal(current.Replicas, s.entry.Replicas) && len(s.probeReplicas(ctx)) == 0 {
+		return notStored, nil
+	}
+	return s.acceptEntry(current, err)
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// buildMachines returns the state machine of each kind of shard, with the work of its leaders.
+func (n *Node) buildMachines(repairer *repair.Repairer) []*shard.Machine {
+	return []*shard.Machine{
+		namespace.NewMachine(namespace.MachineConfig{
+			DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
+			DeliverReleases:     n.Maintenance.DeliverReleases,
+		}),
+		index.NewMachine(index.MachineConfig{
+			Tasks:      slices.Concat(n.Maintenance.ListIndexTasks(), repairer.ListTasks()),
+			Watermark:  n.watermark,
+			PollRepair: repairer.PollRepair,
+		}),
+		n.Control.NewMachine(n.removeDisplacedMembers),
+	}
+}
+
+// computeWatermarkLag returns the epochs within the reclaim delay, for which nothing needs the
+// watermark. The namespace raises its floors after the retention of results in any case.
+func (n *Node) computeWatermarkLag() core.Epoch {
+	retention := cmp.Or(n.config.Shard.ResultRetention, shard.DefaultResultRetention)
+	return core.Epoch(min(max(n.config.Maintenance.ReclaimDelay, 0), retention) / n.Endpoint.Epochs().Interval())
+}

@@ -1,0 +1,99 @@
+package index
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// Acquisition is a ref, and the content with the blobs that its save has sealed, if any.
+type Acquisition struct {
+	Ref
+	Sealed core.Content
+}
+
+// CommitOutcome says what a Commit did with its blobs.
+type CommitOutcome uint8
+
+// The values of CommitOutcome.
+const (
+	// Listed means that the entry got all blobs.
+	Listed CommitOutcome = iota + 1
+	// PartlyListed means that it lacks those on nodes whose removal has begun.
+	PartlyListed
+	// BelowFloor means that the watermark has passed the blobs. If a link names them, the index has
+	// had its acquisition. Otherwise none ever will.
+	BelowFloor
+)
+
+// deriveCommitID returns the command ID that all Commits for one ref share, and no Acquire has.
+func deriveCommitID(ref core.RefID) core.CommandID {
+	ref[len(ref)-1]++
+	return core.CommandID(ref)
+}
+
+func newCommitRequest(sealed core.Content) commitRequest {
+	return commitRequest{Size: sealed.Size, Replicas: sealed.Replicas, MD5: sealed.MD5}
+}
+
+// Commit lists the blobs of acquisition in their entry, which it creates if necessary, and adds no ref.
+// The blobs are listed once, however often Commit and AcquireRefs are called for them.
+func (c *Client) Commit(ctx context.Context, acquisition Acquisition) (CommitOutcome, error) {
+	header := shard.Header{Key: EncodeKey(acquisition.Fingerprint), ID: deriveCommitID(acquisition.ID), Epoch: acquisition.Epoch}
+	calls := []shard.Call[commitRequest, commitResult]{{Header: header, Request: newCommitRequest(acquisition.Sealed)}}
+	commitCommand.CallBatch(ctx, c.router, calls)
+	switch call := &calls[0]; {
+	case !call.IsAnswered:
+		return 0, call.Err
+	case call.Err != nil:
+		return BelowFloor, nil
+	case call.Response.HasRetiredBlob:
+		return PartlyListed, nil
+	}
+	return Listed, nil
+}
+
+// AcquireRefs commits each acquisition and adds its ref, exactly once, and reports which are done. A
+// refusal counts as done. Unless a forced recovery has lost entries, it means that an earlier call
+// succeeded, because the floor cannot pass an acquisition that is still queued.
+func (c *Client) AcquireRefs(ctx context.Context, acquisitions []Acquisition) (isDone []bool) {
+	calls := make([]shard.Call[acquireRequest, codec.Empty], len(acquisitions))
+	for index, acquisition := range acquisitions {
+		ref := acquisition.Ref
+		calls[index].Header = shard.Header{Key: EncodeKey(ref.Fingerprint), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
+		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path, Commit: newCommitRequest(acquisition.Sealed)}
+	}
+	acquireCommand.CallBatch(ctx, c.router, calls)
+	for index := range calls {
+		isDone = append(isDone, calls[index].IsAnswered)
+	}
+	return isDone
+}
+
+// applyCommit lists the blobs also if the entry exists. Their link may be acknowledged, and nothing
+// here shows that the other replicas are intact. Repair verifies them all, and trims the surplus.
+func (c *claimTable) applyCommit(tx *shard.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
+	added := omitRetiredNodes(tx, request.Replicas)
+	entry, exists := getEntry(&tx.Reader, key)
+	if exists {
+		coverage.Mark("upload joined an existing entry")
+	} else {
+		entry = Entry{Size: request.Size, IsNew: true}
+		tx.Counters().Add(entry.measureCounters())
+		tx.AfterCommit(func() { c.endClaim(key) })
+	}
+	relistReplicas(tx, key, nil, added)
+	entry.Replicas = append(entry.Replicas, added...)
+	entry.MD5 = cmp.Or(entry.MD5, request.MD5)
+	postponeReclaim(tx, key, &entry)
+	setEntry(tx, key, &entry)
+	hasRetiredBlob := len(added) < len(request.Replicas)
+	if exists || hasRetiredBlob {
+		requestRepair(tx, key, request.Replicas[0].Blob)
+	}
+	return commitResult{HasRetiredBlob: hasRetiredBlob}, nil
+}

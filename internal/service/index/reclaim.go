@@ -1,0 +1,88 @@
+package index
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/service/watermark"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+func makeUnreferencedRow(key shard.Key, entry *Entry) shard.Row {
+	return shard.Row{Table: unreferencedTable, Partition: uint64(entry.ReleaseEpoch), Key: key}
+}
+
+// postponeReclaim raises the ReleaseEpoch of an entry without refs to the logged epoch. The caller
+// writes the entry.
+func postponeReclaim(tx *shard.Transaction, key shard.Key, entry *Entry) {
+	if entry.RefCount > 0 || entry.ReleaseEpoch >= tx.LoggedEpoch() {
+		return
+	}
+	if entry.ReleaseEpoch != 0 {
+		tx.Delete(makeUnreferencedRow(key, entry))
+	}
+	entry.ReleaseEpoch = tx.LoggedEpoch()
+	tx.Set(makeUnreferencedRow(key, entry), &codec.Empty{})
+}
+
+// RenewEntry is Lookup with a log write that raises LinkEpoch to the current epoch.
+func (c *Client) RenewEntry(ctx context.Context, fingerprint core.Fingerprint) (Entry, error) {
+	return renewEntryCommand.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
+}
+
+func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entry, error) {
+	entry, exists := getEntry(&tx.Reader, key)
+	if !exists {
+		return entry, newMissingError(key)
+	}
+	if entry.RefCount == 0 {
+		postponeReclaim(tx, key, &entry)
+		setEntry(tx, key, &entry)
+	}
+	entry.LinkEpoch = tx.LoggedEpoch()
+	return entry, nil
+}
+
+// applyReclaim fences the command's epoch, and removes the entry if no link can name it anymore. It
+// checks that now, because a ref may have come, and even gone, since the command was proposed.
+func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
+	entry, exists := getEntry(&tx.Reader, key)
+	if !exists || entry.RefCount > 0 {
+		return codec.Empty{}, nil
+	}
+	if !tx.IsFormat1() {
+		tx.Fence(tx.Epoch())
+		if entry.ReleaseEpoch >= tx.Floor() {
+			return codec.Empty{}, nil
+		}
+	}
+	coverage.Mark("entry reclaimed")
+	relistReplicas(tx, key, entry.Replicas, nil)
+	tx.Delete(shard.Row{Table: entryTable, Key: key})
+	tx.Delete(makeUnreferencedRow(key, &entry))
+	tx.Counters().Subtract(entry.measureCounters())
+	return codec.Empty{}, nil
+}
+
+// NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
+func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) shard.Task {
+	type reclaimCall = shard.Call[codec.Empty, codec.Empty]
+	return func(ctx context.Context, leader *shard.Leader) {
+		shard.Queue[reclaimCall]{
+			Table:       unreferencedTable,
+			GetDueBound: func(context.Context) uint64 { return uint64(min(getDueEpoch(), tracker.GetDueEpoch())) },
+			Decode: func(_ *shard.Reader, row shard.Row, _ []byte) reclaimCall {
+				return reclaimCall{Header: shard.Header{Key: row.Key, Epoch: core.Epoch(row.Partition)}}
+			},
+			Process: func(ctx context.Context, calls []reclaimCall) {
+				lastEpoch := calls[len(calls)-1].Epoch
+				// A forced recovery may suspend reclamation during the wait.
+				if tracker.WaitUntilAbove(ctx, lastEpoch) == nil && lastEpoch < getDueEpoch() {
+					reclaimCommand.CallBatch(ctx, leader.Router(), calls)
+				}
+			},
+		}.Run(ctx, leader)
+	}
+}

@@ -1,0 +1,69 @@
+// Package watermark follows the cluster's watermark: the epoch below which the index knows every ref
+// and every linked blob. The floor of an index shard must never pass it, so whatever raises one first
+// waits here. Package namespace computes the value.
+package watermark
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// MaxLag bounds Tracker's lag, so that an orphaned blob does not wait for a long reclaim delay.
+const MaxLag = 12
+
+// Tracker is one node's view of the watermark. It is safe for concurrent use.
+//
+// Raising the watermark costs a log write on every namespace shard, and fences the saves with an older
+// epoch. Routine work therefore lets it lag behind the current epoch, and raises it in steps.
+type Tracker struct {
+	namespace namespace.Client
+	epochs    *core.EpochClock
+	lag       core.Epoch
+	// known is a value that the watermark has had.
+	known atomic.Uint64
+}
+
+// NewTracker returns a Tracker with a lag of 1 to MaxLag epochs.
+func NewTracker(router *shard.Router, lag core.Epoch) *Tracker {
+	return &Tracker{namespace: namespace.NewClient(router), epochs: router.Endpoint().Epochs(), lag: min(max(lag, 1), MaxLag)}
+}
+
+// IsRecent reports whether a link with epoch is unlikely to be fenced.
+func (t *Tracker) IsRecent(epoch core.Epoch) bool {
+	return epoch != 0 && epoch+t.lag/2 >= t.epochs.Now()
+}
+
+// GetDueEpoch returns the epoch below which routine work may call WaitUntilAbove.
+func (t *Tracker) GetDueEpoch() core.Epoch {
+	step := max(t.lag/2, 1)
+	lagging := max(t.epochs.Now(), t.lag) - t.lag
+	return max(lagging-lagging%step, core.Epoch(t.known.Load()))
+}
+
+// WaitUntilAbove raises the watermark, and returns nil once it is above epoch. It waits for as long as
+// a namespace shard, or an index shard for which one has an acquisition, is unavailable.
+func (t *Tracker) WaitUntilAbove(ctx context.Context, epoch core.Epoch) error {
+	for core.Epoch(t.known.Load()) <= epoch {
+		watermark, err := t.namespace.RaiseWatermark(ctx, max(epoch+1, t.GetDueEpoch()))
+		if err != nil {
+			return fmt.Errorf("raise the watermark above epoch %d: %w", epoch, err)
+		}
+		// A lower value may win a race here, which only repeats a query.
+		t.known.Store(max(uint64(watermark), t.known.Load()))
+	}
+	return nil
+}
+
+// RaiseToDueEpoch returns a value that the watermark has reached: GetDueEpoch, unless that fails.
+func (t *Tracker) RaiseToDueEpoch(ctx context.Context) core.Epoch {
+	dueEpoch := t.GetDueEpoch()
+	if dueEpoch == 0 || t.WaitUntilAbove(ctx, dueEpoch-1) != nil {
+		return 0
+	}
+	return dueEpoch
+}
