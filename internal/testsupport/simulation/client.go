@@ -217,26 +217,31 @@ func (s *simulation) runRead(path core.Path, read func(context.Context, *node.No
 
 func (s *simulation) getFile(path core.Path) error {
 	return s.runRead(path, func(ctx context.Context, n *node.Node) (core.File, error) {
-		var offset int64
-		file, reader, err := n.Volume.Get(ctx, path, func(file core.File) (volume.Range, error) {
-			offset = choose(0, rand.Int64N(file.Size+1))
-			return volume.Range{Offset: offset, Length: file.Size - offset}, nil
-		})
-		if errors.Is(err, core.ErrCorrupt) {
-			s.reportLoss("a read found a file lost: %v", err)
-		}
-		if err != nil {
-			return file, err
-		}
-		defer reader.Close()
-		data, err := io.ReadAll(reader)
-		content, isKnown := s.allContents[file.Fingerprint]
-		isTruncated := err == nil && int(offset)+len(data) != len(content)
-		if !isKnown || isTruncated || !bytes.HasPrefix(content[offset:], data) {
-			s.reportViolation("a read returned wrong bytes: path %s, offset %d", path, offset)
-		}
-		return file, err
+		return s.downloadFile(ctx, n, path)
 	})
+}
+
+// downloadFile reads from a random offset, and checks the bytes.
+func (s *simulation) downloadFile(ctx context.Context, n *node.Node, path core.Path) (core.File, error) {
+	var offset int64
+	file, reader, err := n.Volume.Get(ctx, path, func(file core.File) (volume.Range, error) {
+		offset = choose(0, rand.Int64N(file.Size+1))
+		return volume.Range{Offset: offset, Length: file.Size - offset}, nil
+	})
+	if errors.Is(err, core.ErrCorrupt) {
+		s.reportLoss("a read found a file lost: %v", err)
+	}
+	if err != nil {
+		return file, err
+	}
+	defer reader.Close()
+	data, err := io.ReadAll(reader)
+	content, isKnown := s.allContents[file.Fingerprint]
+	isTruncated := err == nil && int(offset)+len(data) != len(content)
+	if !isKnown || isTruncated || !bytes.HasPrefix(content[offset:], data) {
+		s.reportViolation("a read returned wrong bytes: path %s, offset %d", path, offset)
+	}
+	return file, err
 }
 
 // listFile reads the state of path from a listing of all paths.

@@ -31,6 +31,8 @@ var infrastructureFaults = []fault{
 	{"pause", func(i *instance) { i.pauseProcess(choose(drawFaultDuration(), drawFaultDuration(), 11*time.Second)) }},
 	{"repeated pauses of the control leader", pauseControlLeaderRepeatedly},
 	{"saves stalled across a fence and a split", splitDuringSaves},
+	{"saves stalled until their keys expire", retryDuringSaves},
+	{"reads stalled across a reclamation", overwriteDuringReads},
 	{"partition", partitionNetwork},
 	{"lossy network", degradeNetwork},
 	{"stalled disk", func(i *instance) { holdUntil(&i.disk.stalledUntil) }},

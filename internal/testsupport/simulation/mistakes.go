@@ -173,7 +173,7 @@ func removeUnderLoad(i *instance) {
 	}
 	id := i.disk.node
 	i.drainedNodes = append(i.drainedNodes, id)
-	i.stallSavesDuring(func([]stalledSave) {
+	i.stallSavesDuring(0, func([]*save) {
 		deadline := time.Now().Add(9 * time.Second)
 		for i.drainAndRemoveNode(id) != nil && time.Now().Before(deadline) {
 			time.Sleep(200 * time.Millisecond)

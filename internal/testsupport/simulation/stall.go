@@ -18,7 +18,8 @@ import (
 
 const (
 	stalledSaveCount = 6
-	// maxStepsBeforeStall covers the first three calls of a save.
+	stalledReadCount = 3
+	// maxStepsBeforeStall covers the first three calls of a request.
 	maxStepsBeforeStall = 6
 )
 
@@ -31,6 +32,11 @@ type stall struct {
 
 type stallKey struct{}
 
+// withStall makes the request of ctx wait at a random step until released is closed.
+func withStall(ctx context.Context, released <-chan struct{}) context.Context {
+	return context.WithValue(ctx, stallKey{}, &stall{rand.IntN(maxStepsBeforeStall), released})
+}
+
 func waitIfStalled(ctx context.Context) {
 	if s, ok := ctx.Value(stallKey{}).(*stall); ok {
 		if s.remainingStepCount--; s.remainingStepCount < 0 {
@@ -39,25 +45,58 @@ func waitIfStalled(ctx context.Context) {
 	}
 }
 
-// stalledSave is a save that waits at a random step.
-type stalledSave struct {
-	path    core.Path
+// save is one operation of the history. With an idempotency key, it may be sent more than once.
+type save struct {
+	target  volume.Target
 	content []byte
+	// finish records the outcome, and is nil afterwards.
+	finish func(history.Outcome, history.Value)
+}
+
+func (s *simulation) beginSave(path core.Path, content []byte) *save {
+	request, target := s.drawWrite(history.Put, path, sha256.Sum256(content))
+	return &save{target: target, content: content, finish: s.recorder.BeginOperation(request)}
+}
+
+// sendSave checks an acknowledged save at once, before another write replaces its link.
+func (s *simulation) sendSave(ctx context.Context, sent *save) {
+	put := volume.PutRequest{Target: sent.target, Body: bytes.NewReader(sent.content), Size: int64(len(sent.content))}
+	coordinator, start := choose(s.instances...), time.Now()
+	err := coordinator.callNodeWithTimeout(ctx, time.Minute, func(ctx context.Context, n *node.Node) error {
+		result, err := n.Volume.Put(ctx, put)
+		if err == nil {
+			s.checkDurability(result.File, start)
+			s.startCheck(func(ctx context.Context, n *node.Node) error { return s.checkLink(ctx, n, put.Path) })
+		}
+		return err
+	})
+	s.logger.Info("write", "at", coordinator.name, "target", sent.target, "error", err)
+	outcome := classifyError(err)
+	isFinal := put.Idempotency.Key == "" || outcome != history.Refused && outcome != history.Unknown
+	if isFinal && sent.finish != nil {
+		sent.finish(outcome, history.Value{})
+		sent.finish = nil
+	}
 }
 
 // stallSavesDuring starts saves, runs event while they are stalled, and waits for their outcomes.
-func (s *simulation) stallSavesDuring(event func([]stalledSave)) {
-	var saves []stalledSave
+// They have idempotency keys unless keyLifetime is zero.
+func (s *simulation) stallSavesDuring(keyLifetime time.Duration, event func([]*save)) {
+	var saves []*save
 	var running sync.WaitGroup
 	released := make(chan struct{})
 	for range stalledSaveCount {
-		save := stalledSave{choose(s.paths...), choose(s.contents...)}
+		content := choose(s.contents...)
 		if drawBool(0.7) {
-			save.content = s.createContent(1 + rand.IntN(2*blockSize))
+			content = s.createContent(1 + rand.IntN(2*blockSize))
 		}
-		saves = append(saves, save)
-		ctx := context.WithValue(context.Background(), stallKey{}, &stall{rand.IntN(maxStepsBeforeStall), released})
-		running.Go(func() { s.runStalledSave(ctx, save) })
+		stalled := s.beginSave(choose(s.paths...), content)
+		if keyLifetime > 0 {
+			stalled.target.Idempotency.Key = stalled.target.Attributes.Metadata[tagKey]
+			stalled.target.Idempotency.Expires = core.NewTimestamp(time.Now().Add(keyLifetime))
+		}
+		saves = append(saves, stalled)
+		running.Go(func() { s.sendSave(withStall(context.Background(), released), stalled) })
 	}
 	time.Sleep(200 * time.Millisecond)
 	event(saves)
@@ -65,29 +104,41 @@ func (s *simulation) stallSavesDuring(event func([]stalledSave)) {
 	running.Wait()
 }
 
-// runStalledSave checks an acknowledged save at once, before another write replaces its link.
-func (s *simulation) runStalledSave(ctx context.Context, save stalledSave) {
-	request, target := s.drawWrite(history.Put, save.path, sha256.Sum256(save.content))
-	put := volume.PutRequest{Target: target, Body: bytes.NewReader(save.content), Size: int64(len(save.content))}
-	finish, coordinator, start := s.recorder.BeginOperation(request), choose(s.instances...), time.Now()
-	err := coordinator.callNodeWithTimeout(ctx, time.Minute, func(ctx context.Context, n *node.Node) error {
-		result, err := n.Volume.Put(ctx, put)
-		if err == nil {
-			s.checkDurability(result.File, start)
-			s.startCheck(func(ctx context.Context, n *node.Node) error { return s.checkLink(ctx, n, save.path) })
+// retryDuringSaves resumes saves after their retries were acknowledged and their keys have expired.
+func retryDuringSaves(i *instance) {
+	i.stallSavesDuring(2*time.Second, func(saves []*save) {
+		for _, stalled := range saves {
+			go i.sendSave(context.Background(), stalled)
 		}
-		return err
+		time.Sleep(drawDuration(4*time.Second, 13*time.Second))
 	})
-	s.logger.Info("stalled write", "at", coordinator.name, "request", request, "error", err)
-	finish(classifyError(err), history.Value{})
+}
+
+// overwriteDuringReads resumes reads after the content that they have found was reclaimed.
+func overwriteDuringReads(i *instance) {
+	path, released := choose(i.paths...), make(chan struct{})
+	i.sendSave(context.Background(), i.beginSave(path, i.createContent(1+rand.IntN(4*blockSize))))
+	var running sync.WaitGroup
+	for range stalledReadCount {
+		running.Go(func() {
+			_ = i.runRead(path, func(ctx context.Context, n *node.Node) (core.File, error) {
+				return i.downloadFile(withStall(ctx, released), n, path)
+			})
+		})
+	}
+	time.Sleep(50 * time.Millisecond)
+	_ = i.putFile(path) // The history holds the outcomes.
+	time.Sleep(4 * i.tunables.EpochInterval)
+	close(released)
+	running.Wait()
 }
 
 // splitDuringSaves resumes saves after their refs and blobs were fenced and the fencing shards split.
 func splitDuringSaves(i *instance) {
-	i.stallSavesDuring(func(saves []stalledSave) {
+	i.stallSavesDuring(0, func(saves []*save) {
 		time.Sleep(3 * i.tunables.EpochInterval)
 		i.splitShard(shard.Index, index.EncodeKey(sha256.Sum256(choose(saves...).content)))
-		i.splitShard(shard.Namespace, shard.Key(choose(saves...).path))
+		i.splitShard(shard.Namespace, shard.Key(choose(saves...).target.Path))
 	})
 }
 
