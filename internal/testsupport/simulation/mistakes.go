@@ -93,7 +93,8 @@ func restoreImageBesideReusedAddress(target *instance) {
 // deletes the copy, or leaves it to the cluster to end one twin.
 func (s *simulation) runTwins(disturb func(original, clone *instance)) {
 	original := s.victim
-	if !original.mayLoseDisk() || !original.isMember() {
+	// A copy that was deleted may have disabled the original, and a copy of that could not run.
+	if !original.mayLoseDisk() || !original.isMember() || original.disk.isCloned {
 		return
 	}
 	copied := &disk{files: original.disk.files.CrashClone(vfs.CrashCloneCfg{}), node: original.disk.node}
