@@ -101,12 +101,13 @@ func (p *planInput) planAction() action {
 func (p *planInput) planLearner(learner core.Member, voters []core.Member) action {
 	switch {
 	case p.isCurrent[learner.ID] && learner.Role == core.Active:
-		// A promotion may enlarge the quorum. Beside a voter that may never return, the shard would
-		// then not survive the loss of the new one.
-		isDead := func(voter core.Member) bool {
-			return voter.Liveness == core.Dead && !p.isCurrent[voter.ID] && voter.ID != p.leader
+		// A promotion may enlarge the quorum, so a voter that is gone, or that the learner replaces on
+		// its own host, leaves first. Any other dead voter may return, and stays until the promotion.
+		isGone := func(voter core.Member) bool {
+			isReplaced := voter.Liveness == core.Dead && voter.Host == learner.Host
+			return (voter.Role == core.Removed || isReplaced) && voter.ID != p.leader
 		}
-		if index := slices.IndexFunc(voters, isDead); index >= 0 {
+		if index := slices.IndexFunc(voters, isGone); index >= 0 {
 			return action{operation: removeReplica, node: voters[index].ID}
 		}
 		return action{operation: promoteLearner, node: learner.ID}

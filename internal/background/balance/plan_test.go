@@ -36,6 +36,8 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 				member.Liveness, p.isCurrent[id] = core.Dead, false
 			case "lagging", "stuck":
 				p.isCurrent[id], p.isLearnerStuck = false, name == "stuck"
+			case "current":
+				p.isCurrent[id] = true
 			case "draining":
 				member.Role = core.Draining
 			case "removed":
@@ -85,7 +87,7 @@ func TestPlanAction(t *testing.T) {
 		"voter, voter, voter dead, voter":           {removeReplica, 3, false},
 		"voter, voter, voter dead":                  {},
 		"voter, voter, voter dead draining":         {removeReplica, 3, false},
-		"voter, voter, voter dead, learner":         {removeReplica, 3, false},
+		"voter, voter, voter dead, learner":         {promoteLearner, 4, false},
 		"voter, voter, voter removed, learner":      {removeReplica, 3, false},
 		"voter, voter lagging, voter draining":      {operation: wait},
 		"voter, voter, voter host=2, spare":         {addLearner, 4, false},
@@ -102,6 +104,8 @@ func TestPlanAction(t *testing.T) {
 		"voter, voter, voter, voter, voter, spare":  {},
 		"voter, voter, voter, spare, spare, spare":  {},
 
+		"voter, voter, voter dead, learner host=3":                             {removeReplica, 3, false},
+		"voter, voter, voter dead current, learner host=3":                     {removeReplica, 3, false},
 		"voter, voter, voter, spare, spare loaded, spare loaded, spare loaded": {addLearner, 4, false},
 	} {
 		require.Equal(t, expected, parsePlanInput(t, nodes).planAction(), nodes)
