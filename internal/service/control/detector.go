@@ -127,18 +127,26 @@ func (d *detector) getLastReport(node core.NodeID) *Report {
 // heartbeat improves a member's liveness, and only silence that a leader observed worsens it.
 //
 // After an election or a pause of the leader, a healthy member needs time to reach it. A period of
-// observation therefore counts only once the member has been silent in it for the suspect timeout.
+// observation therefore counts only once the member has been silent in it for more than a heartbeat interval.
 func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Member {
 	d.recordObservation(now)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	measureSilence := func(member core.Member) time.Duration {
-		return min(d.heartbeats[member.ID].getAge(now), now.Sub(d.observingSince))
+		current := min(d.heartbeats[member.ID].getAge(now), now.Sub(d.observingSince))
+		if member.Liveness == core.Dead || current < d.suspectTimeout*2/5 {
+			return 0
+		}
+		return d.earlierSilences[member.ID] + current
 	}
 	hosts, silentHosts := map[string]bool{}, map[string]bool{}
 	for _, member := range members {
 		hosts[member.Host] = true
-		if member.Liveness != core.Dead && measureSilence(member) >= d.suspectTimeout {
+		total := measureSilence(member)
+		if total > 0 {
+			d.silences[member.ID] = total
+		}
+		if total >= d.suspectTimeout {
 			silentHosts[member.Host] = true
 		}
 	}
@@ -150,13 +158,12 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 	var updates []core.Member
 	for _, member := range members {
 		updated := member
-		switch last, current := d.heartbeats[member.ID], measureSilence(member); {
-		case current >= d.suspectTimeout && member.Liveness != core.Dead:
-			d.silences[member.ID] = d.earlierSilences[member.ID] + current
+		switch last, total := d.heartbeats[member.ID], measureSilence(member); {
+		case member.IsDisplaced(): // only a registration revives it
+		case total >= deadTimeout:
+			updated.Liveness = core.Dead
+		case total >= d.suspectTimeout:
 			updated.Liveness = core.Suspect
-			if d.silences[member.ID] >= deadTimeout {
-				updated.Liveness = core.Dead
-			}
 		case last.getAge(now) < d.suspectTimeout:
 			updated.Liveness = last.report.getLiveness()
 			if usage := &last.report.Usage; differsByStep(usage.FreeBytes, member.FreeBytes, freeSpaceSteps) {

@@ -21,7 +21,7 @@ type detectorFixture struct {
 func newDetectorFixture(memberCount int) *detectorFixture {
 	f := &detectorFixture{detector: newDetector(5*time.Second, time.Minute, nil, nil), now: time.Now()}
 	for id := range core.NodeID(memberCount) {
-		f.members = append(f.members, core.Member{ID: id, Host: id.String()})
+		f.members = append(f.members, core.Member{ID: id, Address: id.String(), Host: id.String()})
 	}
 	return f
 }
@@ -66,8 +66,20 @@ func TestDetectorCountsOnlyObservedSilence(t *testing.T) {
 			f := newDetectorFixture(4)
 			for range 100 {
 				interrupt(f)
-				require.Equal(t, core.Alive, f.advanceTime(5, 1), "the member may not have found the leader yet")
+				require.Equal(t, core.Alive, f.advanceTime(2, 1), "no heartbeat is due yet")
 			}
+			for range 100 {
+				interrupt(f)
+				require.Equal(t, core.Alive, f.advanceTime(5, 1), "the member is slow to find the leader")
+				f.advanceTime(1, 0)
+			}
+			for range 20 {
+				require.NotEqual(t, core.Dead, f.members[0].Liveness)
+				interrupt(f)
+				f.advanceTime(4, 1)
+			}
+			require.Equal(t, core.Dead, f.members[0].Liveness, "after 20 periods of 3 s")
+			f.advanceTime(1, 0)
 			interrupt(f)
 			require.Equal(t, core.Suspect, f.advanceTime(50, 1))
 			interrupt(f)

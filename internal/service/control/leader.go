@@ -32,7 +32,7 @@ func (s *Service) runLeader(ctx context.Context, leader *shard.Leader) {
 
 // detectFailures passes over the members only after a change, or while one is silent but not yet dead.
 func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
-	active := newDetector(s.suspectTimeout, s.config.DeadTimeout, s.loadSuspectSilences(leader), ctx.Done())
+	active := newDetector(s.suspectTimeout, s.config.DeadTimeout, loadSilences(leader), ctx.Done())
 	defer s.detector.CompareAndSwap(active, nil)
 	var settledSubtree *subtree
 	var settledView *view
@@ -45,12 +45,13 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 			active.recordSubtree(heard, now)
 			isOverdue := func(member core.Member) bool { return member.Liveness != core.Dead && heard.reports[member.ID] == nil }
 			updates := active.listUpdates(current.presentMembers, now)
+			silences := active.listSilences(current.presentMembers)
 			// The silences come first, so that no leader inherits one that a heartbeat has since ended.
-			if err := s.storeSilences(ctx, leader, active.listSilences(current.presentMembers)); err != nil {
+			if err := s.storeSilences(ctx, leader, silences); err != nil {
 				leader.LogFailure(ctx, "record silences", err)
 			} else if len(updates) > 0 {
 				leader.LogFailure(ctx, "record liveness", s.recordHealth(ctx, updates))
-			} else if !slices.ContainsFunc(current.presentMembers, isOverdue) {
+			} else if len(silences) == 0 && !slices.ContainsFunc(current.presentMembers, isOverdue) {
 				settledSubtree, settledView = heard, current
 			}
 		}

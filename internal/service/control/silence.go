@@ -28,7 +28,7 @@ var (
 	setSilencesCommand = shard.NewCommand[silenceList, codec.Empty](shard.Control, 19)
 
 	// silenceRow passes a silenceList to the next leader. It changes every second while a member is
-	// suspect, so it is not a record, which every mirror would have to store.
+	// silent, so it is not a record, which every mirror would have to store.
 	silenceRow = shard.Row{Table: 16, Key: "silences"}
 )
 
@@ -44,14 +44,6 @@ func loadSilences(leader *shard.Leader) []silence {
 		return nil
 	}
 	return list.Silences
-}
-
-// loadSuspectSilences returns what earlier leaders have observed of the members that are still suspect.
-func (s *Service) loadSuspectSilences(leader *shard.Leader) []silence {
-	return slices.DeleteFunc(loadSilences(leader), func(stored silence) bool {
-		member, _ := s.mirror.GetMember(stored.Node)
-		return member.Liveness != core.Suspect
-	})
 }
 
 // storeSilences writes no log entry if the shard already has silences.
