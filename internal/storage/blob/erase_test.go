@@ -120,3 +120,13 @@ func TestErasureDoesNotRecreateLostSegment(t *testing.T) {
 		require.ErrorIs(t, f.CheckPresence(lost), core.ErrContentMissing)
 	})
 }
+
+func TestErasureSurvivesPowerCut(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.Delete(f.addSegments(1)))
+		f.requireErasure()
+		require.NoError(t, f.syncCatalog())
+		f.restart(f.captureDisk())
+		f.requireErasure()
+	})
+}
