@@ -3,6 +3,7 @@ package faults_test
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,27 +14,29 @@ import (
 )
 
 var commandFaults = []fault{
-	{"remove a host between seal and Commit", (*harness).removeDuringSave},
+	{"remove a host before Commit", func(h *harness) { h.removeDuringSave(faultinject.StepCommit) }},
+	{"remove a host before Commit and Link", func(h *harness) { h.removeDuringSave(faultinject.StepCommitAndLink) }},
 	{"declare a killed node lost", func(h *harness) { h.declareLostByMistake("kill") }},
 	{"declare a paused node lost", func(h *harness) { h.declareLostByMistake("pause") }},
 	{"refused commands and a canceled drain", (*harness).runRefusedCommands},
 }
 
-func (h *harness) removeDuringSave() {
+func (h *harness) removeDuringSave(step faultinject.Step) {
 	// A save misses the breakpoint if the drain has made its coordinator the index leader.
 	testcluster.WaitUntil(h.t, func() error {
-		return testcluster.Checkf(h.tryRemovalDuringSave(), "no save reached the breakpoint before Commit")
+		return testcluster.Checkf(h.tryRemovalDuringSave(step), "no save reached the step %q", step)
 	})
 	h.waitForRepair()
 }
 
 // tryRemovalDuringSave drains the second host of an upload, lets the upload seal there, and runs
-// `node remove` before Commit lists that blob. It reports whether the save was suspended meanwhile.
-func (h *harness) tryRemovalDuringSave() bool {
+// `node remove` before step names that blob. It reports whether the save was suspended meanwhile.
+func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 	path := fmt.Sprint("removal/", h.random.Uint64())
 	content := testcluster.GenerateContent(path, 6<<20)
 	fingerprint := testcluster.HashContent(content)
-	coordinator := h.chooseOtherNode(findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:])))
+	indexLeader := findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:]))
+	coordinator := h.chooseOtherNode(indexLeader, findLeader(h.t, h.Cluster, shard.Namespace, path))
 	save := startUpload(h.t, coordinator, path, content)
 	require.NoError(h.t, save.sendBytes(5<<20))
 	holders := h.WaitForHolders(content[:1<<20], 2)
@@ -47,9 +50,13 @@ func (h *harness) tryRemovalDuringSave() bool {
 			return node.ID == id && node.ReplicaCount == 0 && node.BlobCount == 0
 		})
 	})
-	breakpoint := faultinject.Breakpoint{Step: faultinject.StepCommit, Fingerprint: fingerprint}
+	breakpoint := faultinject.Breakpoint{Step: step, Fingerprint: fingerprint}
 	result, isSuspended := runToBreakpoint(coordinator, breakpoint, save.finishBody)
 	_, removalErr := h.RunCommand("node", "remove", id)
+	for start := time.Now(); removalErr != nil && time.Since(start) < fenceDelay; {
+		time.Sleep(200 * time.Millisecond)
+		_, removalErr = h.RunCommand("node", "remove", id)
+	}
 	coordinator.SetFaults(faultinject.Settings{})
 	saveErr := <-result
 	h.t.Logf("suspended: %t, error of the removal: %v, error of the save: %v", isSuspended, removalErr, saveErr)

@@ -100,8 +100,8 @@ func (h *harness) runFaults(faults ...fault) {
 func (h *harness) chooseNode() *testcluster.Node { return h.Nodes[h.random.IntN(len(h.Nodes))] }
 
 // chooseOtherNode returns a running node other than excluded.
-func (h *harness) chooseOtherNode(excluded *testcluster.Node) *testcluster.Node {
-	others := h.ListRunningNodes(excluded)
+func (h *harness) chooseOtherNode(excluded ...*testcluster.Node) *testcluster.Node {
+	others := h.ListRunningNodes(excluded...)
 	return others[h.random.IntN(len(others))]
 }
 

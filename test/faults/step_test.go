@@ -12,6 +12,9 @@ import (
 	"github.com/wutong-build/dedupvol/test/workload"
 )
 
+// fenceDelay outlasts the 3 epochs of 1 s within which unlinked blobs and entries are fenced.
+const fenceDelay = 5 * time.Second
+
 type saveStep struct {
 	name        string
 	step        faultinject.Step
@@ -44,8 +47,7 @@ var (
 	killCoordinator = stepAction{"kill the coordinator", func(save suspendedSave) { save.coordinator.Kill() }}
 	killIndexLeader = stepAction{"kill the index leader", func(save suspendedSave) { save.indexLeader.Kill() }}
 	killCallee      = stepAction{"kill the callee", func(save suspendedSave) { save.callee.Kill() }}
-	// Unlinked blobs and entries are fenced within 3 epochs of 1 s.
-	delayPastFence = stepAction{"delay past the fence", func(suspendedSave) { time.Sleep(5 * time.Second) }}
+	delayPastFence  = stepAction{"delay past the fence", func(suspendedSave) { time.Sleep(fenceDelay) }}
 )
 
 func listStepFaults(actions ...stepAction) (faults []fault) {
