@@ -32,9 +32,18 @@ from 5 minutes to 70 s.
 
 ## Other findings
 
+- The first fix of the failure detector counted only periods of observation above 5 s. If the dead host
+  is one of 3 control voters, no leader is elected during a pause, and no period is that long. Three of 8
+  soak clusters failed on it. The victim was random; it is now once a voter and once not.
+- Declaring a paused node lost once took 259 s. An administrative request cannot be hedged, and one that
+  went to the paused node failed after 60 s. The client now first finds an endpoint that answers. The run
+  kept no log: four such timeouts fit its duration, but have a chance of only 1 in 256.
 - A second process on a data directory said only "resource temporarily unavailable".
 - If `init` has made another cluster at one of its endpoints, the Go client stops at that node's 401
   and does not try the others. It reports the outcome correctly.
+
+One failure was the test's own. The clone of an isolated node was added after the partition, so it
+reached the original, which exited without being able to name it.
 
 ## Replaced tests
 

@@ -43,23 +43,10 @@ func (h *harness) rotateAddresses() {
 	h.StartNodes()
 }
 
-// listBusiestVoters returns the voters of the shard of busiestPath, in random order.
-func (h *harness) listBusiestVoters() []*testcluster.Node {
-	var ids []string
-	for _, described := range h.WaitUntilHealthy().Shards {
-		if described.Kind == shard.Namespace.String() && described.Start <= busiestPath {
-			ids = described.Voters
-		}
-	}
-	voters := h.findNodes(ids)
-	h.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	return voters
-}
-
 // createStaleQuorum leaves all nodes down, and a majority of one shard's voters without its latest
 // writes: the lagging ones missed them, and one has an old disk. Only the current ones have them.
 func (h *harness) createStaleQuorum() (lagging, current []*testcluster.Node) {
-	voters := h.listBusiestVoters()
+	voters := h.listVoters(shard.Namespace, busiestPath)
 	restored, minoritySize := voters[0], (len(voters)-1)/2
 	lagging, current = voters[1:1+minoritySize], voters[1+minoritySize:]
 	oldDisk := restored.CopyDisk()

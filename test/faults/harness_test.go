@@ -112,6 +112,22 @@ func (h *harness) findNodes(ids []string) []*testcluster.Node {
 	})
 }
 
+// listVoters returns the 3 or 5 voters of the control shard or of a namespace shard, in random order.
+func (h *harness) listVoters(kind shard.Kind, path string) []*testcluster.Node {
+	var ids []string
+	h.WaitForStatus(func(status schema.Status) bool {
+		for _, described := range status.Shards {
+			if described.Kind == kind.String() && described.Start <= path {
+				ids = described.Voters
+			}
+		}
+		return len(ids)%2 == 1 // a shard has one more voter while a replica moves
+	})
+	voters := h.findNodes(ids)
+	h.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	return voters
+}
+
 // chooseVictim prefers the node whose failure affects most requests.
 func (h *harness) chooseVictim() *testcluster.Node {
 	victim := h.chooseNode()

@@ -17,7 +17,8 @@ import (
 var topologyFaults = []fault{
 	{"drain, remove and join", (*harness).replaceNode},
 	{"split and merge", (*harness).splitAndMerge},
-	{"dead host under a pausing control leader", (*harness).pauseControlLeaders},
+	{"dead voter under a pausing control leader", func(h *harness) { h.pauseControlLeaders(true) }},
+	{"dead host under a pausing control leader", func(h *harness) { h.pauseControlLeaders(false) }},
 }
 
 func (h *harness) replaceNode() {
@@ -40,10 +41,15 @@ func (h *harness) restartNode(node *testcluster.Node) {
 }
 
 // pauseControlLeaders requires that a host is found dead although no control leader runs for a whole
-// dead timeout. The leaders get four times that in total.
-func (h *harness) pauseControlLeaders() {
+// dead timeout. The leaders get four times that in total. With killsVoter and 3 voters, no other
+// leader is elected during a pause.
+func (h *harness) pauseControlLeaders(killsVoter bool) {
 	const pauseDuration, maxPauseCount = 4 * time.Second, 8
-	victim := h.chooseNode()
+	voters := h.listVoters(shard.Control, "")
+	victim := voters[0]
+	if !killsVoter {
+		victim = h.chooseOtherNode(voters...)
+	}
 	victim.Kill()
 	for pauseCount := 0; ; pauseCount++ {
 		require.Less(h.t, pauseCount, maxPauseCount, "%s is not recorded as dead", victim.Name)
