@@ -78,6 +78,9 @@ func TestFrontEndsShareOneBudget(t *testing.T) {
 		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)
 		require.Equal(t, refusedCodes, sendBodies(root, 1<<20))
 		require.Equal(t, acceptedCodes, sendBodies(root, 16<<10))
+		// Each refusal takes a queue timeout, and six of them would outlast the stalled uploads.
+		finishLarge()
+		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)
 		finishSmall := stallRequests(root, "POST /v1/batch", 1200, 32<<10, 32<<10-1)
 		require.Equal(t, refusedCodes, sendBodies(root, 60<<10))
 		finishLarge()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -16,31 +17,34 @@ import (
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 
-const stalledFileSize = 64 << 20
-
 // stalledKinds holds the bytes that connection index sends before it stops reading and writing. TOKEN
-// stands for the headers that authenticate it.
+// stands for the headers that authenticate it, and the file "large" has fileMiB.
 var stalledKinds = []struct {
 	name          string
-	formatRequest func(index int) string
+	formatRequest func(index, fileMiB int) string
 	bodySize      int
 }{
-	{name: "downloads", formatRequest: func(index int) string {
-		return fmt.Sprintf("GET /v1/files/large HTTP/1.1\r\nTOKEN\r\nRange: bytes=%d-\r\n\r\n", index%48<<20)
+	{name: "downloads", formatRequest: func(index, fileMiB int) string {
+		offset := 7 * index % (fileMiB - 16) << 20 // Downloads at one offset would share their blocks.
+		return fmt.Sprintf("GET /v1/files/large HTTP/1.1\r\nTOKEN\r\nRange: bytes=%d-\r\n\r\n", offset)
 	}},
-	{name: "listings", formatRequest: func(int) string {
+	{name: "listings", formatRequest: func(_, _ int) string {
 		return "GET /v1/files?prefix=listed/ HTTP/1.1\r\nTOKEN\r\n\r\n"
 	}},
-	{name: "uploads", bodySize: 3<<20 - 1, formatRequest: func(index int) string {
-		return fmt.Sprintf("PUT /v1/files/%d HTTP/1.1\r\nTOKEN\r\nContent-Length: %d\r\n\r\n", index, stalledFileSize)
+	{name: "uploads", bodySize: 3<<20 - 1, formatRequest: func(index, _ int) string {
+		return fmt.Sprintf("PUT /v1/files/%d HTTP/1.1\r\nTOKEN\r\nContent-Length: %d\r\n\r\n", index, 64<<20)
 	}},
-	{name: "headers", formatRequest: func(int) string { return "GET / HTTP/1.1\r\nA: " + strings.Repeat("a", 60_000) }},
-	{name: "idle", formatRequest: func(int) string { return "" }},
+	{name: "headers", formatRequest: func(_, _ int) string {
+		return "GET / HTTP/1.1\r\nA: " + strings.Repeat("a", 60_000)
+	}},
+	{name: "idle", formatRequest: func(_, _ int) string { return "" }},
 }
 
 // prepareStalledRequests saves the files of stalledKinds, and returns a second token.
-func prepareStalledRequests(t testing.TB, node *testcluster.Node) (token string) {
-	require.NoError(t, node.PutFile(t.Context(), "large", testcluster.GenerateContent("large", stalledFileSize)))
+func prepareStalledRequests(t testing.TB, node *testcluster.Node, fileMiB int) (token string) {
+	size := int64(fileMiB) << 20
+	_, err := node.PutStream(t.Context(), "large", io.LimitReader(testcluster.NewContentStream("large"), size), size)
+	require.NoError(t, err)
 	require.NoError(t, testcluster.RunParallel(1000, 32, func(index int) error {
 		return node.PutFile(t.Context(), fmt.Sprint("listed/", index), nil, "X-Amz-Meta-A", strings.Repeat("a", 8000))
 	}))
@@ -88,14 +92,15 @@ func requireService(t testing.TB, node *testcluster.Node) {
 
 func TestStalledRequestsDoNotStarveAnotherToken(t *testing.T) {
 	t.Parallel()
+	const fileMiB = 32
 	flags := []string{"--max-requests=8", "--max-connections=64"}
 	node := testcluster.Start(t, testcluster.Config{NodeCount: 3, ServeFlags: flags}).Nodes[0]
-	token := prepareStalledRequests(t, node)
+	token := prepareStalledRequests(t, node, fileMiB)
 	for _, kind := range stalledKinds {
 		t.Run(kind.name, func(t *testing.T) {
 			body := make([]byte, kind.bodySize)
 			for index := range 80 {
-				openStalledConnection(t, node, token, kind.formatRequest(index), body)
+				openStalledConnection(t, node, token, kind.formatRequest(index, fileMiB), body)
 			}
 			start := time.Now()
 			requireService(t, node)
@@ -107,10 +112,11 @@ func TestStalledRequestsDoNotStarveAnotherToken(t *testing.T) {
 // BenchmarkStalledRequests reports the peak RSS of a node with 5,000 stalled requests and that of its
 // largest peer, and how long another token's requests take meanwhile. Run it with -benchtime 1x.
 func BenchmarkStalledRequests(b *testing.B) {
+	const fileMiB = 1025 // four times the content cache
 	for _, kind := range stalledKinds {
 		b.Run(kind.name, func(b *testing.B) {
 			nodes := testcluster.Start(b, testcluster.Config{NodeCount: 3, HasDefaultIntervals: true}).Nodes
-			token, body := prepareStalledRequests(b, nodes[0]), make([]byte, kind.bodySize)
+			token, body := prepareStalledRequests(b, nodes[0], fileMiB), make([]byte, kind.bodySize)
 			getPeakMiB := func(node *testcluster.Node) float64 {
 				status, err := node.InspectProcess().NewStatus()
 				require.NoError(b, err)
@@ -118,7 +124,7 @@ func BenchmarkStalledRequests(b *testing.B) {
 			}
 			b.ReportMetric(getPeakMiB(nodes[0]), "initial-MiB")
 			for index := range 5000 {
-				openStalledConnection(b, nodes[0], token, kind.formatRequest(index), body)
+				openStalledConnection(b, nodes[0], token, kind.formatRequest(index, fileMiB), body)
 			}
 			time.Sleep(6 * time.Second) // Queued requests and unsent headers time out after 10 s.
 			start := time.Now()
