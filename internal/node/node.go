@@ -121,6 +121,7 @@ func (n *Node) openServices() (err error) {
 	n.closers = append(n.closers, n.Blobs.Close)
 
 	c.Content.Store, c.Content.Endpoint, c.Content.Members, c.Content.Logger = n.Blobs, n.Endpoint, n.Mirror, c.Logger
+	c.Content.Host = c.Host
 	contents := content.New(c.Content)
 	n.addCloser(contents.Close)
 

@@ -107,8 +107,9 @@ func startService(t testing.TB, members core.Membership, id core.NodeID, peers r
 	require.NoError(t, err)
 	store, err := blob.Open(config)
 	require.NoError(t, err)
+	self, _ := members.GetMember(id)
 	service := New(Config{
-		Store: store, Endpoint: rpc.NewEndpoint(id, peers, members, config.Epochs),
+		Host: self.Host, Store: store, Endpoint: rpc.NewEndpoint(id, peers, members, config.Epochs),
 		Members: members, Logger: config.Logger, CacheBytes: testCacheBytes,
 	})
 	t.Cleanup(func() {

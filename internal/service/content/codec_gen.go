@@ -351,12 +351,13 @@ func (z *keysRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
 	for za0001 := range z.Presence {
 		o = msgp.AppendUint8(o, uint8(z.Presence[za0001]))
 	}
+	o = msgp.AppendString(o, z.Host)
 	return
 }
 
@@ -394,6 +395,14 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -408,7 +417,7 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Host)
 	return
 }
 
@@ -472,8 +481,8 @@ func (z *pullSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fingerprint")
@@ -488,6 +497,7 @@ func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Source.IsPaced)
+	o = msgp.AppendString(o, z.ExpectedHost)
 	return
 }
 
@@ -550,6 +560,14 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpectedHost, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedHost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -564,7 +582,7 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putRequest) Msgsize() (s int) {
-	s = 1 + z.Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize
+	s = 1 + z.Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.ExpectedHost)
 	return
 }
 
@@ -760,13 +778,14 @@ func (z *uploadCommand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.ExpectedSize)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendString(o, z.Account)
+	o = msgp.AppendString(o, z.ExpectedHost)
 	return
 }
 
@@ -803,6 +822,14 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpectedHost, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedHost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -816,8 +843,8 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z uploadRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account)
+func (z *uploadRequest) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost)
 	return
 }
 

@@ -12,6 +12,7 @@ import (
 // host is this node as every part of a Service sees it: its disk, and its view of its peers.
 type host struct {
 	self      core.NodeID
+	name      string // Config.Host
 	store     *blob.Store
 	group     *core.Group // has a member for each use of store
 	endpoint  *rpc.Endpoint
@@ -24,6 +25,7 @@ func newHost(config Config) *host {
 	self, peers := config.Endpoint.Self(), &peerTable{states: map[core.NodeID]peerState{}}
 	return &host{
 		self:      self,
+		name:      config.Host,
 		store:     config.Store,
 		group:     core.NewGroup(),
 		endpoint:  config.Endpoint,
@@ -31,6 +33,15 @@ func newHost(config Config) *host {
 		placement: &placement{self: self, members: config.Members, peers: peers},
 		logger:    config.Logger,
 	}
+}
+
+// checkName refuses a write whose sender has placed it by an outdated membership. If this node's disk
+// has moved, the other replica may be on the same machine.
+func (h *host) checkName(expected string) error {
+	if expected != h.name {
+		return fmt.Errorf("%w: node %s runs on host %q, expected %q", core.ErrUnavailable, h.self, h.name, expected)
+	}
+	return nil
 }
 
 func (h *host) isSmall(size int64) bool { return size <= int64(h.store.SmallLimit()) }

@@ -21,7 +21,11 @@ const (
 
 type keysRequest struct{ Keys []blob.Key }
 
-type probeResponse struct{ Presence []Presence }
+type probeResponse struct {
+	Presence []Presence
+	// Host is the Config.Host of the node that answers.
+	Host string
+}
 
 // pullSource names the replicas from which a host copies content.
 type pullSource struct {
@@ -36,6 +40,8 @@ type putRequest struct {
 	Fingerprint core.Fingerprint
 	Data        []byte
 	Source      pullSource
+	// ExpectedHost must be the Config.Host of the receiver.
+	ExpectedHost string
 }
 
 type putResponse struct {
@@ -55,6 +61,8 @@ type uploadRequest struct {
 	BlockSize    int
 	// Account names the sender and its client's token. The host shares its memory between accounts.
 	Account string
+	// ExpectedHost must be the Config.Host of the receiver.
+	ExpectedHost string
 }
 
 type commandKind uint8

@@ -38,6 +38,12 @@ func (p *placement) getMember(node core.NodeID) core.Member {
 	return core.Member{ID: node, Host: node.String(), Role: core.Removed}
 }
 
+// getRegisteredHost returns the Config.Host of node as far as the membership knows.
+func (p *placement) getRegisteredHost(node core.NodeID) string {
+	member := p.getMember(node)
+	return cmp.Or(member.DefaultHost, member.Host)
+}
+
 // newWriteSelector returns preferred in order, and then nodes for a blob of size bytes. Those never
 // share a host with an active attempt or with keep.
 func (p *placement) newWriteSelector(size int64, preferred []core.NodeID, keep []core.Location) nodeSelector {

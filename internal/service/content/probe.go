@@ -146,11 +146,16 @@ func (p *prober) sendProbes(node core.NodeID, batch []probeWaiter) {
 	if err == nil {
 		p.peers.setSilent(node, false)
 	}
+	registeredHost := p.placement.getRegisteredHost(node)
 	for _, waiter := range batch {
 		answer := probeAnswer{index: waiter.index}
 		if err == nil && len(response.Presence) == len(request.Keys) {
 			position, _ := slices.BinarySearchFunc(request.Keys, waiter.key, blob.Key.Compare)
 			answer.presence = response.Presence[position]
+		}
+		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
+		if answer.presence == Present && response.Host != registeredHost {
+			answer.presence = Unknown
 		}
 		select {
 		case waiter.answers <- answer:

@@ -86,6 +86,9 @@ func (r *receiver) closeWriter(writer *blob.Writer) {
 }
 
 func (r *receiver) runLocalSession(local *session, request *uploadRequest) error {
+	if err := r.checkName(request.ExpectedHost); err != nil {
+		return err
+	}
 	writer, err := r.store.CreateWriter(request.ExpectedSize)
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ var errNoSource = errors.New("no host holds the upload")
 
 type sealedBlob struct {
 	location core.Location
+	hostName string // confirmed by the node
 	epoch    core.Epoch
 	session  *session // nil for a small blob
 }
@@ -36,6 +37,9 @@ func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) 
 	if blob.IsLost(err) { // the blob that a replacement host was to pull is gone
 		err = newUnavailableError(err)
 	}
+	if err == nil {
+		err = u.uploader.checkDistinctHosts(sealed[0], sealed[1])
+	}
 	if err != nil {
 		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
 	}
@@ -43,6 +47,15 @@ func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) 
 		slices.Reverse(sealed)
 	}
 	return []core.Location{sealed[0].location, sealed[1].location}, min(sealed[0].epoch, sealed[1].epoch), nil
+}
+
+// checkDistinctHosts catches a membership that has changed since the two nodes were selected.
+func (u *uploader) checkDistinctHosts(first, second sealedBlob) error {
+	firstMember, secondMember := u.placement.getMember(first.location.Node), u.placement.getMember(second.location.Node)
+	if first.hostName == second.hostName || firstMember.Host == secondMember.Host {
+		return fmt.Errorf("%w: nodes %s and %s share a host", core.ErrUnavailable, firstMember.ID, secondMember.ID)
+	}
+	return nil
 }
 
 func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
@@ -73,11 +86,13 @@ func (u *uploader) putBlob(
 	ctx context.Context, node core.NodeID, fingerprint core.Fingerprint, request putRequest,
 ) (sealedBlob, error) {
 	request.Fingerprint = fingerprint
+	request.ExpectedHost = u.placement.getRegisteredHost(node)
 	response, err := putMethod.Call(ctx, u.endpoint, node, &request)
 	if err != nil {
 		return sealedBlob{}, classifyWriteError(err)
 	}
-	return sealedBlob{location: core.Location{Node: node, Blob: response.ID}, epoch: response.Epoch}, nil
+	location := core.Location{Node: node, Blob: response.ID}
+	return sealedBlob{location: location, hostName: request.ExpectedHost, epoch: response.Epoch}, nil
 }
 
 // classifyWriteError turns the failures of a target host into core.ErrUnavailable.

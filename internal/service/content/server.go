@@ -41,7 +41,7 @@ func (s *peerServer) registerHandlers() {
 }
 
 func (s *peerServer) serveProbe(_ context.Context, request *keysRequest) (*probeResponse, error) {
-	response := &probeResponse{Presence: make([]Presence, len(request.Keys))}
+	response := &probeResponse{Presence: make([]Presence, len(request.Keys)), Host: s.name}
 	for index, key := range request.Keys {
 		if err := s.store.CheckPresence(key); err == nil {
 			response.Presence[index] = Present

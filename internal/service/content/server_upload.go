@@ -9,6 +9,9 @@ import (
 )
 
 func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putResponse, error) {
+	if err := s.checkName(request.ExpectedHost); err != nil {
+		return nil, err
+	}
 	response := putResponse{ID: core.NewID[core.BlobID]()}
 	putBlob := func(data []byte, _ blob.Checkpoint) (err error) {
 		key := blob.Key{Fingerprint: request.Fingerprint, ID: response.ID}
@@ -27,6 +30,9 @@ func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putRes
 
 // serveUpload is the remote end of a session.
 func (s *peerServer) serveUpload(ctx context.Context, request *uploadRequest, stream serverStream) error {
+	if err := s.checkName(request.ExpectedHost); err != nil {
+		return err
+	}
 	if request.BlockSize != s.store.BlockSize() {
 		return fmt.Errorf("%w: upload has BlockSize %d, expected %d",
 			core.ErrUnavailable, request.BlockSize, s.store.BlockSize())

@@ -33,6 +33,8 @@ const (
 
 // Config holds the dependencies of a Service.
 type Config struct {
+	// Host is the host that this process was started with, which Members may not show yet.
+	Host     string
 	Store    *blob.Store
 	Endpoint *rpc.Endpoint
 	Members  core.Membership

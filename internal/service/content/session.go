@@ -23,10 +23,11 @@ var (
 // session holds one unsealed large blob on a node, and executes commands on it in order. The first
 // error ends the session, which removes the unsealed bytes.
 type session struct {
-	node   core.NodeID
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	queue  chan operation
+	node     core.NodeID
+	hostName string // confirmed by node
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	queue    chan operation
 	// lastAppend is the result of the last block queued, or nil. Only the Upload uses it.
 	lastAppend chan core.Epoch
 }
@@ -69,7 +70,8 @@ func (u *uploader) openSession(ctx context.Context, node core.NodeID, expectedSi
 	if !u.group.Enter() {
 		return nil, core.ErrStopped
 	}
-	opened := &session{node: node, queue: make(chan operation, sessionQueueLength)}
+	hostName := u.placement.getRegisteredHost(node)
+	opened := &session{node: node, hostName: hostName, queue: make(chan operation, sessionQueueLength)}
 	opened.ctx, opened.cancel = context.WithCancelCause(u.group.Context())
 	run := u.runRemoteSession
 	if node == u.self {
@@ -77,6 +79,7 @@ func (u *uploader) openSession(ctx context.Context, node core.NodeID, expectedSi
 	}
 	request := &uploadRequest{
 		ExpectedSize: expectedSize,
+		ExpectedHost: hostName,
 		BlockSize:    u.store.BlockSize(),
 		Account:      u.self.String() + "/" + admission.GetAccountName(ctx),
 	}
@@ -120,7 +123,8 @@ func (s *session) callCommand(ctx context.Context, command uploadCommand) (core.
 func (s *session) sealBlob(ctx context.Context, fingerprint core.Fingerprint, size int64) (sealedBlob, error) {
 	key := blob.Key{Fingerprint: fingerprint, ID: core.NewID[core.BlobID]()}
 	epoch, err := s.callCommand(ctx, uploadCommand{Kind: commandSeal, Key: key, Size: size})
-	return sealedBlob{location: core.Location{Node: s.node, Blob: key.ID}, epoch: epoch, session: s}, err
+	location := core.Location{Node: s.node, Blob: key.ID}
+	return sealedBlob{location: location, hostName: s.hostName, epoch: epoch, session: s}, err
 }
 
 // runOperations executes the queue, and pings the host so that it keeps a slow upload. It ends the

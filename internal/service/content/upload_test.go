@@ -102,7 +102,10 @@ func TestSaveIsRefusedWithoutSecondHost(t *testing.T) {
 	for name, expected := range map[string]error{"kill": core.ErrUnavailable, "pause": core.ErrUnavailable, "full": core.ErrNoSpace} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
-				c.updateMembers(func(index int, member *core.Member) { member.Host = fmt.Sprint(index % 2) })
+				c.updateMembers(func(index int, member *core.Member) {
+					member.Host = fmt.Sprint(index % 2)
+					c.nodes[index].name = member.Host
+				})
 				hostFaults[name](c, c.nodes[1])
 				start := time.Now()
 				upload, err := c.nodes[0].Stage(t.Context(), bytes.NewReader(data), core.UnknownSize)
