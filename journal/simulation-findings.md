@@ -78,4 +78,5 @@ On 7076b77, all 100,000 seeds passed, but `rule-2-split-drops-floor` survived th
 | A fault that pauses a node until the next split | Caught 3 times in 8,948 seeds, which is no clear gain. Not kept. |
 | Try up to 30,000 seeds, and test the rule directly | Kept. `TestFencesFollowSplitAndMerge` fails if either a split or a merge drops the floor. |
 
-On ea043ec, seed 5,765 is the first that catches it.
+On ea043ec, seed 5,765 is the first that catches it. Stalled saves later brought that down to seed 14, and the
+limit back to 5,000. See [simulated-operator.md](simulated-operator.md).
