@@ -150,6 +150,16 @@ func (s *simulation) deleteFile(path core.Path) error {
 	})
 }
 
+// deleteFileOnce makes one attempt through the instance.
+func (i *instance) deleteFileOnce(path core.Path) {
+	finish := i.recorder.BeginOperation(history.Request{Kind: history.Delete, Path: string(path)})
+	err := i.callNode(func(ctx context.Context, n *node.Node) error {
+		return n.Volume.Delete(ctx, volume.DeleteRequest{Path: path})
+	})
+	i.logger.Info("delete", "at", i.name, "path", path, "error", err)
+	finish(classifyError(err), history.Value{})
+}
+
 // copyFile records one write for each version of the source that the node tries to link.
 func (s *simulation) copyFile(path core.Path) error {
 	return choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {

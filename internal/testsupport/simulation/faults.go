@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
 
@@ -41,6 +42,7 @@ var infrastructureFaults = []fault{
 	{"clock jump", onVictim(shiftClock)},
 	{"old disk", onVictim(restoreAnyImage)},
 	{"old disk beside a lagging host", restoreImageBesideLaggingHost},
+	{"old disk beside an isolated leader", onVictim(restoreImageBesideIsolatedLeader)},
 	{"empty disk", asNodeLoss(func(i *instance) { i.restartAfter(i.eraseDisk) })},
 	{"bit rot", onVictim(corruptBlobs)},
 	{"join", func(i *instance) { i.joinHost(i.allocateName("address")) }},
@@ -235,6 +237,26 @@ func restoreImageBesideLaggingHost(lagging *instance) {
 	restart.Go(victim.startAfterDelay)
 	lagging.isolateInstances("both", 1, 4*time.Second, lagging, victim)
 	restart.Wait()
+}
+
+// restoreImageBesideIsolatedLeader makes one of 5 voters forget an acknowledgement that the leader still
+// counts, and recover without that leader. One other voter then completes the leader's majority. All
+// that takes less than an election timeout.
+func restoreImageBesideIsolatedLeader(victim *instance) {
+	const phaseDuration = 200 * time.Millisecond
+	leaders := slices.DeleteFunc(victim.selectLeaders(shard.Namespace), func(i *instance) bool { return i == victim })
+	if len(leaders) == 0 {
+		return
+	}
+	leader, image := choose(leaders...), victim.disk.saveImage()
+	for _, path := range victim.paths {
+		go leader.deleteFileOnce(path)
+	}
+	victim.isolateInstances("both", 1, phaseDuration/2, leader, victim)
+	victim.restoreImage(image)
+	victim.startProcess()
+	victim.isolateInstances("both", 1, phaseDuration, leader)
+	victim.isolateInstances("both", 1, 3*time.Second, leader, victim.shuffleOthers(leader, victim)[0])
 }
 
 // restoreImage kills the process and rolls its disk back, unless image was discarded with its disk.

@@ -64,9 +64,13 @@ func (s *simulation) killNodeBesidePausingLeader(context.Context) {
 }
 
 func (s *simulation) pauseControlLeader(duration time.Duration) {
-	leadsControl := func(status shard.Status) bool { return status.IsLeader && status.Descriptor.Kind == shard.Control }
-	leaders := s.selectInstances(func(i *instance) bool {
-		return i.getNode() != nil && slices.ContainsFunc(i.getNode().Shards.ListStatuses(), leadsControl)
+	runOnEach(s.selectLeaders(shard.Control), func(i *instance) { i.pauseProcess(duration) })
+}
+
+// selectLeaders returns the instances that believe that they lead a shard of kind.
+func (s *simulation) selectLeaders(kind shard.Kind) []*instance {
+	isLeader := func(status shard.Status) bool { return status.IsLeader && status.Descriptor.Kind == kind }
+	return s.selectInstances(func(i *instance) bool {
+		return i.getNode() != nil && slices.ContainsFunc(i.getNode().Shards.ListStatuses(), isLeader)
 	})
-	runOnEach(leaders, func(i *instance) { i.pauseProcess(duration) })
 }
