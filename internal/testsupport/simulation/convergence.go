@@ -40,6 +40,7 @@ func (s *simulation) waitForConvergence() {
 	}
 	s.operateUntil("hosts and zones are distinct", func() error { return s.callAnyNode(s.checkPlacement) })
 	s.operateUntil("fsck is clean", s.runFsck)
+	s.operateUntil("deleted blobs are erased", s.checkErasure)
 	s.operateUntil("the status is healthy", s.checkStatus)
 	s.hasBitRot, s.victim.disk.isCloned = false, false
 }

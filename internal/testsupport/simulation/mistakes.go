@@ -140,6 +140,7 @@ func unmountDisk(i *instance) {
 // damageMetadata drops the disk's images, because damage may remove the node ID.
 func (i *instance) damageMetadata(damage func()) {
 	i.disk.images, i.disk.hasDamagedMetadata, i.lastLossAt = nil, true, time.Now()
+	i.hasDamagedFiles = true
 	i.reconfigure(damage)
 }
 

@@ -79,6 +79,7 @@ func (p *process) runNode(config node.Config) {
 	config.Logger.Info("process started", "node", opened.ID(), "address", i.address, "machine", *i.machine)
 	p.node, i.disk.node, i.disk.hasDamagedMetadata = opened, opened.ID(), false
 	i.network.Attach(i.address, p)
+	i.checkRescan(opened)
 
 	scheduler.SwapProcess(&p.Process)
 	err = opened.WaitForEviction(context.Background())

@@ -50,6 +50,8 @@ type simulation struct {
 	nameCounts            map[string]int
 	joinCount, writeCount int
 	hasClockJumped        bool
+	// hasDamagedFiles is set once any disk has had bit rot or has lost metadata.
+	hasDamagedFiles bool
 }
 
 // round holds what the faults have done since the cluster last converged.
