@@ -23,9 +23,8 @@ content reads that row; a duplicate does not.
 The refusal is permanent, so a removal that has begun must not be canceled. That is why the role `retiring`
 exists, and why the control leader finishes the removal and not the caller.
 
-The removal also fences the index at the current epoch, which restarts the saves in progress once. The
-refusal alone suffices while only `Commit` and `SetReplicas` list blobs. The fence is what will wait for
-outbox rows that list blobs.
+A link can be acknowledged while its blobs are still in an outbox. The removal therefore first waits until
+the watermark has passed the node's last known seal, and retires the node only then.
 
 A drain used to skip entries without refs and wait for their reclamation. They can be linked at any
 moment, so they now move, after all others.

@@ -33,6 +33,7 @@ func TestMostSharedFollowsRefCounts(t *testing.T) {
 				f.saveFile(fmt.Sprint(refCount, "/", index), fmt.Sprint(refCount))
 			}
 		}
+		time.Sleep(10 * time.Second) // the outbox delivers the refs after the acknowledgement
 		require.Equal(t, []int64{9, 8, 7, 6, 5, 4}, listRefCounts())
 		for _, path := range []core.Path{"9/0", "9/1", "9/2", "4/0"} {
 			require.NoError(t, f.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{Path: path}))
