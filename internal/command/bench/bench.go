@@ -28,6 +28,8 @@ type Parameters struct {
 	Seed     uint64 `json:"seed"`
 	// KeepsFiles leaves the saved files in the store.
 	KeepsFiles bool `json:"-"`
+	// ServerPIDs, if not empty, names the store's processes on this machine, whose Cost is reported.
+	ServerPIDs []int `json:"-"`
 }
 
 // run is the state of one execution of a workload.
@@ -59,19 +61,25 @@ func Run(ctx context.Context, store Store, name string, parameters Parameters) (
 	parameters.Size = cmp.Or(parameters.Size, defaults.Size)
 	parameters.Duration = cmp.Or(parameters.Duration, defaults.Duration)
 	parameters.Rate = cmp.Or(parameters.Rate, defaults.Rate)
-	r := &run{
-		Parameters: parameters, store: store, generator: newGenerator(), random: rand.New(rand.NewPCG(parameters.Seed, 0)),
-		prefix: name + "-" + strings.ToLower(cryptorand.Text()[:10]) + "/",
-		report: Report{Workload: name, Parameters: parameters},
-	}
-	err := Workloads[index].execute(ctx, r)
-	if err == nil {
-		err = r.verifyFiles(ctx)
-	}
+	prefix := name + "-" + strings.ToLower(cryptorand.Text()[:10]) + "/"
+	report, err := newRun(store, prefix, parameters).executeAndVerify(ctx, Workloads[index].execute)
 	if err != nil {
-		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, r.prefix, err)
+		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, prefix, err)
 	}
-	return &r.report, nil
+	report.Workload, report.Parameters = name, parameters
+	return report, nil
+}
+
+func newRun(store Store, prefix string, parameters Parameters) *run {
+	random := rand.New(rand.NewPCG(parameters.Seed, 0))
+	return &run{Parameters: parameters, store: store, prefix: prefix, generator: newGenerator(), random: random}
+}
+
+func (r *run) executeAndVerify(ctx context.Context, execute func(context.Context, *run) error) (*Report, error) {
+	if err := execute(ctx, r); err != nil {
+		return nil, err
+	}
+	return &r.report, r.verifyFiles(ctx)
 }
 
 func (r *run) verifyFiles(ctx context.Context) error {
@@ -96,5 +104,10 @@ func (r *run) newDuplicate(original file) file {
 	return original
 }
 
-// formatPath preserves the order of path IDs.
-func (r *run) formatPath(f file) string { return fmt.Sprintf("%s%010d", r.prefix, f.pathID) }
+// formatPath preserves the order of path IDs within a pipeline.
+func (r *run) formatPath(f file) string {
+	if f.pipeline > 0 {
+		return fmt.Sprintf("%spipeline-%03d/%010d", r.prefix, f.pipeline, f.pathID)
+	}
+	return fmt.Sprintf("%s%010d", r.prefix, f.pathID)
+}

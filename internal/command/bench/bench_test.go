@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -31,17 +33,26 @@ func (s faultyStore) putFile(ctx context.Context, path string, body *io.SectionR
 
 func TestWorkloads(t *testing.T) {
 	cluster, urls := nativetest.Start(t)
-	remote, err := client.New(client.Config{Endpoints: urls, Token: cluster.RootToken.FormatBearer()})
+	config := client.Config{Endpoints: urls, Token: cluster.RootToken.FormatBearer()}
+	remote, err := client.New(config)
 	require.NoError(t, err)
 	defer remote.Close()
-	store := NewNativeStore(remote, "bench")
+	store := NewNativeStore(remote, config, "bench")
 	for _, workload := range Workloads {
 		parameters := Parameters{Clients: 4, Count: 20, Size: 1000, Rate: 20, Duration: 200 * time.Millisecond}
 		if workload.Name == "storm" {
 			parameters.Size = 2 << 20
 		}
-		report, err := Run(t.Context(), store, workload.Name, parameters)
+		if workload.Name == "headline" {
+			parameters.Count = 2
+		}
+		var connectionCount atomic.Int64
+		trace := &httptrace.ClientTrace{ConnectStart: func(string, string) { connectionCount.Add(1) }}
+		report, err := Run(httptrace.WithClientTrace(t.Context(), trace), store, workload.Name, parameters)
 		require.NoError(t, err)
+		if workload.Name == "cron" {
+			require.EqualValues(t, parameters.Clients, connectionCount.Load())
+		}
 		require.NotEmpty(t, report.Rows)
 		require.Equal(t, workload.Name == "storm", report.UploadCount > 0)
 		for _, row := range report.Rows {
@@ -64,6 +75,21 @@ func TestWorkloads(t *testing.T) {
 	}
 }
 
+func TestRateSearchFindsLimitDespiteOneStall(t *testing.T) {
+	for _, limit := range []float64{300, 1500, 5000} {
+		var search rateSearch
+		for number, rate := 0, 1000.0; number < 12; number, rate = number+1, chooseNextRate(&search) {
+			row := Row{Count: 1}
+			if number == 0 || rate > limit {
+				row.P99 = headlineP99
+			}
+			search.recordTrial(Trial{Rate: rate}, row)
+		}
+		require.LessOrEqual(t, search.best.MaxRate, limit)
+		require.Greater(t, search.best.MaxRate, limit/searchResolution)
+	}
+}
+
 func TestContentIsIndependentOfReadSize(t *testing.T) {
 	g, f := newGenerator(), file{contentID: 1, size: 100}
 	require.NoError(t, g.verifyContent(f, iotest.OneByteReader(g.openContent(f))))
@@ -80,7 +106,9 @@ func TestOpenLoopCountsQueueingAndFailures(t *testing.T) {
 				return nil
 			}}
 		})
-		require.NoError(t, r.runPhase(t.Context(), 1, operations, true))
+		requestCount, err := r.runPhase(t.Context(), 1, operations, true)
+		require.NoError(t, err)
+		require.Equal(t, 10, requestCount)
 		require.Equal(t, Latency(6*time.Second), r.report.Rows[0].P50, "the fifth request is scheduled at 4 s and ends at 10 s")
 		require.Equal(t, infiniteLatency, r.report.Rows[0].P99)
 	})

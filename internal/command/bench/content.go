@@ -21,6 +21,8 @@ var ErrWrongAnswer = errors.New("wrong answer")
 type file struct {
 	pathID, contentID uint64
 	size              int64
+	// pipeline, if positive, selects a subdirectory.
+	pipeline int
 }
 
 // generator defines content as an AES-CTR key stream: incompressible, seekable, and several times

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,18 +90,21 @@ func (r *run) runUntimed(ctx context.Context, act action, files []file) error {
 
 // runClosedLoop keeps clientCount requests in flight, and times each from its actual start.
 func (r *run) runClosedLoop(ctx context.Context, clientCount int, operations iter.Seq[operation]) error {
-	return r.runPhase(ctx, clientCount, operations, false)
+	return r.measureCost(ctx, func() (int, error) { return r.runPhase(ctx, clientCount, operations, false) })
 }
 
 // runOpenLoop starts each operation at its offset, however slow the store is, and times it from then.
 func (r *run) runOpenLoop(ctx context.Context, operations iter.Seq[operation]) error {
-	return r.runPhase(ctx, maxInFlight, operations, true)
+	return r.measureCost(ctx, func() (int, error) { return r.runPhase(ctx, maxInFlight, operations, true) })
 }
 
-func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq[operation], isOpen bool) error {
+// runPhase returns the number of requests.
+func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq[operation], isOpen bool) (int, error) {
 	var latencies, lags recorder
+	var requestCount atomic.Int64
 	phaseStart := time.Now()
 	err := dispatchOperations(ctx, workerLimit, operations, func(ctx context.Context, o operation) error {
+		requestCount.Add(1)
 		start := time.Now()
 		if isOpen {
 			scheduled := phaseStart.Add(o.offset)
@@ -123,7 +127,7 @@ func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq
 	for _, row := range lags.summarizeSamples(elapsed) {
 		r.report.StartLagP99 = row.P99
 	}
-	return err
+	return int(requestCount.Load()), err
 }
 
 // dispatchOperations performs each operation no earlier than its offset. It adds a worker only

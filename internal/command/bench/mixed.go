@@ -101,7 +101,7 @@ func (m *mix) scheduleOperations(computeFactor func(time.Duration) float64) iter
 func (m *mix) chooseOperation() operation {
 	switch draw := m.random.Float64() * (1 + m.readsPerSave + m.deletesPerSave); {
 	case draw < 1:
-		o := m.chooseSave(m.drawFile, m.chooseSize, &m.unread)
+		o := m.chooseSave(m.drawFile, m.chooseSize, enqueueAfter(saveFile, &m.unread))
 		if o.file.size >= 1<<20 {
 			o.class = "save-large"
 		}

@@ -45,6 +45,8 @@ type Row struct {
 	P50                Latency `json:"p50_ms"`
 	P99                Latency `json:"p99_ms"`
 	Max                Latency `json:"max_ms"`
+	// MaxRate is the result of a search: the mean rate of all saves in the trial that the row describes.
+	MaxRate float64 `json:"max_rate,omitempty"`
 }
 
 // Report is the result of one run.
@@ -55,7 +57,17 @@ type Report struct {
 	// StartLagP99 is how late an open loop started its requests. The latencies include it.
 	StartLagP99 Latency `json:"start_lag_p99_ms,omitempty"`
 	// UploadCount is the number of a storm's agents that sent bytes.
-	UploadCount int `json:"upload_count,omitempty"`
+	UploadCount int     `json:"upload_count,omitempty"`
+	Trials      []Trial `json:"trials,omitempty"`
+	Cost        Cost    `json:"cost,omitzero"`
+}
+
+// findRow returns an empty row if class had no requests.
+func (r *Report) findRow(class string) Row {
+	if index := slices.IndexFunc(r.Rows, func(row Row) bool { return row.Class == class }); index >= 0 {
+		return r.Rows[index]
+	}
+	return Row{Class: class}
 }
 
 // WriteText prints the report as a table.
@@ -65,6 +77,20 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, row := range r.Rows {
 		fmt.Fprintf(table, "  %s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%s\t%s\t%s\n", row.Class, row.Count, row.FailureCount,
 			row.Seconds, row.RequestsPerSecond, row.MegabytesPerSecond, row.P50, row.P99, row.Max)
+	}
+	for _, trial := range r.Trials {
+		fmt.Fprintf(table, "  trial at %.0f saves/s: p99 of duplicates %s ms, new %s ms, start lag %s ms; %d failures\n",
+			trial.Rate, trial.DuplicateP99, trial.NewP99, trial.StartLagP99, trial.FailureCount)
+	}
+	if len(r.Trials) > 0 {
+		fmt.Fprintf(table, "  highest rate that passed: %.0f saves/s for duplicates, %.0f for new files\n",
+			r.findRow(duplicateClass).MaxRate, r.findRow(newClass).MaxRate)
+	}
+	if count := float64(r.Cost.RequestCount); count > 0 {
+		fmt.Fprintf(table, "  CPU per request: servers %.3f ms, load generator %.3f ms\n",
+			1e3*r.Cost.ServerCPUSeconds/count, 1e3*r.Cost.GeneratorCPUSeconds/count)
+		fmt.Fprintf(table, "  written per request: servers %.1f kB, devices %.1f kB\n",
+			float64(r.Cost.WriteBytes)/1e3/count, float64(r.Cost.DeviceBytes)/1e3/count)
 	}
 	if r.UploadCount > 0 {
 		fmt.Fprintf(table, "  uploads: %d\n", r.UploadCount)

@@ -52,6 +52,14 @@ func NewS3Store(ctx context.Context, config S3Config) (Store, error) {
 	return s, nil
 }
 
+func (s *s3Store) cloneForEndpoint(index int) (Store, error) {
+	clone := &s3Store{S3Config: s.S3Config, transport: s.transport.Clone()}
+	clone.Endpoints = []string{s.Endpoints[index%len(s.Endpoints)]}
+	return clone, nil
+}
+
+func (s *s3Store) closeConnections() { s.transport.CloseIdleConnections() }
+
 func (s *s3Store) sendRequest(ctx context.Context, method, resource string, body io.Reader, size int64) (io.ReadCloser, error) {
 	endpoint := strings.TrimSuffix(s.Endpoints[s.rotation.Add(1)%uint64(len(s.Endpoints))], "/")
 	request, err := http.NewRequestWithContext(ctx, method, endpoint+"/"+s.Bucket+resource, body)

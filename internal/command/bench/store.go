@@ -18,17 +18,30 @@ type Store interface {
 	deleteFile(ctx context.Context, path string) error
 	// listPage returns up to pageSize paths.
 	listPage(ctx context.Context, prefix, after string) ([]string, error)
+	// cloneForEndpoint returns a store with connections of its own, to the endpoint at index modulo their count.
+	cloneForEndpoint(index int) (Store, error)
+	closeConnections()
 }
 
 type nativeStore struct {
 	client *client.Client
+	config client.Config
 	prefix string
 }
 
 // NewNativeStore uses the public client, so its hashing, hedging and failover are measured too.
-func NewNativeStore(remote *client.Client, bucket string) Store {
-	return nativeStore{client: remote, prefix: bucket + "/"}
+// config is the configuration of remote.
+func NewNativeStore(remote *client.Client, config client.Config, bucket string) Store {
+	return nativeStore{client: remote, config: config, prefix: bucket + "/"}
 }
+
+func (s nativeStore) cloneForEndpoint(index int) (_ Store, err error) {
+	s.config.Endpoints = []string{s.config.Endpoints[index%len(s.config.Endpoints)]}
+	s.client, err = client.New(s.config)
+	return s, err
+}
+
+func (s nativeStore) closeConnections() { s.client.Close() }
 
 func (s nativeStore) putFile(ctx context.Context, path string, body *io.SectionReader) error {
 	return s.putWithOptions(ctx, path, body, nil)

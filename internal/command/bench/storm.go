@@ -118,7 +118,7 @@ func runStorm(ctx context.Context, r *run) error {
 		offset := time.Duration(r.random.Int64N(int64(r.Duration)))
 		operations = append(operations, operation{class: "storm", action: saveLayer, file: r.newDuplicate(known.original), offset: offset})
 	}
-	slices.SortFunc(operations, func(a, b operation) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(operations, compareOffsets)
 	start := time.Now()
 	if err := r.runOpenLoop(ctx, slices.Values(operations)); err != nil {
 		return err

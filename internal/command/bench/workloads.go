@@ -17,6 +17,10 @@ const (
 	zipfExponent      = 1.1
 	maxPoolSize       = 10_000
 	timedPageCount    = 50
+
+	newClass       = "save-new"
+	duplicateClass = "save-duplicate"
+	saveTotalClass = "save"
 )
 
 // Workload is a named load pattern.
@@ -40,6 +44,14 @@ var Workloads = []Workload{
 	{"list", "pages of 1,000 out of 10,000 paths, before and after 90% are deleted", Parameters{Clients: 1, Count: 10_000}, runListing},
 	{"mixed", "open loop: log-normal sizes, duplicates, reads, deletes, bursts", Parameters{Rate: 500, Duration: 30 * time.Second, Size: 256 << 20}, runMixed},
 	{"mixed-capacity", "the requests of mixed in a closed loop, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: 256 << 20}, runMixedCapacity},
+	{
+		"headline", "the highest rate of mixed, up to 512 KiB, with a save p99 under 50 ms, in 10 trials",
+		Parameters{Count: 10, Rate: 1000, Duration: burstPeriod, Size: 512 << 10}, runHeadline,
+	},
+	{
+		"cron", "10,000 saves of 16 KiB within 250 ms from 5,000 new connections, half under one prefix",
+		Parameters{Clients: 5000, Count: 10_000, Duration: 250 * time.Millisecond, Size: smallSize}, runCron,
+	},
 	{"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second", Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize}, runPeak},
 	{"storm", "5,000 agents save one new 256 MiB file within a minute (native only)", Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100}, runStorm},
 	{"pull", "5,000 agents read one 16 MiB file within 20 s", Parameters{Clients: 5000, Duration: 20 * time.Second, Size: 16 << 20}, runPullStorm},
@@ -72,22 +84,22 @@ func (r *run) getFixedSize() int64 { return r.Size }
 
 func runNewSaves(ctx context.Context, r *run) error {
 	return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
-		return operation{class: "save-new", action: enqueueAfter(saveFile, &r.stored), file: r.newFile(r.Size)}
+		return operation{class: newClass, action: enqueueAfter(saveFile, &r.stored), file: r.newFile(r.Size)}
 	}))
 }
 
-// chooseSave returns the save of a duplicate or of new content. The saved file goes to queue.
-func (r *run) chooseSave(drawFile func() file, chooseSize func() int64, queue *fileQueue) operation {
+// chooseSave returns the save of a duplicate or of new content.
+func (r *run) chooseSave(drawFile func() file, chooseSize func() int64, save action) operation {
 	if r.random.Float64() < duplicateFraction {
-		return operation{class: "save-duplicate", total: "save", action: enqueueAfter(saveFile, queue), file: r.newDuplicate(drawFile())}
+		return operation{class: duplicateClass, total: saveTotalClass, action: save, file: r.newDuplicate(drawFile())}
 	}
-	return operation{class: "save-new", total: "save", action: enqueueAfter(saveFile, queue), file: r.newFile(chooseSize())}
+	return operation{class: newClass, total: saveTotalClass, action: save, file: r.newFile(chooseSize())}
 }
 
 func runDuplicateSaves(ctx context.Context, r *run) error {
 	return r.withPool(ctx, r.Count, r.getFixedSize, func(drawFile func() file) error {
 		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
-			return r.chooseSave(drawFile, r.getFixedSize, &r.stored)
+			return r.chooseSave(drawFile, r.getFixedSize, enqueueAfter(saveFile, &r.stored))
 		}))
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -28,14 +30,16 @@ func newBenchCommand() *cli.Command {
 		Flags: []cli.Flag{
 			&cli.BoolFlag{Name: "s3", Usage: "use S3, with $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION"},
 			&cli.StringFlag{Name: "bucket", Value: "bench", Usage: "save under the bucket or directory `NAME`"},
-			&cli.IntFlag{Name: "clients", Usage: "concurrent clients of a closed loop, or agents of a storm", HideDefault: true, Validator: requirePositive[int]},
-			&cli.IntFlag{Name: "count", Usage: "requests of a closed loop, or paths to list", HideDefault: true, Validator: requirePositive[int]},
+			&cli.IntFlag{Name: "clients", Usage: "concurrent clients of a closed loop, or agents of a burst", HideDefault: true, Validator: requirePositive[int]},
+			&cli.IntFlag{Name: "count", Usage: "requests of a closed loop, paths to list, or trials", HideDefault: true, Validator: requirePositive[int]},
 			&cli.StringFlag{Name: "size", Value: "0", Usage: "file `SIZE`, such as 16KiB; the largest size of mixed", HideDefault: true},
 			&cli.DurationFlag{Name: "duration", Usage: "length of an open loop", HideDefault: true, Validator: requirePositive[time.Duration]},
 			&cli.FloatFlag{Name: "rate", Usage: "mean saves per second of an open loop", HideDefault: true, Validator: requirePositive[float64]},
 			&cli.StringFlag{Name: "bulk-rate", Value: "0", Usage: "add `SIZE` per second of new 32 MiB files to mixed or peak", HideDefault: true},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "seed of the operations, sizes and schedule"},
 			&cli.BoolFlag{Name: "keep", Usage: "do not delete the saved files"},
+			&cli.IntSliceFlag{Name: "server-pids", Usage: "report the CPU time and disk writes of these local `PIDS` (Linux)"},
+			&cli.StringFlag{Name: "heap", Value: "1GiB", Usage: "`SIZE` of the memory that is prepared for bursts"},
 			newJSONFlag(),
 		},
 		Before: requireArguments, Action: runBench,
@@ -60,18 +64,21 @@ func parseSizeFlag(command *cli.Command, name string) (int64, error) {
 func runBench(ctx context.Context, command *cli.Command) error {
 	size, sizeErr := parseSizeFlag(command, "size")
 	bulkRate, rateErr := parseSizeFlag(command, "bulk-rate")
-	if err := errors.Join(sizeErr, rateErr); err != nil {
+	heapSize, heapErr := parseSizeFlag(command, "heap")
+	if err := errors.Join(sizeErr, rateErr, heapErr); err != nil {
 		return err
 	}
 	parameters := bench.Parameters{
 		Clients: command.Int("clients"), Count: command.Int("count"), Size: size, Duration: command.Duration("duration"),
 		Rate: command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"), KeepsFiles: command.Bool("keep"),
+		ServerPIDs: command.IntSlice("server-pids"),
 	}
 	growDescriptorTable()
 	store, err := openBenchStore(ctx, command)
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(prepareHeap(heapSize))
 	var failures []error
 	for _, name := range command.Args().Slice() {
 		report, err := bench.Run(ctx, store, name, parameters)
@@ -92,10 +99,31 @@ func runBench(ctx context.Context, command *cli.Command) error {
 	return errors.Join(failures...)
 }
 
+// prepareHeap lets a burst allocate size bytes with neither a garbage collection nor a page fault. This
+// process stands for thousands of machines, which would share neither. The result is a ballast: it uses
+// no physical memory, and raises the heap target while it is reachable.
+func prepareHeap(size int64) []byte {
+	if size == 0 {
+		return nil
+	}
+	isCollectorFixed.Store(true)
+	debug.SetGCPercent(100)
+	ballast, garbage := make([]byte, size), make([]byte, size)
+	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
+		garbage[offset] = 1
+	}
+	runtime.GC()
+	return ballast
+}
+
 func openBenchStore(ctx context.Context, command *cli.Command) (bench.Store, error) {
 	if !command.Bool("s3") {
+		config, err := readClientConfig(command)
+		if err != nil {
+			return nil, err
+		}
 		remote, err := connectClient(ctx, command)
-		return bench.NewNativeStore(remote, command.String("bucket")), err
+		return bench.NewNativeStore(remote, config, command.String("bucket")), err
 	}
 	connection, err := readEndpointConfig(command)
 	if err != nil {

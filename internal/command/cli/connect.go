@@ -61,12 +61,17 @@ func readToken(command *cli.Command) (string, error) {
 	return token, nil
 }
 
-func connectClient(ctx context.Context, command *cli.Command) (*client.Client, error) {
+func readClientConfig(command *cli.Command) (client.Config, error) {
 	config, err := readEndpointConfig(command)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		config.Token, err = readToken(command)
 	}
-	if config.Token, err = readToken(command); err != nil {
+	return config, err
+}
+
+func connectClient(ctx context.Context, command *cli.Command) (*client.Client, error) {
+	config, err := readClientConfig(command)
+	if err != nil {
 		return nil, err
 	}
 	remote, err := client.New(config)

@@ -22,6 +22,9 @@ const (
 // cacheBytes is the sum of the configured caches, or zero in a client.
 var cacheBytes atomic.Int64
 
+// isCollectorFixed ends tuneCollector.
+var isCollectorFixed atomic.Bool
+
 // heapSample describes the heap after a garbage collection.
 type heapSample struct {
 	liveBytes, scannedBytes, allocatedBytesPerSecond float64
@@ -42,6 +45,9 @@ func (s heapSample) computeGCPercent(cacheBytes float64) int {
 // process had allocated startBytes.
 func tuneCollector(start time.Time, startBytes uint64) {
 	runtime.AddCleanup(new(*byte), func(struct{}) {
+		if isCollectorFixed.Load() {
+			return
+		}
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 		metrics.Read(samples)
 		live, scanned, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
