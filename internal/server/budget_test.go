@@ -81,7 +81,7 @@ func TestFrontEndsShareOneBudget(t *testing.T) {
 		// Each refusal takes a queue timeout, and six of them would outlast the stalled uploads.
 		finishLarge()
 		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)
-		finishSmall := stallRequests(root, "POST /v1/batch", 1200, 32<<10, 32<<10-1)
+		finishSmall := stallRequests(root, "PUT /v1/files/small", 1200, 32<<10, 32<<10-1)
 		require.Equal(t, refusedCodes, sendBodies(root, 60<<10))
 		finishLarge()
 		finishSmall()
@@ -106,7 +106,7 @@ func TestOneTokenCannotExhaustBudget(t *testing.T) {
 	runBudgetTest(t, func(t *testing.T, root, other caller) {
 		defer stallRequests(other, "PUT /v1/files/large", 480, 1<<20, 1)()
 		time.Sleep(admission.QueueTimeout)
-		defer stallRequests(other, "POST /v1/batch", 1200, 32<<10, 32<<10-1)()
+		defer stallRequests(other, "PUT /v1/files/small", 1200, 32<<10, 32<<10-1)()
 		require.Equal(t, refusedCodes, sendBodies(other, 60<<10))
 		require.Equal(t, acceptedCodes, sendBodies(root, 1<<20))
 	})
