@@ -42,8 +42,12 @@ from 5 minutes to 70 s.
 - If `init` has made another cluster at one of its endpoints, the Go client stops at that node's 401
   and does not try the others. It reports the outcome correctly.
 
-One failure was the test's own. The clone of an isolated node was added after the partition, so it
-reached the original, which exited without being able to name it.
+Two failures were the tests' own. The clone of an isolated node was added after the partition, so it
+reached the original, which exited without being able to name it. The upgrade test assumed that 1,000
+writes include an acknowledged image; it now waits for three.
+
+The downtime of an upgrade is mostly the old release's shutdown under load. In three runs without a
+kill it was 3.6, 6.1 and 18.4 s, of which 0.8 to 1.3 s came after the last exit.
 
 ## Replaced tests
 

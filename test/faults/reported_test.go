@@ -43,10 +43,12 @@ func TestBytesWithoutRecordAreRemoved(t *testing.T) {
 		fingerprint := testcluster.HashContent(content)
 		testcluster.WaitUntil(t, func() error {
 			coordinator := cluster.ListRunningNodes(
-				findLeader(t, cluster, shard.Index, string(fingerprint[:])), findLeader(t, cluster, shard.Namespace, "file"),
+				findLeader(t, cluster, shard.Index, string(fingerprint[:])),
+				findLeader(t, cluster, shard.Namespace, "file"),
 			)[0]
 			defer coordinator.SetFaults(faultinject.Settings{})
-			_, isSuspended := runToBreakpoint(coordinator, faultinject.Breakpoint{Step: faultinject.StepCommitAndLink, Fingerprint: fingerprint}, func() error {
+			breakpoint := faultinject.Breakpoint{Step: faultinject.StepCommitAndLink, Fingerprint: fingerprint}
+			_, isSuspended := runToBreakpoint(coordinator, breakpoint, func() error {
 				return coordinator.PutFile(t.Context(), "file", content)
 			})
 			if !isSuspended {

@@ -42,7 +42,7 @@ func TestUpgrade(t *testing.T) {
 			completeUploads := load.OpenUploads()
 			load.WaitForWrites(1000)
 			cluster.WaitForStatus(func(status schema.Status) bool { return len(status.Shards) > 3 })
-			require.Positive(t, load.GetCounts()["oci push before delete"], "acknowledged images")
+			load.WaitForImages(3)
 
 			cluster.InstallCurrentBinary()
 			start := time.Now()

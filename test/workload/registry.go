@@ -14,6 +14,9 @@ import (
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 
+// pushedEvent is recorded for each acknowledged manifest.
+const pushedEvent = "oci push before delete"
+
 // registry pushes images through the OCI API. Its invariants are that an acknowledged manifest
 // exists, and that every manifest that exists has its blobs.
 type registry struct {
@@ -109,12 +112,20 @@ func (r *registry) pushImage(random *rand.Rand) {
 	case err == nil && deleteErr == nil:
 		w.t.Errorf("%s: both the manifest push and the delete of its layer were acknowledged", pushed.repositoryURL)
 	case err == nil:
-		w.RecordEvent("oci push before delete")
+		w.RecordEvent(pushedEvent)
 		r.deleteDelay -= r.deleteDelay / 4
 	case deleteErr == nil:
 		w.RecordEvent("oci delete before push")
 		r.deleteDelay += r.deleteDelay/4 + 200*time.Microsecond
 	}
+}
+
+// WaitForImages waits until count images have been acknowledged since Start.
+func (w *Workload) WaitForImages(count int) {
+	w.t.Helper()
+	testcluster.WaitUntil(w.t, func() error {
+		return testcluster.Checkf(w.GetCounts()[pushedEvent] >= count, "fewer than %d images were acknowledged", count)
+	})
 }
 
 func (r *registry) verifyImage(ctx context.Context, pushed *image) error {
