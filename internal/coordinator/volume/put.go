@@ -72,6 +72,7 @@ func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *co
 		// list thousands. The wait is short, because this save could proceed at once.
 		claim.Claimant, claim.HasBody, claim.MaxWait = string(request.Path), true, stagedClaimTimeout
 	}
+	request.omitsMD5 = request.GetMD5 == nil && !request.MaySkipBody
 	s := v.newSave(&request.Target, bytesStaged, claim, upload.Size())
 	s.upload, s.getMD5 = upload, request.GetMD5
 	if isSmall && request.isDigestFirst() {
