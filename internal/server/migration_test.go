@@ -3,6 +3,7 @@
 package server
 
 import (
+	"fmt"
 	"hash/crc32"
 	"io"
 	"log/slog"
