@@ -105,7 +105,7 @@ func (s *save) awaitRepair(ctx context.Context) (step, error) {
 	replicas, err := s.index.AwaitRepair(ctx, s.claim.Fingerprint)
 	if err == nil {
 		s.entry.Replicas = replicas
-		if s.entry.LinkEpoch < s.config.Watermark.GetDueEpoch() { // the copy took long
+		if s.runCounts[stepRepair] == 1 && !s.config.Watermark.IsRecent(s.entry.LinkEpoch) { // the copy took long
 			return stepRenew, nil
 		}
 		return stepLink, nil

@@ -74,7 +74,8 @@ func (h *host) readLocalBlock(request *blockRequest) (*buffer, error) {
 // vetoSeal passes on the result of a seal, unless the removal of this node has begun. The check follows
 // the seal, so a blob that passes has an epoch from before the node knew, which the removal waits for.
 func (h *host) vetoSeal(epoch core.Epoch, err error) (core.Epoch, error) {
-	if member, _ := h.placement.members.GetMember(h.self); err == nil && member.Role == core.Retiring {
+	member, _ := h.placement.members.GetMember(h.self)
+	if err == nil && (member.Role == core.Retiring || member.Role == core.Removed) {
 		return 0, fmt.Errorf("%w: node %s is being removed", core.ErrUnavailable, h.self)
 	}
 	return epoch, err

@@ -106,11 +106,9 @@ func (c *Client) FenceShards(ctx context.Context, tracker *watermark.Tracker, ep
 	if err := tracker.WaitUntilAbove(ctx, epoch); err != nil {
 		return err
 	}
-	_, err := fenceCommand.CallAllShards(ctx, c.router, epoch, getEnd)
+	_, err := fenceCommand.CallAllShards(ctx, c.router, epoch, func(end shard.Key) shard.Key { return end })
 	return err
 }
-
-func getEnd(end shard.Key) shard.Key { return end }
 
 // AwaitRepair has the index leader restore two replicas of some content, and returns the listed replicas
 // once two hosts have confirmed theirs. It returns core.ErrContentMissing if no source is left.

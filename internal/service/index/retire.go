@@ -21,10 +21,15 @@ type retiredNodes struct {
 
 var retireCommand = shard.NewCommand[retiredNodes, shard.Key](shard.Index, 40)
 
-// RetireNodes keeps every index shard, for good, from listing a further blob on one of nodes.
-func (c *Client) RetireNodes(ctx context.Context, nodes []core.NodeID) error {
-	_, err := retireCommand.CallAllShards(ctx, c.router, retiredNodes{Nodes: nodes}, getEnd)
-	return err
+// RetireNodes keeps every index shard, for good, from listing a further blob on one of nodes. It goes
+// from left to right, because a merge keeps the setting of the left shard.
+func (c *Client) RetireNodes(ctx context.Context, nodes []core.NodeID) (err error) {
+	for header := (shard.Header{}); ; {
+		header.Key, err = retireCommand.Call(ctx, c.router, header, &retiredNodes{Nodes: nodes})
+		if err != nil || header.Key == "" {
+			return err
+		}
+	}
 }
 
 // applyRetire returns the start of the next shard.

@@ -19,7 +19,8 @@ type MachineConfig struct {
 func NewMachine(config MachineConfig) *shard.Machine {
 	collector := newWatermarkCollector()
 	tasks := []shard.Task{
-		Acquisitions.NewTask(config.DeliverAcquisitions), newReleaseTask(config.DeliverReleases),
+		Acquisitions.NewTask(config.DeliverAcquisitions),
+		Releases.SelectRows(isAcquired).NewTask(config.DeliverReleases),
 		collector.runRounds, expireLinks, markTemporaryLinks,
 	}
 	machine := &shard.Machine{
@@ -92,13 +93,10 @@ func releaseLink(tx *shard.Transaction, file *core.File) {
 	tx.Counters().Subtract(measureLink(file))
 }
 
-// newReleaseTask holds back each release whose acquisition is still queued. At the index it would find
-// no ref, and the ref that the acquisition then added would never be released.
-func newReleaseTask(deliver shard.Delivery[core.Fingerprint]) shard.Task {
-	isAcquired := func(reader *shard.Reader, row shard.Row) bool {
-		return Acquisitions.Get(reader, row.Key, row.ID) == nil
-	}
-	return Releases.SelectRows(isAcquired).NewTask(deliver)
+// isAcquired holds back a release whose acquisition is still queued. At the index it would find no
+// ref, and the ref that the acquisition then added would never be released.
+func isAcquired(reader *shard.Reader, row shard.Row) bool {
+	return Acquisitions.Get(reader, row.Key, row.ID) == nil
 }
 
 // serveStat reads the link first, so a missing acquisition was delivered and is not still to come.

@@ -81,7 +81,7 @@ func (s *simulation) followAdvice(command string, lost []core.NodeID) (err error
 	switch {
 	case command == "fsck" && s.mayHaveLostData:
 		err = s.runCommand(deleteLostFiles)
-	case command == "node remove" && len(lost) > 0:
+	case command == "node remove" && len(lost) > 0 && (s.hasOperatorFaults || s.mayHaveLostData):
 		err = s.removeNode(lost[0])
 	case command == "recover declare-lost" && len(lost) > 0:
 		err = s.declareLost(lost)
