@@ -3,7 +3,10 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -18,9 +21,6 @@ type Volume interface {
 	Put(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error)
 	// Link saves stored content by hash. A miss is core.ErrContentMissing.
 	Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error)
-	// RenewClaim reports that claimant has received byteCount bytes in all. A claim that is not
-	// renewed with progress for about two seconds passes to a waiter. Put renews its own claim.
-	RenewClaim(ctx context.Context, fingerprint core.Fingerprint, claimant string, byteCount int64)
 	// Copy links the content of source at the target that chooseTarget returns, and moves no
 	// bytes. chooseTarget runs again if source changes meanwhile; its error ends the copy.
 	Copy(ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error)) (volume.SaveResult, error)
@@ -47,4 +47,48 @@ type FileSource interface {
 	// if path changes meanwhile. The reader yields only verified bytes and implements io.WriterTo.
 	// If it fails after the response headers were sent, the caller must abort the connection.
 	Get(ctx context.Context, path core.Path, selectRange volume.RangeSelector) (core.File, io.ReadCloser, error)
+}
+
+// SaveMarker saves an empty file, which costs one namespace command and no content.
+func SaveMarker(ctx context.Context, files Volume, target volume.Target) (core.File, error) {
+	result, err := files.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
+	return result.File, err
+}
+
+// ListAll joins all pages. With a delimiter, it returns only the grouped prefixes.
+func ListAll(ctx context.Context, files Volume, request core.ListRequest) (all core.Listing, err error) {
+	for {
+		page, err := files.List(ctx, request)
+		all.Prefixes = append(all.Prefixes, page.Prefixes...)
+		if request.Delimiter == "" {
+			all.Files = append(all.Files, page.Files...)
+		}
+		if request.After = page.Next; err != nil || page.Next == "" {
+			return all, err
+		}
+	}
+}
+
+// IgnoreNotFound returns err, unless it is core.ErrNotFound.
+func IgnoreNotFound(err error) error {
+	if errors.Is(err, core.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// DeleteConcurrently returns the result of deleteItem for each of items. The deletes share log writes.
+func DeleteConcurrently[Item any](items []Item, deleteItem func(Item) error) []error {
+	const maxConcurrency = 64
+	errs := make([]error, len(items))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for index, item := range items {
+		group.Go(func() error {
+			errs[index] = deleteItem(item)
+			return nil
+		})
+	}
+	_ = group.Wait() // Every goroutine returns nil.
+	return errs
 }

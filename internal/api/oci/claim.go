@@ -6,16 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"path"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/opencontainers/go-digest"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -29,10 +27,7 @@ const (
 	maxClaimWait = 25 * time.Second
 	// claimMarkerLifetime is the longest delay between a HEAD and an upload that renews its claim.
 	claimMarkerLifetime = 10 * time.Second
-	claimRenewalPeriod  = 400 * time.Millisecond
 	maxClaimsPerUpload  = 16
-	// commitProgressBytes is credited per period to a chunk that waits only for its fsync and commit.
-	commitProgressBytes = 1 << 20
 )
 
 // getClaimPrefix returns the prefix of the markers of this token, repository and client address.
@@ -75,10 +70,13 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 	} else if !errors.Is(err, core.ErrContentMissing) {
 		return result.File, err
 	}
-	_, err = c.putMarker(ctx, volume.Target{Path: c.getClaimPrefix() + core.Path(fingerprint.String()), Attributes: core.Attributes{
-		Metadata: map[string]string{keyClaimant: claimant},
-		Expires:  computeExpiry(claimMarkerLifetime),
-	}})
+	_, err = api.SaveMarker(ctx, c.volume, volume.Target{
+		Path: c.getClaimPrefix() + core.Path(fingerprint.String()),
+		Attributes: core.Attributes{
+			Metadata: map[string]string{keyClaimant: claimant},
+			Expires:  computeExpiry(claimMarkerLifetime),
+		},
+	})
 	if err != nil {
 		return core.File{}, err
 	}
@@ -100,46 +98,4 @@ func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) 
 		claims[path.Base(string(marker.Path))] = marker.Attributes.Metadata[keyClaimant]
 	}
 	return claims, err
-}
-
-// progressReader lets other goroutines observe how much of a body was read.
-type progressReader struct {
-	body      io.Reader
-	byteCount atomic.Int64
-	isDrained atomic.Bool
-}
-
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	count, err := r.body.Read(buffer)
-	r.byteCount.Add(int64(count))
-	r.isDrained.Store(err == io.EOF)
-	return count, err
-}
-
-// putRenewingClaims saves request.Body and meanwhile reports the upload's progress to its claims.
-func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
-	progress := &progressReader{body: request.Body}
-	request.Body = progress
-
-	var renewals sync.WaitGroup
-	defer renewals.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for encoded, claimant := range u.claims {
-		fingerprint, err := core.ParseFingerprint(encoded)
-		if err != nil {
-			return volume.SaveResult{}, err
-		}
-		renewals.Go(func() {
-			offset := u.size
-			// A later chunk renews at once, because each may be shorter than the period.
-			for isDue := u.size > 0; isDue || core.Sleep(ctx, claimRenewalPeriod); isDue = false {
-				if progress.isDrained.Load() {
-					offset += commitProgressBytes
-				}
-				u.volume.RenewClaim(ctx, fingerprint, claimant, offset+progress.byteCount.Load())
-			}
-		})
-	}
-	return u.volume.Put(ctx, request)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -46,10 +47,11 @@ func (r repository) verifyDigest(ctx context.Context, file core.File, declared d
 	if err := compareDigests(declared, actual); err != nil {
 		return err
 	}
-	_, err = r.putMarker(ctx, volume.Target{Path: aliasPrefix + core.Path(declared), Attributes: core.Attributes{
+	target := volume.Target{Path: aliasPrefix + core.Path(declared), Attributes: core.Attributes{
 		Metadata: map[string]string{keyFingerprint: file.Fingerprint.String()},
 		Expires:  computeExpiry(leaseLifetime),
-	}})
+	}}
+	_, err = api.SaveMarker(ctx, r.volume, target)
 	return err
 }
 

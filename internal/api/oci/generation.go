@@ -135,7 +135,7 @@ func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []
 	target := g.newTarget(path, core.Precondition{MustExist: true})
 	target.Attributes.ContentType = ""
 	if descriptors == nil {
-		_, err := g.putMarker(ctx, target)
+		_, err := api.SaveMarker(ctx, g.volume, target)
 		return err
 	}
 	blob, findErr := g.findBlob(ctx, descriptors[0].Digest)

@@ -246,7 +246,7 @@ func TestSweepKeepsRepositoriesNamedLikeItsPrefixes(t *testing.T) {
 	for _, name := range []string{"intents/app", "uploads/app"} {
 		image := prepareImage(c, name)
 		require.Equal(t, 201, image.pushManifest())
-		intentsErr, uploadsErr := image.sweepIntents(), c.handlers[0].sweepUploads(t.Context())
+		intentsErr, uploadsErr := image.sweepIntents(), uploadLayout.Sweep(t.Context(), c.getVolume())
 		c.requireContent(formatManifestURL(name, image.manifest), image.manifest)
 		require.NoError(t, intentsErr)
 		require.NoError(t, uploadsErr)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net/http"
 	"regexp"
 	"strings"
 	"time"
@@ -68,18 +67,13 @@ func (r repository) formatURL(elements ...string) string {
 	return "/v2/" + r.name + "/" + strings.Join(elements, "/")
 }
 
-// putMarker saves an empty file, which costs only a link.
-func (r repository) putMarker(ctx context.Context, target volume.Target) (core.File, error) {
-	result, err := r.volume.Put(ctx, volume.PutRequest{Target: target, Body: http.NoBody})
-	return result.File, err
-}
-
 // putPlaceholder saves an expiring marker that readers treat as an absent file.
 func (r repository) putPlaceholder(ctx context.Context, path core.Path, precondition core.Precondition) (core.File, error) {
-	return r.putMarker(ctx, volume.Target{Path: path, Precondition: precondition, Attributes: core.Attributes{
+	attributes := core.Attributes{
 		Metadata: map[string]string{keyPlaceholder: "true"},
 		Expires:  computeExpiry(leaseLifetime),
-	}})
+	}
+	return api.SaveMarker(ctx, r.volume, volume.Target{Path: path, Precondition: precondition, Attributes: attributes})
 }
 
 func isPlaceholder(file core.File) bool { return file.Attributes.Metadata[keyPlaceholder] != "" }

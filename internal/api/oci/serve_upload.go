@@ -85,11 +85,7 @@ func (c *call) serveUploadDelete(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	chunks, err := u.listChunks(ctx)
-	if err != nil {
-		return err
-	}
-	if err := u.deleteSession(ctx, chunks); err != nil {
+	if err := u.deleteSession(ctx, true); err != nil {
 		return err
 	}
 	c.response.WriteHeader(http.StatusNoContent)

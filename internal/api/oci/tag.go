@@ -10,6 +10,7 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -17,7 +18,7 @@ import (
 var tagPattern = regexp.MustCompile(`^[a-zA-Z0-9_][a-zA-Z0-9._-]{0,127}$`)
 
 func (r repository) putTag(ctx context.Context, tag string, manifestDigest digest.Digest) error {
-	_, err := r.putMarker(ctx, volume.Target{
+	_, err := api.SaveMarker(ctx, r.volume, volume.Target{
 		Path:       r.joinPath("tags", tag),
 		Attributes: core.Attributes{Metadata: map[string]string{keyDigest: manifestDigest.String()}},
 	})

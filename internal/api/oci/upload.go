@@ -14,6 +14,8 @@ import (
 
 	"github.com/opencontainers/go-digest"
 
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -28,7 +30,20 @@ const (
 	wholeSuffix = "0"
 )
 
-var uploadIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+var (
+	uploadIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+	// dataPrefixPattern matches the path of an upload's file up to the end of the upload ID.
+	dataPrefixPattern = regexp.MustCompile(`^.*:[A-Z2-7]+`)
+
+	uploadLayout = uploads.Layout{
+		MarkerListing: core.ListRequest{Prefix: uploadPrefix},
+		DataListing:   core.ListRequest{Prefix: uploadPrefix},
+		ParsePath: func(path core.Path) (core.Path, bool) {
+			dataPrefix := core.Path(dataPrefixPattern.FindString(string(path)))
+			return dataPrefix, path == dataPrefix+"/"
+		},
+	}
+)
 
 // upload is the state of an upload session. Chunk names count down from maxChunkCount, so that one
 // listing of two files returns the session and its newest chunk.
@@ -47,10 +62,12 @@ func (r repository) newUpload(claims map[string]string) *upload {
 }
 
 // getSessionPath returns the session's path, which is also the prefix of its chunks.
-func (u *upload) getSessionPath() core.Path { return uploadPrefix + core.Path(u.name+":"+u.id+"/") }
+func (u *upload) getSessionPath() core.Path { return u.getDataPrefix() + "/" }
+func (u *upload) getDataPrefix() core.Path  { return uploadPrefix + core.Path(u.name+":"+u.id) }
 
 func (u *upload) saveSession(ctx context.Context) error {
-	_, err := u.putMarker(ctx, volume.Target{Path: u.getSessionPath(), Attributes: core.Attributes{Metadata: u.claims, Expires: u.expires}})
+	attributes := core.Attributes{Metadata: u.claims, Expires: u.expires}
+	_, err := api.SaveMarker(ctx, u.volume, volume.Target{Path: u.getSessionPath(), Attributes: attributes})
 	return err
 }
 
@@ -108,18 +125,20 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 		if err := u.putWholeBlob(ctx, blobDigest, body, size); err != nil {
 			return err
 		}
-		return u.deleteSession(ctx, nil)
+		return u.deleteSession(ctx, false)
 	}
 	if err := u.appendChunk(ctx, body, size); err != nil {
 		return err
 	}
-	files, err := u.listChunks(ctx)
+	chunks, err := api.ListAll(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()})
 	if err != nil {
 		return err
 	}
+	files := chunks.Files
+	slices.Reverse(files) // into the order of their offsets
 	// A single chunk is already the blob, and its hash is known.
 	if len(files) != 1 {
-		target := volume.Target{Path: uploadPrefix + core.Path(u.name+":"+u.id+wholeSuffix), Attributes: core.Attributes{Expires: u.expires}}
+		target := volume.Target{Path: u.getDataPrefix() + wholeSuffix, Attributes: core.Attributes{Expires: u.expires}}
 		result, err := u.volume.Concatenate(ctx, target, files)
 		if err != nil {
 			return err
@@ -133,7 +152,7 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 	if err := u.linkContent(ctx, u.newLeaseTarget(blobDigest, core.Precondition{}), whole); err != nil {
 		return err
 	}
-	return u.deleteSession(ctx, files)
+	return u.deleteSession(ctx, true)
 }
 
 // putWholeBlob saves body directly as the lease of a SHA-256 digest.
@@ -149,23 +168,23 @@ func (u *upload) putWholeBlob(ctx context.Context, blobDigest digest.Digest, bod
 	return err
 }
 
-// listChunks returns the chunks in the order of their offsets.
-func (u *upload) listChunks(ctx context.Context) ([]core.File, error) {
-	var chunks []core.File
-	for chunk, err := range walkFiles(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()}) {
+// putRenewingClaims saves request.Body and meanwhile reports the upload's progress to its claims.
+func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
+	request.HeldClaims, request.UploadOffset = map[core.Fingerprint]string{}, u.size
+	for encoded, claimant := range u.claims {
+		fingerprint, err := core.ParseFingerprint(encoded)
 		if err != nil {
-			return nil, err
+			return volume.SaveResult{}, err
 		}
-		chunks = append(chunks, chunk)
+		request.HeldClaims[fingerprint] = claimant
 	}
-	slices.Reverse(chunks)
-	return chunks, nil
+	return u.volume.Put(ctx, request)
 }
 
-// deleteSession removes the session first, so that no request continues it with missing files.
-func (u *upload) deleteSession(ctx context.Context, files []core.File) error {
-	if err := u.deleteIfCurrent(ctx, core.File{Path: u.getSessionPath()}); err != nil {
+// deleteSession ends the upload. hasData is false if it has no file besides the session.
+func (u *upload) deleteSession(ctx context.Context, hasData bool) error {
+	if err := u.deleteIfCurrent(ctx, core.File{Path: u.getSessionPath()}); err != nil || !hasData {
 		return err
 	}
-	return runParallel(files, func(_ int, file core.File) error { return u.deleteIfCurrent(ctx, file) })
+	return uploads.DeleteData(ctx, u.volume, u.getDataPrefix())
 }

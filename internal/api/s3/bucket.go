@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -27,12 +28,6 @@ var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]+((\.|-+)[a-z0-9]+)*$`)
 // other front ends.
 var unreachableBuckets = []string{"", "-", "v1", "v2"}
 
-// saveMarker saves an empty file, which costs one namespace command and no content.
-func (c *call) saveMarker(target volume.Target) (core.File, error) {
-	result, err := c.Volume.Link(c.ctx, volume.LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
-	return result.File, err
-}
-
 // createBucket succeeds for an existing bucket, as S3 does in us-east-1. It ignores the location.
 func (c *call) createBucket() error {
 	if _, err := netip.ParseAddr(c.bucket); err == nil || len(c.bucket) < 3 || len(c.bucket) > 63 || !bucketNamePattern.MatchString(c.bucket) {
@@ -46,7 +41,8 @@ func (c *call) createBucket() error {
 			return err
 		}
 	}
-	_, err := c.saveMarker(volume.Target{Path: bucketMarkerPrefix + c.path, Precondition: core.Precondition{MustNotExist: true}})
+	target := volume.Target{Path: bucketMarkerPrefix + c.path, Precondition: core.Precondition{MustNotExist: true}}
+	_, err := api.SaveMarker(c.ctx, c.Volume, target)
 	if err != nil && !errors.Is(err, core.ErrPrecondition) {
 		return err
 	}
@@ -133,11 +129,11 @@ func (c *call) listBuckets() error {
 
 // findBuckets maps each bucket to its creation time, which is zero for a bucket without a marker.
 func (c *call) findBuckets() (map[string]core.Timestamp, error) {
-	root, err := c.listAll(core.ListRequest{Delimiter: "/"})
+	root, err := api.ListAll(c.ctx, c.Volume, core.ListRequest{Delimiter: "/"})
 	if err != nil {
 		return nil, err
 	}
-	markers, err := c.listAll(core.ListRequest{Prefix: bucketMarkerPrefix})
+	markers, err := api.ListAll(c.ctx, c.Volume, core.ListRequest{Prefix: bucketMarkerPrefix})
 	creationTimes := map[string]core.Timestamp{}
 	for _, prefix := range root.Prefixes {
 		creationTimes[strings.TrimSuffix(string(prefix), "/")] = 0

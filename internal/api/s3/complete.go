@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -167,6 +168,7 @@ func (c *call) publishObject(committed upload, precondition core.Precondition) e
 
 // replaceMarker returns core.ErrPrecondition unless previous is the current version of the marker.
 func (c *call) replaceMarker(previous upload, state core.Attributes) (upload, error) {
-	marker, err := c.saveMarker(volume.Target{Path: previous.Path, Attributes: state, Precondition: core.Precondition{Ref: previous.Ref}})
+	target := volume.Target{Path: previous.Path, Attributes: state, Precondition: core.Precondition{Ref: previous.Ref}}
+	marker, err := api.SaveMarker(c.ctx, c.Volume, target)
 	return upload{marker}, err
 }

@@ -1,10 +1,7 @@
 package s3
 
 import (
-	"cmp"
 	"net/http"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -12,11 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
-const (
-	maxDeleteKeyCount = 1000
-	// deleteConcurrency lets the deletes of one request share log writes.
-	deleteConcurrency = 64
-)
+const maxDeleteKeyCount = 1000
 
 type objectIdentifier struct {
 	Key                          string
@@ -44,11 +37,12 @@ func (c *call) deletePath(path core.Path, header http.Header) error {
 	if header["If-Match"] != nil || header["If-None-Match"] != nil {
 		file, err := c.Volume.Stat(c.ctx, path)
 		if err != nil {
-			return ignoreNotFound(err)
+			return api.IgnoreNotFound(err)
 		}
 		replaceETags(header, file)
 	}
-	return ignoreNotFound(c.Volume.Delete(c.ctx, volume.DeleteRequest{Path: path, Precondition: api.ParsePrecondition(header)}))
+	deletion := volume.DeleteRequest{Path: path, Precondition: api.ParsePrecondition(header)}
+	return api.IgnoreNotFound(c.Volume.Delete(c.ctx, deletion))
 }
 
 func (c *call) deleteObjects() error {
@@ -63,8 +57,7 @@ func (c *call) deleteObjects() error {
 		return malformedXML.errorf("the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
 	var result struct{ Deleted, Error []deleteOutcome }
-	errs := deleteConcurrently(request.Objects, c.deleteListedObject)
-	for index, err := range errs {
+	for index, err := range api.DeleteConcurrently(request.Objects, c.deleteListedObject) {
 		key := xmlText(request.Objects[index].Key)
 		if err != nil {
 			result.Error = append(result.Error, deleteOutcome{Key: key, Code: classifyError(err).name, Message: err.Error()})
@@ -94,28 +87,4 @@ func (c *call) deleteListedObject(object objectIdentifier) error {
 		conditions.Set("If-Match", object.ETag)
 	}
 	return c.deletePath(path, conditions)
-}
-
-// deletePrefix deletes every file whose path starts with prefix.
-func (c *call) deletePrefix(prefix core.Path) error {
-	listing, err := c.listAll(core.ListRequest{Prefix: prefix})
-	if err != nil {
-		return err
-	}
-	return cmp.Or(deleteConcurrently(listing.Files, func(file core.File) error { return c.deletePath(file.Path, nil) })...)
-}
-
-// deleteConcurrently returns the result of deleteItem for each of items.
-func deleteConcurrently[Item any](items []Item, deleteItem func(Item) error) []error {
-	errs := make([]error, len(items))
-	var group errgroup.Group
-	group.SetLimit(deleteConcurrency)
-	for index, item := range items {
-		group.Go(func() error {
-			errs[index] = deleteItem(item)
-			return nil
-		})
-	}
-	_ = group.Wait() // Every goroutine returns nil.
-	return errs
 }

@@ -86,10 +86,3 @@ func (c *call) refinePreconditionError(err error) error {
 	}
 	return err
 }
-
-func ignoreNotFound(err error) error {
-	if errors.Is(err, core.ErrNotFound) {
-		return nil
-	}
-	return err
-}

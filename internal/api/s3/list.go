@@ -124,20 +124,6 @@ func (c *call) listOnePage(request core.ListRequest) (core.Listing, error) {
 	return c.Volume.List(c.ctx, request)
 }
 
-// listAll joins all pages. With a delimiter, it returns only the grouped prefixes.
-func (c *call) listAll(request core.ListRequest) (all core.Listing, err error) {
-	for {
-		page, err := c.Volume.List(c.ctx, request)
-		all.Prefixes = append(all.Prefixes, page.Prefixes...)
-		if request.Delimiter == "" {
-			all.Files = append(all.Files, page.Files...)
-		}
-		if request.After = page.Next; err != nil || page.Next == "" {
-			return all, err
-		}
-	}
-}
-
 // listObjects serves ListObjects and ListObjectsV2.
 func (c *call) listObjects() error {
 	request, page, err := c.parseListRequest("max-keys")

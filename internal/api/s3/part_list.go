@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -62,7 +63,7 @@ func (l partList) computeHash() string {
 // resolveParts returns the file of each listed part. A file names its content by fingerprint, so a
 // later upload of the same part number cannot change what is concatenated.
 func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
-	stored, err := c.listAll(core.ListRequest{Prefix: open.getPartPrefix()})
+	stored, err := api.ListAll(c.ctx, c.Volume, core.ListRequest{Prefix: open.getPartPrefix()})
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -33,6 +35,8 @@ const (
 	uploadLifetime = 7 * 24 * time.Hour
 	maxPartNumber  = 10000
 	minPartSize    = 5 << 20
+	// interruptedCompletionAge is how long a retry can resume a completion that failed after its commit.
+	interruptedCompletionAge = time.Minute
 )
 
 // The metadata keys of a marker that are not attributes of the object.
@@ -109,7 +113,8 @@ func (c *call) createUpload() error {
 	now := time.Now()
 	attributes.Expires = core.NewTimestamp(now.Add(uploadLifetime))
 	id := fmt.Sprintf("%012x%x", now.UnixMilli(), core.NewID[[16]byte]())
-	if _, err := c.saveMarker(volume.Target{Path: formatMarkerPath(c.path, id), Attributes: attributes}); err != nil {
+	target := volume.Target{Path: formatMarkerPath(c.path, id), Attributes: attributes}
+	if _, err := api.SaveMarker(c.ctx, c.Volume, target); err != nil {
 		return err
 	}
 	return c.writeResult("InitiateMultipartUploadResult", uploadName{xmlText(c.bucket), xmlText(c.key), id})
@@ -207,9 +212,23 @@ func (c *call) abortUpload() error {
 
 // deleteUploadData continues if the client disconnects. Files that it fails to delete expire.
 func (c *call) deleteUploadData(finished upload) {
-	detached := *c
-	detached.ctx = context.WithoutCancel(c.ctx)
-	if err := detached.deletePrefix(finished.getDataPrefix()); err != nil {
-		c.Logger.Warn("parts of a finished multipart upload remain until they expire", "path", c.path, "upload_id", finished.getID(), "error", err)
+	if err := uploads.DeleteData(context.WithoutCancel(c.ctx), c.Volume, finished.getDataPrefix()); err != nil {
+		c.Logger.Warn("parts of a finished multipart upload remain until they expire",
+			"path", c.path, "upload_id", finished.getID(), "error", err)
 	}
+}
+
+// SweepUploads runs uploads.Layout.Sweep for the multipart uploads.
+func SweepUploads(ctx context.Context, config Config) error {
+	return uploads.Layout{
+		MarkerListing: core.ListRequest{Prefix: uploadMarkerPrefix},
+		DataListing:   core.ListRequest{Prefix: uploadDataPrefix, Delimiter: "/"},
+		ParsePath: func(marker core.Path) (core.Path, bool) {
+			return upload{core.File{Path: marker}}.getDataPrefix(), true
+		},
+		// The marker must go too. Without its data it would tell a retry that the object was linked.
+		IsAbandoned: func(marker core.File) bool {
+			return upload{marker}.isCommitted() && time.Since(marker.Modified.Time()).Abs() >= interruptedCompletionAge
+		},
+	}.Sweep(ctx, config.Volume)
 }

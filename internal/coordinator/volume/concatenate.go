@@ -44,7 +44,8 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 		return SaveResult{}, err
 	}
 	// No entry ever ends this claim. The waiters that it passes to find the alias.
-	defer v.index.AbandonClaim(ctx, claim.Fingerprint, claim.Claimant, size)
+	handle := v.newClaimHandle(claim)
+	defer handle.abandonClaim(ctx)
 	if result, err := v.linkAlias(ctx, target, aliasPath, size); !errors.Is(err, core.ErrContentMissing) {
 		return result, err
 	}
@@ -55,7 +56,7 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	request := PutRequest{Target: target, Body: body, Size: size}
 	hasher := request.AttachMD5Hasher(ctx)
 	defer hasher.Release()
-	result, err := v.uploadClaimed(ctx, &request, claim)
+	result, err := v.uploadClaimed(ctx, &request, handle)
 	if err == nil {
 		v.recordAlias(ctx, aliasPath, result.File.Fingerprint)
 	}

@@ -48,25 +48,26 @@ func (v *Volume) findMD5(ctx context.Context, file core.File) (core.MD5, error) 
 		Claimant:    core.NewID[core.RefID]().String(),
 		HasBody:     true,
 	}
+	handle := v.newClaimHandle(claim)
 	// One request in the cluster reads the content, unless reading it costs less than a claim.
 	if entry.Size >= index.ClaimProgressBytes {
 		if _, err := v.index.FindOrClaim(ctx, claim); err != nil {
 			return core.MD5{}, err
 		}
 		// No entry ever ends this claim. The waiters that it passes to find the MD5, or resume.
-		defer v.index.AbandonClaim(context.WithoutCancel(ctx), claim.Fingerprint, claim.Claimant, entry.Size)
+		defer handle.abandonClaim(ctx)
 		if entry, err = v.refreshEntry(ctx, file.Fingerprint); err != nil || !entry.MD5.IsZero() {
 			return entry.MD5, err
 		}
 	}
-	return v.computeMD5(ctx, file, entry.MD5Progress, claim)
+	return v.computeMD5(ctx, file, entry.MD5Progress, handle)
 }
 
 // computeMD5 hashes the content of file from progress on, and records the result in the index. If
 // it is interrupted it records its progress, so that the retries of a client with a timeout finish
 // a content of any size. A failure to record only makes the next call read the same bytes.
 func (v *Volume) computeMD5(
-	ctx context.Context, file core.File, progress index.MD5Progress, claim index.Claim,
+	ctx context.Context, file core.File, progress index.MD5Progress, handle *claimHandle,
 ) (core.MD5, error) {
 	digest := md5.New()
 	if progress.Offset > 0 {
@@ -80,9 +81,10 @@ func (v *Volume) computeMD5(
 		return core.MD5{}, err
 	}
 	defer body.Close()
-	renewer := v.startRenewer(ctx, claim, body)
-	count, err := io.Copy(digest, renewer)
-	renewer.stopRenewals(ctx, false)
+	reader := io.Reader(body)
+	stopRenewals := handle.startRenewals(ctx, &reader, 0)
+	count, err := io.Copy(digest, reader)
+	stopRenewals()
 
 	ctx = context.WithoutCancel(ctx)
 	if err != nil {

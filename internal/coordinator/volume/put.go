@@ -19,28 +19,37 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	if err := v.validateTarget(&request.Target); err != nil {
 		return SaveResult{}, err
 	}
+	for fingerprint, claimant := range request.HeldClaims {
+		handle := v.newClaimHandle(index.Claim{Fingerprint: fingerprint, Claimant: claimant})
+		defer handle.startRenewals(ctx, &request.Body, request.UploadOffset)()
+	}
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
 	if request.isDigestFirst() {
 		s := v.newSave(&request.Target, bytesInBody, claim, request.Size)
 		if ended, err := s.runSteps(ctx); err != nil || ended == linked {
 			return s.result, err
 		}
-	} else if request.Size != core.UnknownSize && request.Size < index.ClaimProgressBytes {
-		// A small save is slow only in an overloaded cluster, to which its renewals would add load.
-		claim = index.Claim{}
 	}
-	return v.uploadClaimed(ctx, &request, claim)
+	// A small save is slow only in an overloaded cluster, to which its renewals would add load.
+	isSmall := request.Size != core.UnknownSize && request.Size < index.ClaimProgressBytes
+	if request.Fingerprint.IsZero() || isSmall && !request.isDigestFirst() {
+		return v.uploadClaimed(ctx, &request, nil)
+	}
+	handle := v.newClaimHandle(claim)
+	result, err := v.uploadClaimed(ctx, &request, handle)
+	if err != nil {
+		handle.abandonClaim(ctx)
+	}
+	return result, err
 }
 
 // isDigestFirst reports whether the body is read only after its declared hash has missed the index.
 func (r *PutRequest) isDigestFirst() bool { return r.MaySkipBody && !r.Fingerprint.IsZero() }
 
-// uploadClaimed saves the body of request and keeps claim alive meanwhile, if it has a fingerprint.
-func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim index.Claim) (result SaveResult, err error) {
-	if !claim.Fingerprint.IsZero() {
-		renewer := v.startRenewer(ctx, claim, request.Body)
-		defer func() { renewer.stopRenewals(ctx, err != nil) }()
-		request.Body = renewer
+// uploadClaimed saves the body of request, and renews the claim of handle meanwhile, unless that is nil.
+func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle *claimHandle) (SaveResult, error) {
+	if handle != nil {
+		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
 	stage := v.config.Content.Stage
 	if request.isDigestFirst() {
@@ -60,7 +69,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, claim i
 	if request.AmendAttributes != nil {
 		request.AmendAttributes(&request.Attributes)
 	}
-	return v.saveUpload(ctx, request, upload, !claim.Fingerprint.IsZero())
+	return v.saveUpload(ctx, request, upload, handle != nil)
 }
 
 // saveUpload saves the staged body of request. hasClaim means that the caller holds or renews a claim.
@@ -80,7 +89,7 @@ func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *co
 	}
 	_, err := s.runSteps(ctx)
 	if err != nil && claim.Claimant != "" && s.next == stepSeal {
-		v.index.AbandonClaim(context.WithoutCancel(ctx), claim.Fingerprint, claim.Claimant, 0)
+		v.newClaimHandle(claim).abandonClaim(ctx)
 	}
 	return s.result, err
 }

@@ -46,6 +46,10 @@ type PutRequest struct {
 	// GetMD5, if not nil, returns the MD5 of the bytes that Body has yielded. Put calls it after Body
 	// was read, unless the index has the MD5 already.
 	GetMD5 func() core.MD5
+	// HeldClaims has the claimant of each claim that a Link took for the upload of which Body is a
+	// chunk, at UploadOffset. Put renews them. It keeps them after a failure, since the upload may resume.
+	HeldClaims   map[core.Fingerprint]string
+	UploadOffset int64
 }
 
 // LinkRequest saves stored content by its hash.
