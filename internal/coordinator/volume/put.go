@@ -69,7 +69,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	if request.AmendAttributes != nil {
 		request.AmendAttributes(&request.Attributes)
 	}
-	return v.saveUpload(ctx, request, upload, handle != nil)
+	return v.saveUpload(ctx, request, upload, handle != nil || request.HeldClaims[fingerprint] != "")
 }
 
 // saveUpload saves the staged body of request. hasClaim means that the caller holds or renews a claim.
