@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -67,6 +68,22 @@ func ListAll(ctx context.Context, files Volume, request core.ListRequest) (all c
 			return all, err
 		}
 	}
+}
+
+// UseListedContent runs use, which needs the content of files from a listing. Unlike Stat, List can return
+// a file whose content the index does not know yet. After a miss it therefore calls Stat, and use again.
+func UseListedContent(ctx context.Context, source FileSource, listed []core.File, use func() error) error {
+	useErr := use()
+	if !errors.Is(useErr, core.ErrContentMissing) {
+		return useErr
+	}
+	for _, file := range listed {
+		current, err := source.Stat(ctx, file.Path)
+		if err != nil || current.Fingerprint != file.Fingerprint {
+			return cmp.Or(IgnoreNotFound(err), useErr)
+		}
+	}
+	return use()
 }
 
 // IgnoreNotFound returns err, unless it is core.ErrNotFound.

@@ -7,12 +7,20 @@ import (
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
+// checkContent is Volume.CheckContent for a file that may come from a listing.
+func (r repository) checkContent(ctx context.Context, file core.File) error {
+	return api.UseListedContent(ctx, r.volume, []core.File{file}, func() error {
+		return r.volume.CheckContent(ctx, file.Fingerprint)
+	})
+}
+
 func (r repository) isLost(ctx context.Context, file core.File) bool {
-	return errors.Is(r.volume.CheckContent(ctx, file.Fingerprint), core.ErrContentMissing)
+	return errors.Is(r.checkContent(ctx, file), core.ErrContentMissing)
 }
 
 // needsUpload reports whether a HEAD must miss file because its bytes are lost. A client skips
@@ -52,7 +60,7 @@ func (r repository) confirmManifest(ctx context.Context, m *manifest, file core.
 		} else if err != nil {
 			return err
 		}
-		return wrapLostReference(r.volume.CheckContent(ctx, blob.Fingerprint))
+		return wrapLostReference(r.checkContent(ctx, blob))
 	})
 }
 

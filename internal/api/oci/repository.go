@@ -84,8 +84,11 @@ func computeExpiry(lifetime time.Duration) core.Timestamp {
 
 // linkContent saves the content of source at target.
 func (r repository) linkContent(ctx context.Context, target volume.Target, source core.File) error {
-	_, err := r.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size})
-	return err
+	return api.UseListedContent(ctx, r.volume, []core.File{source}, func() error {
+		request := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
+		_, err := r.volume.Link(ctx, request)
+		return err
+	})
 }
 
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.

@@ -139,11 +139,11 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 	// A single chunk is already the blob, and its hash is known.
 	if len(files) != 1 {
 		target := volume.Target{Path: u.getDataPrefix() + wholeSuffix, Attributes: core.Attributes{Expires: u.expires}}
-		result, err := u.volume.Concatenate(ctx, target, files)
+		whole, err := uploads.Concatenate(ctx, u.volume, target, files)
 		if err != nil {
 			return err
 		}
-		files = append(files, result.File)
+		files = append(files, whole)
 	}
 	whole := files[len(files)-1]
 	if err := u.verifyDigest(ctx, whole, blobDigest); err != nil {

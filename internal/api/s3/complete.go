@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -117,7 +118,7 @@ func (c *call) commitUpload(open upload, list partList) (upload, error) {
 	if err := c.addObjectChecksum(&target.Attributes, open, list, parts); err != nil {
 		return upload{}, err
 	}
-	whole, err := c.Volume.Concatenate(c.ctx, target, parts)
+	whole, err := uploads.Concatenate(c.ctx, c.Volume, target, parts)
 	if errors.Is(err, core.ErrContentMissing) {
 		err = invalidPart.errorf("a part was replaced during the completion: %v", err)
 	}
@@ -127,7 +128,7 @@ func (c *call) commitUpload(open upload, list partList) (upload, error) {
 	state := cloneAttributes(open.Attributes)
 	state.Expires = min(state.Expires, core.NewTimestamp(time.Now().Add(committedUploadLifetime)))
 	setMetadata(&state, uploadListHashKey, listHash)
-	setMetadata(&state, uploadETagKey, formatETag(whole.File))
+	setMetadata(&state, uploadETagKey, formatETag(whole))
 	if algorithm := open.getAlgorithm(); algorithm != nil {
 		setMetadata(&state, uploadChecksumKey, target.Attributes.Metadata[algorithm.metadataKey])
 	}

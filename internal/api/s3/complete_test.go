@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
@@ -221,5 +224,23 @@ func TestAbandonedUploadExpires(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		require.Empty(s, s.listHiddenFiles(""))
 		s.requireObject("completed", uploadContent)
+	})
+}
+
+func TestCompletionUsesAListedPartWithoutCommit(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		const content = "saved by a node that died"
+		part := s.listHiddenFiles("data/")[0]
+		request := volume.PutRequest{Body: strings.NewReader(content), Size: int64(len(content))}
+		request.Path, request.Attributes.Expires = part.Path, part.Attributes.Expires
+		_, err := s.cluster.NewCommitDroppingVolume().Put(s.Context(), request)
+		require.ErrorIs(s, err, core.ErrOutcomeUnknown)
+
+		input := &sdk.ListPartsInput{Bucket: s.upload.Bucket, Key: s.upload.Key, UploadId: s.upload.UploadId}
+		listed, err := s.client.ListParts(s.Context(), input)
+		require.NoError(s, err)
+		s.upload.MultipartUpload.Parts = []types.CompletedPart{{PartNumber: new(int32(1)), ETag: listed.Parts[0].ETag}}
+		require.NoError(s, s.completeUpload(s.upload))
+		s.requireObject("key", []byte(content))
 	})
 }

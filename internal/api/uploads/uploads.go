@@ -65,6 +65,16 @@ func (l Layout) Sweep(ctx context.Context, files api.Volume) error {
 	return nil
 }
 
+// Concatenate saves the listed data files parts as one file.
+func Concatenate(ctx context.Context, files api.Volume, target volume.Target, parts []core.File) (core.File, error) {
+	var whole volume.SaveResult
+	err := api.UseListedContent(ctx, files, parts, func() (err error) {
+		whole, err = files.Concatenate(ctx, target, parts)
+		return err
+	})
+	return whole.File, err
+}
+
 // DeleteData deletes the files under the data prefix of an upload whose marker is gone or committed.
 func DeleteData(ctx context.Context, files api.Volume, dataPrefix core.Path) error {
 	listing, err := api.ListAll(ctx, files, core.ListRequest{Prefix: dataPrefix})
