@@ -1,0 +1,110 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/scripttest"
+)
+
+// All commands of the scripts name one content.
+const scriptContentSize = 100
+
+var scriptKey = EncodeKey(core.Fingerprint{1})
+
+func TestScripts(t *testing.T) {
+	scripttest.Suite{
+		NewMachine:   func() *shard.Machine { return NewMachine(MachineConfig{}) },
+		RunCommand:   runScriptCommand,
+		DescribeRows: describeRows,
+	}.RunScripts(t)
+}
+
+func runScriptCommand(s *shard.Standalone, command scripttest.Command) (output string, err error) {
+	ref, epoch, blobs := core.RefID(command.GetID("ref")), command.GetEpoch("epoch"), command.GetLocations("blobs")
+	header := shard.Header{Key: scriptKey, Epoch: epoch}
+	commit := commitRequest{Size: scriptContentSize, Replicas: blobs}
+	switch command.Name {
+	case "lookup":
+		entry, err := lookupQuery.CallStandalone(s, header, &codec.Empty{})
+		return fmt.Sprint("link-epoch=", entry.LinkEpoch), err
+	case "renew":
+		entry, err := renewEntryCommand.CallStandalone(s, header, &codec.Empty{})
+		return fmt.Sprint("link-epoch=", entry.LinkEpoch), err
+	case "commit":
+		header.ID = deriveCommitID(ref)
+		result, err := commitCommand.CallStandalone(s, header, &commit)
+		if result.HasRetiredBlob {
+			return "partly listed", err
+		}
+		return "listed", err
+	case "acquire":
+		header.ID = core.CommandID(ref)
+		_, err = acquireCommand.CallStandalone(s, header, &acquireRequest{Ref: ref, Commit: commit})
+	case "restore":
+		header.ID = core.NewID[core.CommandID]()
+		_, err = restoreRefCommand.CallStandalone(s, header, &acquireRequest{Ref: ref})
+	case "release":
+		_, err = releaseRefCommand.CallStandalone(s, header, &ref)
+	case "reclaim":
+		_, err = reclaimCommand.CallStandalone(s, header, &codec.Empty{})
+	case "fence":
+		_, err = fenceCommand.CallStandalone(s, header, &epoch)
+	case "set-replicas":
+		header.ID = core.NewID[core.CommandID]()
+		request := &setReplicasRequest{Expected: command.GetLocations("expected"), Replicas: blobs}
+		_, err = setReplicasCommand.CallStandalone(s, header, request)
+	case "retire":
+		node := core.NodeID(command.GetNumber("node"))
+		_, err = retireCommand.CallStandalone(s, header, &retiredNodes{Nodes: []core.NodeID{node}})
+	case "add-ref":
+		header.ID = core.CommandID(ref)
+		request := &addRefRequest{Ref: ref, Size: scriptContentSize, Replicas: blobs}
+		_, err = addRefCommand.CallStandalone(s, header, request)
+	case "confirm-ref":
+		_, err = confirmRefCommand.CallStandalone(s, header, &ref)
+	default:
+		err = fmt.Errorf("unknown command %q", command.Name)
+	}
+	return "", err
+}
+
+// describeRows requires that the secondary tables agree with the entry.
+func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
+	entry, exists := getEntry(reader, scriptKey)
+	refs, blobs := listRowIDs(reader, refTable), scripttest.FormatLocations(entry.Replicas)
+	require.Len(t, refs, int(entry.RefCount))
+	require.ElementsMatch(t, blobs, listRowIDs(reader, nodeTable))
+
+	summary, unreferencedCount := fmt.Sprintf("blobs=%v refs=%v", blobs, refs), 0
+	if !exists {
+		summary = "no entry"
+	} else if entry.RefCount == 0 {
+		require.True(t, reader.Has(makeUnreferencedRow(scriptKey, &entry)))
+		summary, unreferencedCount = fmt.Sprintf("%s release-epoch=%d", summary, entry.ReleaseEpoch), 1
+	}
+	require.Len(t, listRowIDs(reader, unreferencedTable), unreferencedCount)
+	lines = append(lines, summary)
+	if pending := listRowIDs(reader, pendingTable); len(pending) > 0 {
+		lines = append(lines, fmt.Sprint("pending refs: ", pending))
+	}
+	if deletions := listRowIDs(reader, shard.OutboxTable); len(deletions) > 0 {
+		lines = append(lines, fmt.Sprint("queued deletions: ", deletions))
+	}
+	if reader.Has(shard.Row{Table: repairTable, Key: scriptKey}) {
+		lines = append(lines, "repair requested")
+	}
+	return lines
+}
+
+func listRowIDs(reader *shard.Reader, table shard.Table) (names []string) {
+	for row := range reader.Scan(shard.Row{Table: table}) {
+		names = append(names, scripttest.FormatName(row.ID[:]))
+	}
+	return names
+}
