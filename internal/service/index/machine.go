@@ -23,7 +23,7 @@ type MachineConfig struct {
 // NewMachine returns the index state machine.
 func NewMachine(config MachineConfig) *shard.Machine {
 	machine := &shard.Machine{
-		Kind: shard.Index, PrimaryTable: entryTable, Tasks: config.Tasks,
+		Kind: shard.Index, PrimaryTable: entryTable, Tasks: config.Tasks, HasHotRows: true,
 		GetFloorLimit: config.Watermark.RaiseToDueEpoch,
 		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // application is the application of consecutive committed entries in one Pebble batch.
@@ -27,6 +28,9 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.needsSnapshot {
 		a := &application{Transaction: newTransaction(r.store.config.DB, &r.state), replica: r}
 		a.application = a
+		if r.machine.HasHotRows && xp.RC {
+			a.cache, a.primaryTable = &r.rows, r.machine.PrimaryTable
+		}
 		for len(entries) > 0 && a.err == nil && !a.hasRangeLock {
 			a.applyEntry(entries[0])
 			entries = entries[1:]

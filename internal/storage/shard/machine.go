@@ -19,6 +19,8 @@ type Machine struct {
 	// Counters. Measure is nil for a kind that never splits.
 	PrimaryTable Table
 	Measure      func(reader *Reader, key Key, value []byte) Counters
+	// HasHotRows makes commands keep the rows of PrimaryTable that they write in memory.
+	HasHotRows bool
 	// GetFloorLimit, if not nil, returns the highest floor to which the pruning of results may rise.
 	GetFloorLimit func(ctx context.Context) core.Epoch
 	Tasks         []Task

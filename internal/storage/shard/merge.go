@@ -135,6 +135,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	for _, row := range absorb.Rows {
 		a.recordError(a.batch.Set(row.Key, row.Value, nil))
 	}
+	r.clearCaches()
 	left.Descriptor, left.Next = merged, right.Next
 	right.logEpoch(left.LoggedEpoch)
 	left.logEpoch(right.LoggedEpoch)

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/xp"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -129,6 +130,11 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))
 	default:
+		if l := r.leadership; xp.LA && messageType == raftpb.MsgApp && l != nil {
+			if c := raftMessage.GetCommit(); c-c%16 >= max(l.changeIndex, l.resizeIndex) {
+				raftMessage.Commit = new(c - c%16)
+			}
+		}
 		r.store.sendMessages(r.encodeMessage(raftMessage))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // maxOutboxWait keeps commands available while the receivers of an outbox are slow.
@@ -69,8 +70,9 @@ func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 		}
 		defer setStalledCount(0)
 		Queue[Record[Payload]]{
-			Table:   o.table,
-			IsReady: o.isReady,
+			Table:      o.table,
+			IsHighRate: xp.OB,
+			IsReady:    o.isReady,
 			Decode: func(reader *Reader, row Row, value []byte) Record[Payload] {
 				record := Record[Payload]{Row: row}
 				reader.Decode(value, codec.AsMessage(&record.Value))

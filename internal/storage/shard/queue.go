@@ -15,6 +15,7 @@ const (
 	// maxConcurrentBatches lets a queue keep up with clients, which have thousands of writes in
 	// flight, although each of its batches takes two or more round trips.
 	maxConcurrentBatches = 16
+	highRateFactor       = 4
 )
 
 // Queue describes a table whose rows are work for the shard's leader. The work's own commands
@@ -30,6 +31,8 @@ type Queue[Item any] struct {
 	Process func(ctx context.Context, items []Item)
 	// IsSerial prevents concurrent calls of Process, for work that paces itself.
 	IsSerial bool
+	// IsHighRate is for a queue that gets a row for each request: it has frequent passes and large batches.
+	IsHighRate bool
 	// FinishPass, if not nil, is called by Run after each pass.
 	FinishPass func()
 }
@@ -37,6 +40,9 @@ type Queue[Item any] struct {
 // Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
 func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 	interval := min(leader.replica.store.endpoint.Epochs().Interval(), maxQueueInterval)
+	if q.IsHighRate {
+		interval = min(interval, maxQueueInterval/highRateFactor)
+	}
 	for core.Sleep(ctx, interval) {
 		changed := leader.Changed()
 		isEmpty := q.RunPass(ctx, leader)
@@ -61,6 +67,10 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 	if q.GetDueBound != nil {
 		dueBound = q.GetDueBound(ctx)
 	}
+	batchSize, rampInterval := queueBatchSize, maxQueueInterval
+	if q.IsHighRate {
+		batchSize, rampInterval = batchSize*highRateFactor, rampInterval/highRateFactor
+	}
 	start, runningCount, finished := time.Now(), 0, make(chan struct{}, maxConcurrentBatches)
 	waitForBatches := func(remainingCount int) {
 		for ; runningCount > remainingCount; runningCount-- {
@@ -78,7 +88,7 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 				if row.Partition >= dueBound {
 					return
 				}
-				if len(items) == queueBatchSize {
+				if len(items) == batchSize {
 					next, hasNext = row, true
 					return
 				}
@@ -101,7 +111,7 @@ func (q Queue[Item]) RunPass(ctx context.Context, leader *Leader) (isEmpty bool)
 		if q.IsSerial {
 			waitForBatches(0)
 		}
-		waitForBatches(min(int(time.Since(start)/maxQueueInterval), maxConcurrentBatches-1))
+		waitForBatches(min(int(time.Since(start)/rampInterval), maxConcurrentBatches-1))
 	}
 	return isEmpty
 }

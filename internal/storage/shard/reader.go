@@ -17,8 +17,10 @@ type Reader struct {
 	source     pebble.Reader
 	descriptor *Descriptor
 	state      *state // nil unless a Machine gets the Reader
-	keyBuffer  []byte
-	err        error
+	// cache, if not nil, holds rows of primaryTable.
+	cache     *rowCache
+	keyBuffer []byte
+	err       error
 	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.
 	primaryTable   Table
 	tombstoneCount int
@@ -30,10 +32,20 @@ func (r *Reader) Descriptor() *Descriptor { return r.descriptor }
 
 // Get decodes row into value and reports whether the row exists.
 func (r *Reader) Get(row Row, value codec.Message) bool {
+	if r.isCached(row.Table) {
+		if data, isCached := r.cache.getValue(row.Key); isCached {
+			if data != nil {
+				r.Decode(data, value)
+			}
+			return data != nil
+		}
+	}
 	exists, err := database.Get(r.source, r.encodeKey(&row), value)
 	r.recordError(err)
 	return exists
 }
+
+func (r *Reader) isCached(table Table) bool { return r.cache != nil && table == r.primaryTable }
 
 // Has reports whether row exists.
 func (r *Reader) Has(row Row) bool { return r.Get(row, &codec.Empty{}) }

@@ -57,6 +57,8 @@ type replica struct {
 	peers             map[ReplicaID]*peer
 	tickCount         int
 	quietTickCount    int
+	results           resultFilter
+	rows              rowCache
 	// peakRowCount is the highest row count since the last split or requested compaction.
 	peakRowCount int64
 	// eagerUntilTick is the last tick on which the replica campaigns without an election timeout.

@@ -65,6 +65,9 @@ func (r *replica) handleTick() {
 		return
 	}
 	r.tickCount++
+	if r.isIdle.Load() {
+		r.clearCaches()
+	}
 	r.startHandshake()
 	if r.recovery.phase == awaitingReports {
 		return

@@ -35,10 +35,20 @@ func (t *Transaction) Time() core.Timestamp { return t.time }
 func (t *Transaction) Counters() *Counters { return &t.state.Counters }
 
 // Set writes row.
-func (t *Transaction) Set(row Row, value codec.Message) { t.setRaw(t.encodeKey(&row), value) }
+func (t *Transaction) Set(row Row, value codec.Message) {
+	t.setRaw(t.encodeKey(&row), value)
+	if t.isCached(row.Table) {
+		t.cache.setValue(row.Key, append([]byte{}, t.valueBuffer...))
+	}
+}
 
 // Delete removes row, if it exists.
-func (t *Transaction) Delete(row Row) { t.recordError(t.batch.Delete(t.encodeKey(&row), nil)) }
+func (t *Transaction) Delete(row Row) {
+	t.recordError(t.batch.Delete(t.encodeKey(&row), nil))
+	if t.isCached(row.Table) {
+		t.cache.setValue(row.Key, nil)
+	}
+}
 
 // AfterCommit runs function, which must not block, once queries can see the command's writes.
 func (t *Transaction) AfterCommit(function func()) { t.afterCommit = append(t.afterCommit, function) }
