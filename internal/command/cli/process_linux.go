@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"os"
 	"syscall"
 	"time"
 
@@ -14,9 +13,6 @@ const preallocatedDescriptorCount = 16 << 10
 // reduceTimerSlack keeps the kernel from stretching the Go scheduler's 3 µs sleeps by 50 µs, which
 // it otherwise adds to many goroutine hand-offs of a save. A failure costs only that time.
 func reduceTimerSlack() {
-	if os.Getenv("TS") != "" {
-		return
-	}
 	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0)
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // Config configures Open. A zero size selects its default.
@@ -56,9 +55,6 @@ func Open(config Config) (*pebble.DB, error) {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
-	}
-	if xp.MT {
-		options.MemTableSize = 8 << 20
 	}
 	db, err := pebble.Open(config.Directory, options)
 	if errors.Is(err, syscall.EAGAIN) {

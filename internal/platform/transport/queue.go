@@ -4,9 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
-
-	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // sendQueue hands frames from many goroutines to the one that writes a link.
@@ -16,9 +13,6 @@ type sendQueue struct {
 	mu        sync.Mutex
 	frames    []frame
 	byteCount int
-	conn      *connection
-	writing   sync.Mutex
-	last      time.Time
 }
 
 func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1)} }
@@ -26,17 +20,6 @@ func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1
 // enqueueFrame adds f unless more than byteLimit bytes are waiting. It never blocks.
 func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
 	q.mu.Lock()
-	if xp.DW {
-		now := time.Now()
-		idle := now.Sub(q.last) > 200*time.Microsecond
-		q.last = now
-		if idle && q.conn != nil && len(q.frames) == 0 && q.writing.TryLock() {
-			q.mu.Unlock()
-			_ = q.conn.writeFrames(f)
-			q.writing.Unlock()
-			return true
-		}
-	}
 	wasEmpty, hasRoom := len(q.frames) == 0, q.byteCount <= byteLimit
 	if hasRoom {
 		q.frames = append(q.frames, f)
@@ -52,9 +35,6 @@ func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
 // writeBatches writes the queued frames to conn until ctx ends or a write fails.
 func (q *sendQueue) writeBatches(ctx context.Context, conn *connection) error {
 	var batch []frame
-	q.mu.Lock()
-	q.conn = conn
-	q.mu.Unlock()
 	for {
 		select {
 		case <-q.wakeup:
@@ -64,14 +44,12 @@ func (q *sendQueue) writeBatches(ctx context.Context, conn *connection) error {
 		// The scheduler runs a woken goroutine before all others, which would make every batch
 		// one frame long. Yielding lets runnable senders go first; with none it returns at once.
 		runtime.Gosched()
-		q.writing.Lock()
 		q.mu.Lock()
 		batch, q.frames, q.byteCount = q.frames, batch[:0], 0
 		q.mu.Unlock()
 		if err := conn.writeFrames(batch...); err != nil {
 			return err
 		}
-		q.writing.Unlock()
 		clear(batch)
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // application is the application of consecutive committed entries in one Pebble batch.
@@ -28,7 +27,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.needsSnapshot {
 		a := &application{Transaction: newTransaction(r.store.config.DB, &r.state), replica: r}
 		a.application = a
-		if r.machine.HasHotRows && xp.RC {
+		if r.machine.HasHotRows {
 			a.cache, a.primaryTable = &r.rows, r.machine.PrimaryTable
 		}
 		for len(entries) > 0 && a.err == nil && !a.hasRangeLock {

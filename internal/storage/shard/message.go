@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/xp"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -13,6 +12,8 @@ const (
 	maxQueuedMessages = 8192
 	// maxInflightAppends bounds the appends that a follower has not acknowledged.
 	maxInflightAppends = 512
+	// followerBatchEntries is small enough that applying them hardly delays the next acknowledgement.
+	followerBatchEntries = 16
 )
 
 var messageMethod = rpc.NewOneWay[message]("shard.message")
@@ -130,11 +131,6 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))
 	default:
-		if l := r.leadership; xp.LA && messageType == raftpb.MsgApp && l != nil {
-			if c := raftMessage.GetCommit(); c-c%16 >= max(l.changeIndex, l.resizeIndex) {
-				raftMessage.Commit = new(c - c%16)
-			}
-		}
 		r.store.sendMessages(r.encodeMessage(raftMessage))
 	}
 }
@@ -149,6 +145,17 @@ func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
 		r.leadership == nil || follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
 	follower.appendEnd, follower.appendCommit = end, commit
 	return isNeeded
+}
+
+// roundCommit returns the commit index that an append announces. Followers then apply entries in
+// batches, which costs them less. A heartbeat announces the rest, and so does an append while a change
+// of the descriptor is among the last entries.
+func (r *replica) roundCommit(commit uint64) uint64 {
+	rounded := commit - commit%followerBatchEntries
+	if l := r.leadership; l == nil || rounded < max(l.changeIndex, l.resizeIndex) {
+		return commit
+	}
+	return rounded
 }
 
 func (r *replica) getPeer(id ReplicaID) *peer {
@@ -182,6 +189,9 @@ func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {
 	m.Type, m.Term, m.Context = int32(source.GetType()), source.GetTerm(), source.GetContext()
 	m.LogTerm, m.Index, m.Commit = source.GetLogTerm(), source.GetIndex(), source.GetCommit()
 	m.Reject, m.RejectHint = source.GetReject(), source.GetRejectHint()
+	if m.getType() == raftpb.MsgApp {
+		m.Commit = r.roundCommit(m.Commit)
+	}
 	if m.getType() == raftpb.MsgHeartbeatResp {
 		m.Index = r.state.Applied.Index
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // maxOutboxWait keeps commands available while the receivers of an outbox are slow.
@@ -71,7 +70,7 @@ func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 		defer setStalledCount(0)
 		Queue[Record[Payload]]{
 			Table:      o.table,
-			IsHighRate: xp.OB,
+			IsHighRate: true,
 			IsReady:    o.isReady,
 			Decode: func(reader *Reader, row Row, value []byte) Record[Payload] {
 				record := Record[Payload]{Row: row}

@@ -15,7 +15,8 @@ const (
 	// maxConcurrentBatches lets a queue keep up with clients, which have thousands of writes in
 	// flight, although each of its batches takes two or more round trips.
 	maxConcurrentBatches = 16
-	highRateFactor       = 4
+	// highRateFactor multiplies the batch size and divides the intervals of a Queue with IsHighRate.
+	highRateFactor = 4
 )
 
 // Queue describes a table whose rows are work for the shard's leader. The work's own commands

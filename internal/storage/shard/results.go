@@ -8,7 +8,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
-	"github.com/wutong-build/dedupvol/internal/core/xp"
 )
 
 // expiryPeriod is the width of a partition of expiringResultTable, in milliseconds.
@@ -25,7 +24,7 @@ func (a *application) applyOnce(command *operation) result {
 	}
 	var recorded result
 	switch {
-	case (!xp.RF || a.replica.results.addRow(&a.Reader, row)) && a.Get(row, &recorded):
+	case a.replica.results.addRow(&a.Reader, row) && a.Get(row, &recorded):
 		coverage.Mark("repeated command got its recorded result")
 	case row.Partition < prunedBelow:
 		coverage.Mark("command refused after its result was pruned")

@@ -207,7 +207,7 @@ func TestCommandWaitsWhileTheOutboxIsFull(t *testing.T) {
 			require.NoError(c, err)
 			return time.Since(start)
 		}
-		require.Greater(c, measureEnqueue(), maxQueueInterval/2, "the first pass delivers nothing")
+		require.Greater(c, measureEnqueue(), maxQueueInterval/highRateFactor/2, "the first pass delivers nothing")
 		time.Sleep(2 * maxQueueInterval)
 		require.Zero(c, measureEnqueue())
 	})
