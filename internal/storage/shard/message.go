@@ -95,6 +95,9 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		if received.isFromLeader() {
 			r.replicatedIndex = received.Replicated
 		}
+		if received.getType() == raftpb.MsgTimeoutNow {
+			r.handover = received
+		}
 		if r.needsSnapshot {
 			r.store.requestSnapshot(from.Node, received)
 		}

@@ -63,6 +63,8 @@ type replica struct {
 	peakRowCount int64
 	// eagerUntilTick is the last tick on which the replica campaigns without an election timeout.
 	eagerUntilTick int
+	// handover is the leader's request to take over, until the next tick.
+	handover *message
 	// needsSnapshot is set if the replica cannot apply its next entry (merge.go).
 	needsSnapshot bool
 }
@@ -162,6 +164,9 @@ func (r *replica) processInbox(work *inbox) error {
 	// Between iterations, the fields that mirror Raft's state are exact. Functions and submissions
 	// depend on that, so they precede the messages.
 	r.acceptSubmissions(work.submissions)
+	if work.hasTick {
+		r.handover = nil
+	}
 	for _, function := range work.functions {
 		if err := r.processReady(); err != nil {
 			return err
@@ -181,6 +186,12 @@ func (r *replica) processInbox(work *inbox) error {
 	if work.hasTick {
 		r.handleTick()
 	}
+	if err := r.processReady(); err != nil || r.handover == nil || r.handover.Term != r.hardState.Term {
+		return err
+	}
+	// Raft ignores a handover while a committed membership change is not applied, and the leader then
+	// refuses commands for a whole election timeout.
+	r.stepAll([]*raftpb.Message{r.handover.toRaft()})
 	return r.processReady()
 }
 
