@@ -1,9 +1,8 @@
-// Package fence implements safety rule 2, fence before removal, for refs and for blobs.
+// Package fence decides for good whether a record names an item: an entry a blob, or a link a ref.
 //
-// An item is created before the record that names it: a ref before its link, a blob before its
-// entry. Whether that record will ever exist is decided by the shard that would hold it. The shard
-// answers "present", or answers "absent" in a log entry that also raises its floor above the
-// item's epoch, so that a delayed command can no longer create the record.
+// The shard that would hold the record answers "present", or answers "absent" in a log entry that
+// also raises its floor above the item's epoch, so that a delayed command can no longer create the
+// record. Only then may the item be removed (safety rule 2).
 package fence
 
 import (
