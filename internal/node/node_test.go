@@ -93,7 +93,7 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 		require.NoError(t, cluster.Disks[0].MkdirAll("/data", 0o700))
 		file, err := cluster.Disks[0].Create("/data/"+name, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.Write([]byte("dedupvol data format 2\n"))
+		_, err = file.Write([]byte("dedupvol data format 999\n"))
 		require.NoError(t, err)
 		require.ErrorContains(t, cluster.StartNode(0), expected)
 	}
