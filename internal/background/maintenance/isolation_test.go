@@ -109,6 +109,7 @@ func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 			putFile(t, cluster.Nodes[0], file)
 		}
 		waitForBlobCount(t, cluster, 12)
+		hasFailingCleanup := func(n *node.Node) bool { return n.Maintenance.HasFailingCleanup() }
 		for position, file := range files {
 			require.NoError(t, cluster.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{Path: core.Path(strconv.Itoa(file))}))
 			require.Eventually(t, func() bool {
@@ -120,10 +121,9 @@ func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 			require.EqualValues(t, 11-position, blobCount, "the index leader has deleted its own blobs")
 			if position == 0 {
 				time.Sleep(10 * time.Second) // the first timeout
+				require.False(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup), "a brief failure is not reported")
 			}
 		}
-		hasFailingCleanup := func(n *node.Node) bool { return n.Maintenance.HasFailingCleanup() }
-		require.False(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup))
 		time.Sleep(time.Minute)
 		require.True(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup))
 	})
