@@ -39,7 +39,9 @@ func isLinearizable(operations []*Operation) bool {
 		case operation.Outcome == Refused, operation.Outcome == Unknown && operation.Kind == Get:
 		case operation.Outcome == Unknown:
 			// Without a tag that nobody read, equal writes are interchangeable and searched once.
-			if !slices.ContainsFunc(operations, func(other *Operation) bool { return other.Kind == Get && other.Observed == operation.Value }) {
+			// The zero Value stands for an absent path, which a tag would make present.
+			isRead := func(other *Operation) bool { return other.Kind == Get && other.Observed == operation.Value }
+			if operation.Value != (Value{}) && !slices.ContainsFunc(operations, isRead) {
 				operation.Value.Tag = "?"
 			}
 			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.Start})

@@ -46,6 +46,14 @@ func TestManyUnknownWritesMayApplyLate(t *testing.T) {
 	require.NoError(t, checkSequence(append(operations, newGet("7"), newGet("3"))...))
 }
 
+// An S3 delete succeeds for an absent path too, so it is recorded as a Put of the zero Value.
+func TestUnknownPutOfTheZeroValueMayRemoveThePathOnce(t *testing.T) {
+	create := newPut("b", Succeeded)
+	create.IfAbsent = true
+	require.NoError(t, checkSequence(newPut("a", Succeeded), newPut("", Unknown), create))
+	require.ErrorIs(t, checkSequence(newPut("a", Succeeded), newPut("", Unknown), create, create), ErrNotLinearizable)
+}
+
 // The reference treats a write of unknown outcome as an operation that never ends.
 func TestPendingWritesAgreeWithEndlessOperations(t *testing.T) {
 	reference := porcupine.Model{
