@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
@@ -19,7 +21,8 @@ import (
 // recoverState repairs the effects of a crash, and returns the segments that need a rescan. It may be
 // interrupted at any point.
 func (s *Store) recoverState() ([]uint64, error) {
-	for _, step := range []func() error{s.loadCatalog, s.createDirectories, s.removeUploads, s.migrateCatalog} {
+	steps := []func() error{s.loadCatalog, s.createDirectories, s.removeUploads, s.syncSubdirectories, s.migrateCatalog}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -112,6 +115,16 @@ func (s *Store) removeUploads() error {
 	return nil
 }
 
+// syncSubdirectories makes the links and unlinks of a killed process durable. A power cut could otherwise
+// restore a deleted blob, or remove the file of an adopted one.
+func (s *Store) syncSubdirectories() error {
+	var group errgroup.Group
+	for _, directory := range listDirectories() {
+		group.Go(func() error { return s.syncDirectory(s.joinPath(directory, "")) })
+	}
+	return group.Wait()
+}
+
 func parseSegmentName(name string) (segment uint64, ok bool) {
 	segment, err := strconv.ParseUint(name, 16, 63)
 	return segment, err == nil && len(name) == 16 && segment != 0
@@ -163,6 +176,16 @@ func (s *Store) recoverSegments() ([]uint64, error) {
 	return slices.Compact(segments), nil
 }
 
+// syncSegment makes the appends and erasures of a killed process durable. A power cut could otherwise
+// remove a record that has a row, or restore one that has none.
+func (s *Store) syncSegment(segment uint64) error {
+	file, err := s.fs.Open(s.getSegmentPath(segment))
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.checkSync(file.SyncData()), file.Close())
+}
+
 // replaySegment catalogs the intact records after the tail. No segment is appended to after a
 // restart, so a torn batch is always the last of its segment.
 func (s *Store) replaySegment(segment uint64) error {
@@ -175,8 +198,7 @@ func (s *Store) replaySegment(segment uint64) error {
 		return err
 	}
 	tail, err := io.ReadAll(io.NewSectionReader(file, offset, math.MaxInt64-offset))
-	// A killed process may have left records in the page cache, which a power cut would take from their rows.
-	if err := errors.Join(err, s.checkSync(file.SyncData()), file.Close()); err != nil {
+	if err := errors.Join(err, file.Close(), s.syncSegment(segment)); err != nil {
 		return err
 	}
 	return s.updateCatalog(func(t *transaction) error {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,4 +121,71 @@ func TestReplayedRecordSurvivesPowerCut(t *testing.T) {
 		f.restart(f.captureDisk())
 		f.requireReadable(key)
 	})
+}
+
+// killAtSync fails the sync with syncIndex and all later operations, and keeps the unsynced writes. It
+// reports whether operation, or the erasure that follows it, reached that sync.
+func (f *fixture) killAtSync(syncIndex int32, operation func() error) (isKilled bool) {
+	var syncCount atomic.Int32
+	f.setInterceptor(func(op errorfs.Op) error {
+		if isSync(op) {
+			syncCount.Add(1)
+		}
+		if syncCount.Load() > syncIndex {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	if err := operation(); err != nil {
+		require.ErrorIs(f.t, err, errorfs.ErrInjected)
+	}
+	time.Sleep(3 * compactionDelay)
+	return syncCount.Load() > syncIndex
+}
+
+// requireDurableState checks that a power cut neither removes nor restores a blob.
+func (f *fixture) requireDurableState() {
+	require.NoError(f.t, f.WaitForAdoption(f.t.Context()))
+	f.requireErasure()
+	expected := f.requireConsistent()
+	require.NoError(f.t, f.syncCatalog())
+	f.restart(f.captureDisk())
+	f.requireReconciliation(expected, nil)
+}
+
+func TestPowerCutAfterKillAtEverySync(t *testing.T) {
+	for _, test := range []struct {
+		size                    int
+		isDelete, isCatalogLost bool
+	}{
+		{size: largeSize},
+		{size: largeSize, isDelete: true},
+		{size: 100},
+		{size: 100, isDelete: true},
+		{size: 100, isCatalogLost: true},
+		{size: 100, isDelete: true, isCatalogLost: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			for syncIndex, isKilled := int32(0), true; isKilled; syncIndex++ {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					existing := f.addBlobs(1, test.size)
+					f.addBlobs(5, testBlockSize) // keeps the segment from being compacted
+					key, data := f.generateBlob(test.size)
+					isKilled = f.killAtSync(syncIndex, func() error {
+						if test.isDelete {
+							return f.Delete(existing)
+						}
+						return writeBlob(f.Store, key, data)
+					})
+					require.True(t, isKilled || syncIndex > 0, "the operation made no sync")
+					f.close()
+					if test.isCatalogLost {
+						require.NoError(t, f.memory.RemoveAll("/db"))
+					}
+					f.open()
+					f.requireDurableState()
+				})
+			}
+		})
+	}
 }

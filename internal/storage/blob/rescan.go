@@ -41,6 +41,9 @@ func (s *Store) finishRescan() error {
 
 // rescanSegment gives each intact record of segment a row, and marks its other rows as corrupt.
 func (s *Store) rescanSegment(segment uint64) error {
+	if err := s.syncSegment(segment); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	data, err := s.readSegment(segment)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -8,6 +8,8 @@
 //     that row is synced.
 //   - The absence of a row is no reason to remove a blob, because the catalog may have been lost or
 //     rolled back. A blob without a row is adopted, and only Delete removes it.
+//   - Recovery syncs each directory and segment before it relies on it, because a killed process leaves
+//     changes that are visible and not durable.
 //   - The work of Open does not grow with the number of blobs. Adoption runs in the background.
 //   - After a failed fsync, the store acknowledges no further write.
 package blob
