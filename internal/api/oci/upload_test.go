@@ -128,3 +128,12 @@ func TestSweepDeletesFilesOfEndedSessions(t *testing.T) {
 	c.withVolume(&interruptedVolume{Volume: c.getVolume(), writeIndex: 1, interrupt: crashNode}).requireStatus(503, "DELETE", location, nil)
 	require.Zero(t, countFiles())
 }
+
+func TestSweepDeletesNothingForAMalformedPath(t *testing.T) {
+	c, content := startCluster(t), generateContent(1, 100)
+	c.pushBlob("app", content)
+	_, err := api.SaveMarker(t.Context(), c.getVolume(), volume.Target{Path: uploadPrefix + "no-upload-id"})
+	require.NoError(t, err)
+	require.NoError(t, c.handlers[0].Sweep(t.Context()))
+	c.requireContent(formatBlobURL("app", content), content)
+}

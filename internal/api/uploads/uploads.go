@@ -35,8 +35,10 @@ func (l Layout) Sweep(ctx context.Context, files api.Volume) error {
 		orphaned[prefix] = true
 	}
 	for _, file := range data.Files {
-		prefix, _ := l.ParsePath(file.Path)
-		orphaned[prefix] = true
+		// A path that does not parse must not widen the deletion to other files.
+		if prefix, _ := l.ParsePath(file.Path); len(prefix) > len(l.DataListing.Prefix) {
+			orphaned[prefix] = true
+		}
 	}
 	if err != nil || len(orphaned) == 0 {
 		return err

@@ -63,7 +63,8 @@ func parseLinkRequest(command scripttest.Command) *linkRequest {
 
 func parsePrecondition(command scripttest.Command) core.Precondition {
 	precondition := core.Precondition{
-		MustExist: command.HasFlag("if-exists"), MustNotExist: command.HasFlag("if-absent"), Ref: command.GetID("if-ref"),
+		MustExist: command.HasFlag("if-exists"), MustNotExist: command.HasFlag("if-absent"),
+		Ref: command.GetID("if-ref"),
 	}
 	for _, content := range command.GetStrings("if-match") {
 		precondition.Match = append(precondition.Match, makeFingerprint(content))
