@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -12,16 +11,16 @@ import (
 )
 
 // buildMachines returns the state machine of each kind of shard, with the work of its leaders.
-func (n *Node) buildMachines(repairer *repair.Repairer) []*shard.Machine {
+func (n *Node) buildMachines() []*shard.Machine {
 	return []*shard.Machine{
 		namespace.NewMachine(namespace.MachineConfig{
 			DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
 			DeliverReleases:     n.Maintenance.DeliverReleases,
 		}),
 		index.NewMachine(index.MachineConfig{
-			Tasks:      slices.Concat(n.Maintenance.ListIndexTasks(), repairer.ListTasks()),
+			Tasks:      slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
 			Watermark:  n.watermark,
-			PollRepair: repairer.PollRepair,
+			PollRepair: n.Repairer.PollRepair,
 		}),
 		n.Control.NewMachine(n.removeDisplacedMembers),
 	}

@@ -39,6 +39,7 @@ type Node struct {
 	Volume      *volume.Volume
 	Fsck        *fsck.Checker
 	Maintenance *maintenance.Service
+	Repairer    *repair.Repairer
 
 	config    Config
 	watermark *watermark.Tracker
@@ -134,13 +135,13 @@ func (n *Node) openServices() (err error) {
 
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
-	repairer := repair.New(repair.Config{Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger})
-	c.Maintenance.Repairer, c.Maintenance.Watermark = repairer, n.watermark
+	n.Repairer = repair.New(repair.Config{Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger})
+	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
 	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
-	c.Shard.Machines = n.buildMachines(repairer)
+	c.Shard.Machines = n.buildMachines()
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
 	if n.Shards, err = shard.Open(c.Shard); err != nil {
 		return err

@@ -33,6 +33,8 @@ var infrastructureFaults = []fault{
 	{"repeated pauses of the control leader", pauseControlLeaderRepeatedly},
 	{"saves stalled across a fence and a split", splitDuringSaves},
 	{"saves stalled until their keys expire", retryDuringSaves},
+	{"saves stalled across a reclamation", reclaimDuringSaves},
+	{"concurrent moves of two replicas", moveReplicasConcurrently},
 	{"reads stalled across a reclamation", overwriteDuringReads},
 	{"partition", partitionNetwork},
 	{"lossy network", degradeNetwork},

@@ -133,7 +133,46 @@ func overwriteDuringReads(i *instance) {
 	running.Wait()
 }
 
-// splitDuringSaves resumes saves after their refs and blobs were fenced and the fencing shards split.
+// reclaimDuringSaves resumes saves of a duplicate after the content that they have found was reclaimed.
+func reclaimDuringSaves(i *instance) {
+	path, content, released := choose(i.paths...), i.createContent(1+rand.IntN(blockSize)), make(chan struct{})
+	i.sendSave(context.Background(), i.beginSave(path, content))
+	var running sync.WaitGroup
+	for range stalledSaveCount {
+		stalled := i.beginSave(path, content)
+		running.Go(func() { i.sendSave(withStall(context.Background(), released), stalled) })
+	}
+	time.Sleep(100 * time.Millisecond)
+	i.sendSave(context.Background(), i.beginSave(path, i.createContent(1+rand.IntN(blockSize))))
+	time.Sleep(choose[time.Duration](2, 6) * i.tunables.EpochInterval)
+	close(released)
+	running.Wait()
+}
+
+// moveReplicasConcurrently resumes the move of one replica after that of the other has finished, as when
+// two full nodes rebalance the same content.
+func moveReplicasConcurrently(i *instance) {
+	_ = i.callNode(func(ctx context.Context, n *node.Node) error {
+		file, err := n.Volume.Stat(ctx, choose(i.paths...))
+		if err != nil {
+			return err
+		}
+		entry, err := index.NewClient(n.Router).Lookup(ctx, file.Fingerprint)
+		if len(entry.Replicas) < index.MinReplicaCount {
+			return err
+		}
+		fingerprints, released := []core.Fingerprint{file.Fingerprint}, make(chan struct{})
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		defer close(released)
+		stalled.Go(func() { n.Repairer.RepairAll(withStall(ctx, released), fingerprints, entry.Replicas[0].Node) })
+		time.Sleep(100 * time.Millisecond)
+		n.Repairer.RepairAll(ctx, fingerprints, entry.Replicas[1].Node)
+		return nil
+	})
+}
+
+// splitDuringSaves resumes saves after their epochs were fenced and the fencing shards split.
 func splitDuringSaves(i *instance) {
 	i.stallSavesDuring(0, func(saves []*save) {
 		time.Sleep(3 * i.tunables.EpochInterval)
