@@ -29,7 +29,7 @@ func (n *Node) measureUsage() control.Usage {
 		FreeBytes:           usage.FreeBytes,
 		RepairQueuedCount:   repairs.QueuedCount.Load(),
 		RepairCopiedBytes:   repairs.CopiedBytes.Load(),
-		HasDegradedContent:  repairs.DegradedShardCount.Load() > 0,
+		HasDegradedContent:  repairs.DegradedShardCount.Load() > 0 || n.Maintenance.MayLackBlobs(),
 		HasMisplacedContent: n.Maintenance.HasMisplacedContent(),
 		HasLostContent:      repairs.HasLostContent(),
 		HasFailingRepairs:   repairs.HasFailingRepairs(),

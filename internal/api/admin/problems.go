@@ -82,7 +82,8 @@ func (b *statusBuilder) diagnoseContent() {
 		b.addProblem("metadata_damaged", "an audit found inconsistent metadata: "+b.damage[0], restoreAction)
 	}
 	if b.hasDegradedContent {
-		b.addProblem("content_degraded", "some content has lost replicas that repair has not replaced",
+		b.addProblem("content_degraded",
+			"some content has lost replicas that repair has not replaced, or a restarted node is still checking its disk",
 			"stop no other node until this clears; if the repair queue does not shrink, run `dedupvol fsck`")
 	}
 	if len(b.failingRepairHosts) > 0 {

@@ -41,10 +41,29 @@ func (s *Service) retryAuditStep(ctx context.Context, step func(context.Context)
 	}
 }
 
+// MayLackBlobs reports whether an entry may list a blob that this node lacks. That holds from a restart
+// until the first audit, because an old disk looks like any other, and then until its findings are repaired.
+func (s *Service) MayLackBlobs() bool { return s.mayLackBlobs.Load() }
+
+// watchMissingBlobs repeats an audit for as long as it finds missing blobs.
+func (s *Service) watchMissingBlobs(ctx context.Context) {
+	for {
+		select {
+		case <-s.foundMissingBlobs:
+		case <-ctx.Done():
+			return
+		}
+		if core.Sleep(ctx, retryInterval) {
+			s.retryAuditStep(ctx, s.reportMissingBlobs)
+		}
+	}
+}
+
 func (s *Service) reportMissingBlobs(ctx context.Context) error {
 	if err := s.config.Blobs.WaitForAdoption(ctx); err != nil {
 		return err
 	}
+	hasFindings := false
 	for records, err := range s.index.ListNodeBlobs(ctx, s.self) {
 		if err != nil {
 			return err
@@ -56,12 +75,18 @@ func (s *Service) reportMissingBlobs(ctx context.Context) error {
 			}
 		}
 		if len(missing) > 0 {
+			hasFindings = true
+			s.mayLackBlobs.Store(true)
 			s.config.Logger.Warn("listed blobs are missing from the disk", "blob_count", len(missing))
 		}
 		if err := s.index.RequestRepairs(ctx, missing); err != nil {
 			return err
 		}
 		core.Sleep(ctx, auditPause)
+	}
+	s.mayLackBlobs.Store(hasFindings)
+	if hasFindings {
+		core.Notify(s.foundMissingBlobs)
 	}
 	return nil
 }

@@ -63,6 +63,8 @@ type Service struct {
 	failingShards circuitBreaker[shard.ID]
 	// resolution covers the passes over the pending blobs, and erasure the garbage of the blob store.
 	resolution, erasure failureTimer
+	mayLackBlobs        atomic.Bool
+	foundMissingBlobs   chan struct{}
 	hasStrayFiles       atomic.Bool
 	reclaimableBytes    atomic.Int64
 	placement           placementAudit
@@ -73,6 +75,9 @@ func New(config Config) *Service {
 	config.AuditInterval = cmp.Or(config.AuditInterval, 24*time.Hour)
 	endpoint := config.Router.Endpoint()
 	s := &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
+	s.foundMissingBlobs = make(chan struct{}, 1)
+	_, isRestart := config.Members.GetMember(s.self)
+	s.mayLackBlobs.Store(isRestart)
 	s.placement.auditedDomain.Store(new(s.getFailureDomain()))
 	return s
 }
@@ -94,6 +99,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.watchBlobs(ctx) })
 	loops.Go(func() { s.watchPlacement(ctx) })
 	loops.Go(func() { s.auditInventory(ctx) })
+	loops.Go(func() { s.watchMissingBlobs(ctx) })
 	loops.Go(func() { s.auditLateCommits(ctx) })
 	loops.Go(func() { s.auditStrayFiles(ctx) })
 	loops.Go(func() { s.rebalanceBlobs(ctx) })

@@ -1,0 +1,36 @@
+package maintenance_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+func TestRestoredDiskIsReportedUntilItsBlobsAreReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 40
+		cluster := nodetest.Start(t, 4)
+		image := cluster.Disks[1].CrashClone(vfs.CrashCloneCfg{})
+		for fileIndex := range fileCount {
+			putFile(t, cluster.Nodes[1], fileIndex)
+		}
+		cluster.StopNode(1)
+		cluster.Disks[1] = image
+		require.NoError(t, cluster.StartNode(1))
+		isComplete := func() bool { return !cluster.Nodes[1].Maintenance.MayLackBlobs() }
+		require.Eventually(t, isComplete, time.Minute, 10*time.Millisecond)
+
+		var blobCount, copiedBytes int64
+		for _, member := range cluster.Nodes {
+			blobCount += member.Blobs.GetUsage().BlobCount
+			copiedBytes += member.Maintenance.RepairProgress().CopiedBytes.Load()
+		}
+		require.EqualValues(t, 2*fileCount, blobCount)
+		require.EqualValues(t, fileCount*fileSize, copiedBytes)
+	})
+}
