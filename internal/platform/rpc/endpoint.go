@@ -34,9 +34,11 @@ type (
 
 // NewEndpoint returns the endpoint of node self. It resolves node IDs to addresses in members.
 func NewEndpoint(self core.NodeID, transport Transport, members core.Membership, epochs *core.EpochClock) *Endpoint {
-	return &Endpoint{
+	e := &Endpoint{
 		self: self, transport: transport, members: members, epochs: epochs, incarnations: newIncarnations(self),
 	}
+	successorMessage.Handle(e, func(_ Process, successor *Process) { e.incarnations.Observe(*successor) })
+	return e
 }
 
 // Self returns the ID of the local node.
@@ -170,8 +172,7 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 		e.incarnations.Observe(*header.Successor)
 	}
 	if !e.incarnations.Observe(header.From) {
-		// The request may have taken effect, so this error has no class, like that of a lost response.
-		return fmt.Errorf("the response is from a superseded process of node %s", header.From.Node)
+		return &supersededResponseError{node: header.From.Node}
 	}
 	e.epochs.Observe(header.Epoch)
 	if err := header.Failure.Err(); err != nil {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -89,3 +90,22 @@ func (e *supersededError) Error() string {
 }
 
 func (e *supersededError) Unwrap() error { return core.ErrUnavailable }
+
+// supersededResponseError discards a response. The request may have taken effect, so the error has no
+// class, like that of a lost response.
+type supersededResponseError struct{ node core.NodeID }
+
+func (e *supersededResponseError) Error() string {
+	return fmt.Sprintf("the response is from a superseded process of node %s", e.node)
+}
+
+var successorMessage = NewOneWay[Process]("rpc.successor")
+
+// notifyIfSuperseded tells the process at address of its successor, if callErr has discarded its
+// response. That process may never call this one, and would then stay useless to it and never restart.
+func (e *Endpoint) notifyIfSuperseded(address string, callErr error) {
+	if discarded, ok := errors.AsType[*supersededResponseError](callErr); ok {
+		successor := Process{Node: discarded.node, Incarnation: e.incarnations.GetTable().Highest[discarded.node]}
+		e.transport.Send(address, e.encodeRequest(discarded.node, successorMessage.name, &successor))
+	}
+}

@@ -60,6 +60,7 @@ func (m Method[Request, Response]) callRemote(ctx context.Context, endpoint *End
 	}
 	response := new(Response)
 	if err := endpoint.decodeResponse(frame, codec.AsMessage(response)); err != nil {
+		endpoint.notifyIfSuperseded(address, err)
 		return nil, err
 	}
 	return response, nil
