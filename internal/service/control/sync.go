@@ -77,6 +77,11 @@ func (s *Service) syncFromPeers(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+// IsAwaitingPeers reports whether the node knows the address of a peer, and has not yet synced with any.
+func (s *Service) IsAwaitingPeers() bool {
+	return s.syncedAt.Load() == nil && len(s.SamplePeerAddresses()) > 0
+}
+
 // SamplePeerAddresses returns a few of the join addresses and of the other members' addresses.
 func (s *Service) SamplePeerAddresses() []string {
 	var memberAddresses []string

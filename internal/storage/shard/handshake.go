@@ -129,6 +129,9 @@ func (s *survey) computeBounds(self ReplicaID) bounds {
 
 // startHandshake begins a round of reports, unless one is running or the bounds are already met.
 func (r *replica) startHandshake() {
+	if r.hasOutdatedProof() {
+		r.recovery.phase = awaitingReports
+	}
 	if r.recovery.isProbing || r.hasRequiredLog() {
 		return
 	}
@@ -148,7 +151,7 @@ func (r *replica) finishHandshake(collected *survey) {
 	r.recovery.isProbing = false
 	computed := collected.computeBounds(r.state.Self)
 	switch {
-	case !computed.isProven || collected.descriptor.ID != r.id:
+	case !computed.isProven || collected.descriptor.ID != r.id || r.needsPeerDirectory(&collected.descriptor):
 		if r.recovery.phase == awaitingReports {
 			r.recovery.awaited = computed.awaited
 		}
@@ -165,4 +168,27 @@ func (r *replica) finishHandshake(collected *survey) {
 	}
 	r.advanceRecovery()
 	r.publishView()
+}
+
+func (d *Descriptor) isOnlyVoter(id ReplicaID) bool {
+	member, isMember := d.findReplicaByID(id)
+	return isMember && !member.IsLearner && d.CountVoters() == 1
+}
+
+// needsPeerDirectory reports whether descriptor names no other voter that could reveal a newer one,
+// and no peer has had the chance to. The only survivor of a forced recovery may have no peer left.
+func (r *replica) needsPeerDirectory(descriptor *Descriptor) bool {
+	isAwaitingPeers := r.store.config.IsAwaitingPeers
+	isFirstVoter := descriptor.isOnlyVoter(r.state.Self) && descriptor.Generation < generationGap
+	return isFirstVoter && isAwaitingPeers != nil && isAwaitingPeers() && len(r.store.listLostNodes()) == 0
+}
+
+// hasOutdatedProof reports whether the handshake needed no report, by a descriptor that was stale.
+func (r *replica) hasOutdatedProof() bool {
+	proven := &r.recovery.descriptor
+	if r.recovery.phase != catchingUp || !proven.isOnlyVoter(r.state.Self) {
+		return false
+	}
+	newest, _ := r.store.shards.Lookup(proven.Kind, proven.Start)
+	return newest.Generation > proven.Generation
 }

@@ -44,6 +44,14 @@ func (r *replica) hasRequiredLog() bool {
 	return r.recovery.phase == recovered || (r.recovery.phase == catchingUp && r.last.compare(r.recovery.required) >= 0)
 }
 
+// isPrematureVote reports whether raftMessage is the replica's vote for itself, before it has the
+// required log. A disk that dates from when it was the only voter would win with that vote alone.
+func (r *replica) isPrematureVote(raftMessage *raftpb.Message) bool {
+	messageType := raftMessage.GetType()
+	isVote := messageType == raftpb.MsgPreVoteResp || messageType == raftpb.MsgVoteResp
+	return isVote && ReplicaID(raftMessage.GetFrom()) == r.state.Self && !r.hasRequiredLog()
+}
+
 func (r *replica) advanceRecovery() {
 	if r.recovery.phase == catchingUp && r.hasRequiredLog() && r.leaderID != 0 {
 		durableIndex, _ := r.storage.LastIndex()

@@ -232,6 +232,9 @@ func (r *replica) processReady() error {
 
 func (r *replica) stepAll(messages []*raftpb.Message) {
 	for _, raftMessage := range messages {
+		if r.isPrematureVote(raftMessage) {
+			continue
+		}
 		// Raft rejects only responses from replicas that are no longer members.
 		_ = r.raft.Step(raftMessage)
 	}

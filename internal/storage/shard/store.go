@@ -39,6 +39,9 @@ type Config struct {
 	Logger *slog.Logger
 	// OnFatal is called after a storage error has stopped the Store.
 	OnFatal func(error)
+	// IsAwaitingPeers, if set, reports whether the node knows of peers, and the Router's Map has had
+	// the directory of none of them since the start.
+	IsAwaitingPeers func() bool
 
 	// TickInterval is the heartbeat interval (100 ms). An election starts after 6 to 12 ticks.
 	TickInterval time.Duration
