@@ -85,11 +85,16 @@ func (z *declareLostRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z declareLostResponse) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *declareLostResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt(o, z.RestartedCount)
+	o, err = z.Failure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Failure")
+		return
+	}
 	return
 }
 
@@ -110,6 +115,14 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Failure.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -123,8 +136,8 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z declareLostResponse) Msgsize() (s int) {
-	s = 1 + msgp.IntSize
+func (z *declareLostResponse) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + z.Failure.Msgsize()
 	return
 }
 

@@ -30,4 +30,6 @@ type declareLostRequest struct {
 
 type declareLostResponse struct {
 	RestartedCount int
+	// Failure concerns the other shards. The error of a call would discard RestartedCount.
+	Failure core.Failure
 }

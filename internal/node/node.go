@@ -67,6 +67,7 @@ func Open(config Config) (*Node, error) {
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
+	checkLossMethod.Handle(n.Endpoint, n.serveCheckLoss)
 	refreshMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveRefresh))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })

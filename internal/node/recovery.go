@@ -5,19 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 const (
 	suspendTimeout = 5 * time.Second
 	restartTimeout = 2 * time.Minute
+	// maxFailedRounds is above 1 because a replica that one survivor restarts cannot report to another.
+	maxFailedRounds = 3
 )
 
-var declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("node.declare-lost")
+var (
+	declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("node.declare-lost")
+	checkLossMethod   = rpc.NewMethod[codec.Empty, codec.Empty]("node.check-loss")
+)
 
 // ForceRecovery declares that the disks of the lost nodes are gone, and continues every shard on its
 // surviving replicas. It needs no quorum. Acknowledged metadata may be lost, so it first suspends
@@ -32,12 +41,16 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 	if err != nil {
 		return 0, err
 	}
-	for {
+	for failedCount := 0; ; {
 		_, count, err := n.broadcastLoss(ctx, survivors, &declareLostRequest{Lost: lost, RestartsShards: true}, restartTimeout)
-		if restartedCount += count; err != nil {
+		restartedCount += count
+		if err != nil {
+			failedCount++
+		}
+		if failedCount == maxFailedRounds {
 			return restartedCount, err
 		}
-		if count == 0 {
+		if err == nil && count == 0 {
 			return restartedCount, n.Control.RecordLoss(ctx, lost)
 		}
 		core.Sleep(ctx, time.Second) // the restarted replicas apply their logs, which may contain splits
@@ -57,8 +70,12 @@ func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]co
 	return suspended, nil
 }
 
-// ResumeReclamation ends the suspension by ForceRecovery, also if that did not complete.
+// ResumeReclamation ends the suspension by ForceRecovery. If that did not complete, it fails with
+// core.ErrPrecondition unless the nodes that were to be declared lost run again.
 func (n *Node) ResumeReclamation(ctx context.Context) error {
+	if err := n.checkLossesRecorded(ctx); err != nil {
+		return err
+	}
 	if err := n.Maintenance.RestoreRefs(ctx); err != nil {
 		return fmt.Errorf("restore the refs of all links: %w", err)
 	}
@@ -68,6 +85,47 @@ func (n *Node) ResumeReclamation(ctx context.Context) error {
 	// The status report shows any node that misses this and stays suspended.
 	_, _, _ = n.broadcastLoss(ctx, n.listMembersExcept(nil), &declareLostRequest{}, suspendTimeout)
 	return nil
+}
+
+// checkLossesRecorded keeps the members from forgetting a loss that control has not recorded. The lost
+// nodes could otherwise return with the old quorum of a shard that has continued without them.
+func (n *Node) checkLossesRecorded(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*suspendTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, id := range n.listMembersExcept(nil) {
+		calls.Go(func() error {
+			_, err := checkLossMethod.Call(ctx, n.Endpoint, id, &codec.Empty{})
+			if errors.Is(err, core.ErrPrecondition) {
+				return err
+			}
+			return nil // A member that is down keeps its list.
+		})
+	}
+	return calls.Wait()
+}
+
+func (n *Node) serveCheckLoss(ctx context.Context, _ *codec.Empty) (*codec.Empty, error) {
+	if len(n.Mirror.ListUnrecordedLosses()) > 0 {
+		_ = n.Mirror.Refresh(ctx) // a stale mirror errs toward the refusal
+	}
+	lost := n.Mirror.ListUnrecordedLosses()
+	silentIDs := make([]string, len(lost))
+	var calls sync.WaitGroup
+	for index, id := range lost {
+		calls.Go(func() {
+			if _, err := n.locateProcess(ctx, &id); err != nil {
+				silentIDs[index] = id.String()
+			}
+		})
+	}
+	calls.Wait()
+	silentIDs = slices.DeleteFunc(silentIDs, func(id string) bool { return id == "" })
+	if len(silentIDs) > 0 {
+		return nil, fmt.Errorf("%w: the forced recovery is incomplete; run `dedupvol recover declare-lost %s` again",
+			core.ErrPrecondition, strings.Join(silentIDs, " "))
+	}
+	return &codec.Empty{}, nil
 }
 
 func (n *Node) listMembersExcept(excluded []core.NodeID) []core.NodeID {
@@ -92,11 +150,15 @@ func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *
 			response, callErr := declareLostMethod.Call(ctx, n.Endpoint, id, request)
 			mu.Lock()
 			defer mu.Unlock()
+			if callErr == nil {
+				restartedCount += response.RestartedCount
+				callErr = response.Failure.Err()
+			}
 			if callErr != nil {
 				err = errors.Join(err, fmt.Errorf("node %s: %w", id, callErr))
 				return
 			}
-			completed, restartedCount = append(completed, id), restartedCount+response.RestartedCount
+			completed = append(completed, id)
 		})
 	}
 	calls.Wait()
@@ -110,5 +172,5 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
 	restarted, err := n.Shards.DeclareLost(ctx, request.Lost)
-	return &declareLostResponse{RestartedCount: len(restarted)}, err
+	return &declareLostResponse{RestartedCount: len(restarted), Failure: core.NewFailure(err)}, nil
 }

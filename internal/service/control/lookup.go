@@ -101,10 +101,13 @@ func (m *Mirror) DeclareLost(nodes []core.NodeID) error {
 	return m.db.Set([]byte(lostNodesKey), codec.Encode(lost), pebble.Sync)
 }
 
-func (m *Mirror) hasUnrecordedLoss() bool {
-	isUnrecorded := func(node core.NodeID) bool { return m.getRecord(formatMemberName(node)).Departure != declaredLost }
-	return slices.ContainsFunc(m.lostNodes.Load().Nodes, isUnrecorded)
+// ListUnrecordedLosses returns the nodes given to DeclareLost whose loss the control shard has not recorded.
+func (m *Mirror) ListUnrecordedLosses() []core.NodeID {
+	isRecorded := func(node core.NodeID) bool { return m.getRecord(formatMemberName(node)).Departure == declaredLost }
+	return slices.DeleteFunc(slices.Clone(m.lostNodes.Load().Nodes), isRecorded)
 }
+
+func (m *Mirror) hasUnrecordedLoss() bool { return len(m.ListUnrecordedLosses()) > 0 }
 
 func (m *Mirror) isReclaimSuspended() bool {
 	return m.hasUnrecordedLoss() || m.getRecord(reclaimSuspendedName).IsSet

@@ -1,0 +1,80 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+// reportDropper fails the next dropCount requests for a shard report.
+type reportDropper struct {
+	rpc.Transport
+	dropCount *atomic.Int64
+}
+
+func (d reportDropper) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	if bytes.Contains(request, []byte("shard.report")) && d.dropCount.Add(-1) >= 0 {
+		return nil, core.ErrUnavailable
+	}
+	return d.Transport.Call(ctx, address, request)
+}
+
+// startWithLostNodes returns a cluster with 5 voters of which the first survivorCount run, and the
+// dropCount of its node 0.
+func startWithLostNodes(t *testing.T, survivorCount int) (*nodetest.Cluster, []core.NodeID, *atomic.Int64) {
+	dropCount := new(atomic.Int64)
+	cluster := nodetest.Start(t, 5, func(config *node.Config) {
+		config.Balance.LargeClusterHosts = 5
+		if config.Address == nodetest.FormatAddress(0) {
+			config.Transport = reportDropper{config.Transport, dropCount}
+		}
+	})
+	time.Sleep(time.Minute)
+	var lost []core.NodeID
+	for index := survivorCount; index < len(cluster.Nodes); index++ {
+		lost = append(lost, cluster.Nodes[index].ID())
+		cluster.StopNode(index)
+	}
+	return cluster, lost, dropCount
+}
+
+func TestForcedRecoveryRepeatsAFailedRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, lost, dropCount := startWithLostNodes(t, 2)
+		dropCount.Store(1)
+		forcedCount, err := cluster.Nodes[0].ForceRecovery(t.Context(), lost)
+		require.NoError(t, err)
+		require.Len(t, cluster.Nodes[0].Shards.ListStatuses(), forcedCount)
+	})
+}
+
+// Node 1 restarts the shards for which it ranks first, while every round fails on node 0.
+func TestResumeRefusesAnIncompleteRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, lost, dropCount := startWithLostNodes(t, 2)
+		survivor := cluster.Nodes[1]
+		dropCount.Store(math.MaxInt64)
+		_, err := survivor.ForceRecovery(t.Context(), lost)
+		require.ErrorContains(t, err, "neither reachable nor declared lost")
+		dropCount.Store(0)
+		err = survivor.ResumeReclamation(t.Context())
+		require.ErrorIs(t, err, core.ErrPrecondition)
+		require.ErrorContains(t, err, "dedupvol recover declare-lost "+lost[0].String())
+
+		_, err = survivor.ForceRecovery(t.Context(), lost)
+		require.NoError(t, err)
+		require.NoError(t, survivor.ResumeReclamation(t.Context()))
+		require.ErrorContains(t, survivor.Mirror.CheckAdmission(lost[0]), "declared lost")
+	})
+}
