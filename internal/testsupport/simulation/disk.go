@@ -33,6 +33,8 @@ type disk struct {
 	failsNextSync bool
 	// isCloned excuses an exit and a refusal to start, until the cluster has converged.
 	isCloned bool
+	// mayBeDisabled is set if a twin existed when the last process learned that it was superseded.
+	mayBeDisabled bool
 	// hasDamagedMetadata excuses a refusal to start, until a start succeeds.
 	hasDamagedMetadata bool
 }

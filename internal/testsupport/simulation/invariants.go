@@ -64,6 +64,19 @@ func (s *simulation) checkLink(ctx context.Context, n *node.Node, path core.Path
 	return s.checkEntry(ctx, client, file.Fingerprint)
 }
 
+// checkContent requires that the content at path is not reported as missing.
+func (s *simulation) checkContent(ctx context.Context, n *node.Node, path core.Path) error {
+	file, err := n.Volume.Stat(ctx, path)
+	if err != nil {
+		return err
+	}
+	err = n.Volume.CheckContent(ctx, file.Fingerprint)
+	if errors.Is(err, core.ErrContentMissing) && isStillLinked(ctx, n, file) {
+		s.reportLoss("linked content is reported as missing: path %s: %v", path, err)
+	}
+	return err
+}
+
 // checkEntry requires that an entry lists no removed node, and only blobs that exist.
 func (s *simulation) checkEntry(ctx context.Context, client *index.Client, fingerprint core.Fingerprint) error {
 	removedBeforeLookup := s.removedNodes

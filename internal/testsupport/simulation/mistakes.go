@@ -1,15 +1,25 @@
 package simulation
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
-// maxJoinCount bounds the empty hosts that join in one seed.
-const maxJoinCount = 2
+const (
+	// maxJoinCount bounds the empty hosts that join in one seed.
+	maxJoinCount = 2
+	// maxCloneStartDelay bounds the time for which a clone runs before it is disturbed.
+	maxCloneStartDelay = 2 * time.Second
+)
 
 // operatorFaults are an operator's procedures and mistakes. Unlike infrastructureFaults, most last.
 var operatorFaults = []fault{
@@ -20,6 +30,8 @@ var operatorFaults = []fault{
 	{"old disk beside a reused address", restoreImageBesideReusedAddress},
 	{"cloned disk", func(i *instance) { i.runTwins(func(_, _ *instance) {}) }},
 	{"cloned disk with alternating quorums", func(i *instance) { i.runTwins(alternateQuorums) }},
+	{"cloned disk deleted while the original is paused", deleteCloneDuringPause},
+	{"addresses of a file's holders reused", displaceHolders},
 	{"unmounted disk", asNodeLoss(unmountDisk)},
 	{"removed metadata", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.removeMetadata) })},
 	{"truncated log", asNodeLoss(func(i *instance) { i.damageMetadata(i.disk.truncateNewestLog) })},
@@ -101,11 +113,56 @@ func (s *simulation) runTwins(disturb func(original, clone *instance)) {
 	original.disk.isCloned, copied.isCloned = true, true
 	clone := s.addInstance(s.allocateName("address"), copied)
 	original.twin, clone.twin = clone, original
-	time.Sleep(drawDuration(20*time.Millisecond, 2*time.Second))
+	time.Sleep(drawDuration(20*time.Millisecond, maxCloneStartDelay))
 	disturb(original, clone)
-	if clone.twin == original && drawBool(0.3) && s.reserveNodeLoss() {
+	if drawBool(0.3) {
+		deleteClone(original, clone)
+	}
+}
+
+func deleteClone(original, clone *instance) {
+	if clone.twin == original && clone.reserveNodeLoss() {
 		clone.discard()
 	}
+}
+
+// deleteCloneDuringPause lets the original learn of its twin only when it has the last copy of the disk.
+func deleteCloneDuringPause(target *instance) {
+	var pause sync.WaitGroup
+	pause.Go(func() { target.victim.pauseProcess(maxCloneStartDelay + time.Millisecond) })
+	target.runTwins(deleteClone)
+	pause.Wait()
+}
+
+// displaceHolders gives the addresses of all holders of one file to empty hosts. The disks are intact,
+// so no node may conclude that content is lost.
+func displaceHolders(target *instance) {
+	var holders []*instance
+	err := target.callNode(func(ctx context.Context, n *node.Node) error {
+		file, err := n.Volume.Stat(ctx, choose(target.paths...))
+		if err != nil {
+			return err
+		}
+		entry, err := index.NewClient(n.Router).Lookup(ctx, file.Fingerprint)
+		holders = target.selectInstances(func(i *instance) bool {
+			return slices.ContainsFunc(entry.Replicas, func(l core.Location) bool { return l.Node == i.disk.node })
+		})
+		return err
+	})
+	if err != nil {
+		return
+	}
+	for _, holder := range holders {
+		holder.killProcess()
+		holder.yieldAddress()
+	}
+	for range 10 {
+		time.Sleep(monitorInterval)
+		for _, path := range target.paths {
+			target.startCheck(func(ctx context.Context, n *node.Node) error { return target.checkContent(ctx, n, path) })
+		}
+	}
+	runOnEach(holders, (*instance).startProcess)
 }
 
 // alternateQuorums lets each twin in turn run with one half of the other nodes.

@@ -86,7 +86,7 @@ func (s *simulation) followAdvice(command string, lost []core.NodeID) (err error
 	case command == "recover declare-lost" && len(lost) > 0:
 		err = s.declareLost(lost)
 	case command == "recover resume":
-		err = s.runCommand(func(ctx context.Context, n *node.Node) error { return n.ResumeReclamation(ctx) })
+		err = s.resumeReclamation()
 	default:
 		return errors.New("the condition for the command does not hold")
 	}
@@ -110,6 +110,17 @@ func (s *simulation) declareLost(lost []core.NodeID) error {
 			if !slices.Contains(lost, id) {
 				return s.declareLost(append(lost, id))
 			}
+		}
+	}
+	return err
+}
+
+// resumeReclamation completes a forced recovery if the command's error asks for that.
+func (s *simulation) resumeReclamation() error {
+	err := s.runCommand(func(ctx context.Context, n *node.Node) error { return n.ResumeReclamation(ctx) })
+	if errors.Is(err, core.ErrPrecondition) {
+		if match := commandPattern.FindStringSubmatch(err.Error()); match != nil {
+			return errors.Join(err, s.followAdvice(match[1], s.selectLostNodes(strings.Fields(match[2]))))
 		}
 	}
 	return err
@@ -177,7 +188,7 @@ func (i *instance) discardRemoved() {
 // handleRefusedStart does what the error of node.Open advises, if the operator has given it a cause.
 func (i *instance) handleRefusedStart(err error) {
 	i.logger.Info("start refused", "at", i.name, "error", err)
-	isSuperseded := errors.Is(err, node.ErrSuperseded)
+	isSuperseded := errors.Is(err, node.ErrSuperseded) && i.disk.mayBeDisabled
 	switch {
 	case i.expelledNodes[i.disk.node]:
 		recordMark("removed node refused to start")

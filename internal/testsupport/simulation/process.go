@@ -79,6 +79,7 @@ func (p *process) runNode(config node.Config) {
 	config.Logger.Info("process started", "node", opened.ID(), "address", i.address, "machine", *i.machine)
 	p.node, i.disk.node, i.disk.hasDamagedMetadata = opened, opened.ID(), false
 	i.network.Attach(i.address, p)
+	go p.watchSupersession()
 	i.checkRescan(opened)
 
 	scheduler.SwapProcess(&p.Process)
@@ -92,6 +93,17 @@ func (p *process) runNode(config node.Config) {
 		i.reportViolation("a node exited without cause: %s: %v", i.name, err)
 	}
 	restartGracefully(i)
+}
+
+// watchSupersession permits the process to disable its directory, unless that is the only copy by then.
+func (p *process) watchSupersession() {
+	mounted := p.instance.disk
+	mounted.mayBeDisabled = false
+	select {
+	case <-p.node.Endpoint.Incarnations().Superseded():
+		mounted.mayBeDisabled = p.instance.twin != nil
+	case <-p.killed:
+	}
 }
 
 func (p *process) recordLeadership(_ context.Context, leader *shard.Leader) {
