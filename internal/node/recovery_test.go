@@ -31,14 +31,12 @@ func (d reportDropper) Call(ctx context.Context, address string, request []byte)
 }
 
 // startWithLostNodes returns a cluster with 5 voters of which the first survivorCount run, and the
-// dropCount of its node 0.
+// dropCount that they share.
 func startWithLostNodes(t *testing.T, survivorCount int) (*nodetest.Cluster, []core.NodeID, *atomic.Int64) {
 	dropCount := new(atomic.Int64)
 	cluster := nodetest.Start(t, 5, func(config *node.Config) {
 		config.Balance.LargeClusterHosts = 5
-		if config.Address == nodetest.FormatAddress(0) {
-			config.Transport = reportDropper{config.Transport, dropCount}
-		}
+		config.Transport = reportDropper{config.Transport, dropCount}
 	})
 	time.Sleep(time.Minute)
 	var lost []core.NodeID
@@ -59,7 +57,6 @@ func TestForcedRecoveryRepeatsAFailedRound(t *testing.T) {
 	})
 }
 
-// Node 1 restarts the shards for which it ranks first, while every round fails on node 0.
 func TestResumeRefusesAnIncompleteRecovery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, lost, dropCount := startWithLostNodes(t, 2)
