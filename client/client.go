@@ -39,7 +39,6 @@ type Client struct {
 	// tiers holds the endpoints in groups of decreasing preference.
 	tiers    atomic.Pointer[[][]*endpoint]
 	rotation atomic.Uint64
-	leaders  leaderTable
 	// nextDiscovery is nil until DiscoverEndpoints has succeeded.
 	nextDiscovery atomic.Pointer[discovery]
 	// meanLatency is a moving average over small requests, in nanoseconds.

@@ -94,7 +94,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	if e.pendingCount == maxPendingAttempts || e.pendingCount > 0 && !e.call.isRepeatable() {
 		return
 	}
-	target := cmp.Or(e.call.firstEndpoint, e.client.selectLeader(e.call))
+	target := e.call.firstEndpoint
 	if target == nil || len(e.attempts) > 0 {
 		target = e.client.selectEndpoint(e.attempts)
 	}
@@ -170,7 +170,6 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 	a.endpoint.quarantineEnd.Store(nil)
 	if a.err == nil {
 		a.endpoint.lastReady.Store(new(time.Now())) // A busy node that answers needs no probe.
-		e.client.recordLeader(e.call, a)
 	}
 	if mean := e.client.meanLatency.Load(); !e.call.isLong {
 		e.client.meanLatency.Store(mean + (int64(time.Since(a.start))-mean)/16) // A lost update is harmless.

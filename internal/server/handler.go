@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,7 +19,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
-	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -32,18 +30,6 @@ const sweepEpochCount = 6
 // isSweepingLeader elects one node of the cluster to sweep.
 func isSweepingLeader(status shard.Status) bool {
 	return status.IsLeader && status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
-}
-
-// addLeaderHints tells clients which node would serve a path without a further hop.
-func addLeaderHints(local *node.Node, handler http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if path, ok := strings.CutPrefix(r.URL.Path, wire.FilesRoute+"/"); ok {
-			if leader, ok := local.Mirror.GetMember(local.Router.Map().GetLeader(shard.Namespace, shard.Key(path))); ok {
-				w.Header().Set(wire.LeaderHeader, leader.Endpoint)
-			}
-		}
-		handler.ServeHTTP(w, r)
-	}
 }
 
 // newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
@@ -69,7 +55,7 @@ func newHandler(
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return gateway.New(gateway.Config{
-		Native:     addLeaderHints(local, native.NewHandler(local.Volume, local.Mirror)),
+		Native:     native.NewHandler(local.Volume, local.Mirror),
 		OCI:        registry,
 		S3:         s3.NewHandler(s3Config),
 		Admin:      administration,

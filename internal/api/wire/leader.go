@@ -1,4 +1,0 @@
-package wire
-
-// LeaderHeader holds the URL of the node that leads the path of the request.
-const LeaderHeader = "X-Leader"
