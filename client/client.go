@@ -39,6 +39,9 @@ type Client struct {
 	// tiers holds the endpoints in groups of decreasing preference.
 	tiers    atomic.Pointer[[][]*endpoint]
 	rotation atomic.Uint64
+	affinity atomic.Pointer[affinity]
+	// activeCount is the number of requests in progress and of open streams.
+	activeCount atomic.Int64
 	// nextDiscovery is nil until DiscoverEndpoints has succeeded.
 	nextDiscovery atomic.Pointer[discovery]
 	// meanLatency is a moving average over small requests, in nanoseconds.

@@ -147,6 +147,7 @@ func (c *Client) DiscoverEndpoints(ctx context.Context, zone string) error {
 		}
 	}
 	c.tiers.Store(&[][]*endpoint{local, remote, c.seeds})
+	c.affinity.Store(nil) // Its endpoint may be in another zone, or removed.
 	c.nextDiscovery.Store(&discovery{zone: zone, due: time.Now().Add(discoveryInterval)})
 	return nil
 }

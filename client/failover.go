@@ -43,6 +43,8 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	if err := cmp.Or(ctx.Err(), validateHeader(call.header)); err != nil {
 		return nil, err
 	}
+	c.activeCount.Add(1)
+	defer c.activeCount.Add(-1)
 	e := exchange{client: c, call: call, finished: make(chan *attempt, maxPendingAttempts), lastProgress: time.Now(), lastError: errNoResponse}
 	defer e.cancelAttempts()
 	e.startAttempt(ctx)
@@ -94,7 +96,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	if e.pendingCount == maxPendingAttempts || e.pendingCount > 0 && !e.call.isRepeatable() {
 		return
 	}
-	target := e.call.firstEndpoint
+	target := cmp.Or(e.call.firstEndpoint, e.client.getAffinity(e.call))
 	if target == nil || len(e.attempts) > 0 {
 		target = e.client.selectEndpoint(e.attempts)
 	}
@@ -168,6 +170,7 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 		}
 	}
 	a.endpoint.quarantineEnd.Store(nil)
+	e.client.recordAffinity(a.endpoint)
 	if a.err == nil {
 		a.endpoint.lastReady.Store(new(time.Now())) // A busy node that answers needs no probe.
 	}

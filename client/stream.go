@@ -10,6 +10,8 @@ import (
 
 // stream is one response body. Its watchdog aborts a Read that is blocked on a failed node.
 type stream struct {
+	client   *Client
+	isClosed bool
 	reply    *attempt
 	watchdog *time.Timer
 	// blockedSince is the start of the current Read, or nil between reads.
@@ -28,8 +30,9 @@ func (c *Client) openStream(ctx context.Context, path string, options ReadOption
 	if err != nil {
 		return File{}, nil, err
 	}
-	s := &stream{reply: reply}
-	s.watchdog = time.AfterFunc(stallTimeout, func() { s.checkStall(c) })
+	c.activeCount.Add(1)
+	s := &stream{client: c, reply: reply}
+	s.watchdog = time.AfterFunc(stallTimeout, s.checkStall)
 	file, offset, err := decodeFile(path, reply.response)
 	if err == nil && offset != options.Offset {
 		err = fmt.Errorf("the response starts at offset %d, expected %d", offset, options.Offset)
@@ -47,12 +50,12 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	return s.reply.response.Body.Read(buffer)
 }
 
-func (s *stream) checkStall(c *Client) {
+func (s *stream) checkStall() {
 	since := s.blockedSince.Load()
 	if since == nil {
 		return
 	}
-	switch probe := <-c.probeEndpoint(s.reply.endpoint); {
+	switch probe := <-s.client.probeEndpoint(s.reply.endpoint); {
 	case s.blockedSince.Load() != since:
 	case probe.Err != nil || time.Since(*since) > stallTimeout:
 		s.reply.endpoint.startQuarantine()
@@ -63,6 +66,11 @@ func (s *stream) checkStall(c *Client) {
 }
 
 func (s *stream) close() {
+	if s.isClosed {
+		return
+	}
+	s.isClosed = true
+	s.client.activeCount.Add(-1)
 	s.watchdog.Stop()
 	_ = s.reply.response.Body.Close()
 	s.reply.cancel()
