@@ -60,6 +60,8 @@ func New(config Config) (*Client, error) {
 	}
 	tlsConfig := cmp.Or(config.TLS, &tls.Config{}).Clone()
 	tlsConfig.NextProtos = []string{"http/1.1"} // A peer port then refuses the handshake.
+	// Small first records would split a typical file into six writes.
+	tlsConfig.DynamicRecordSizingDisabled = true
 	c := &Client{
 		authorization: []string{"Bearer " + strings.TrimSpace(config.Token)},
 		retryTimeout:  cmp.Or(config.RetryTimeout, time.Minute),

@@ -38,6 +38,8 @@ func newTLSConfig(config *Config) (*tls.Config, error) {
 	return &tls.Config{
 		// awscli and boto3 mistake a ticket for a response while they wait for 100 Continue.
 		SessionTicketsDisabled: true,
+		// Small first records would split a typical file into several writes.
+		DynamicRecordSizingDisabled: true,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			reload.Do(func() {
 				if err := loadCertificate(); err != nil {
