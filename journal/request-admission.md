@@ -53,6 +53,11 @@ filling the sockets of 350 transfers; that was not separated from the time in th
   held every connection, and another token waited 11 s. With a bound on their number it waits 1.4 to 2.5 s.
 - The first benchmark read a 64 MiB file and reported 308 MiB, because the downloads shared cached blocks.
   A 1 GiB file gives 1,045 MiB.
+- A reservation first counted as small by its own size alone. A document reserves 16 times its size, so one
+  above 17 KiB queued behind its token's large transfers, while every large body kept the 64 KiB of small
+  memory that its first buffers took. The size of the body now decides, and each buffer is reserved separately.
+- The limit for small reservations was first 256 KiB. That is less than the listing of 8 paths with which the
+  registry finds a blob, so a manifest push got 429 while large transfers held the memory.
 
 ## Not covered
 

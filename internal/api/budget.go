@@ -43,13 +43,18 @@ func ReadBody(ctx context.Context, body io.Reader, declaredSize int64, limit Bod
 				bufferSize = min(bufferSize, declaredSize)
 			}
 			capacity := bufferSize + 1 // The read of the extra byte finds the end of the body.
-			if err := memory.Grow(ctx, capacity-int64(cap(data))); err != nil {
+			// Each buffer has its own reservation, or a large body would keep the memory for small
+			// reservations that its first buffers took.
+			replacement := admission.NewReservation(ctx)
+			if err := replacement.Grow(ctx, capacity); err != nil {
 				memory.Release()
 				// A client that is still sending would get a reset instead of the response.
 				_, _ = io.CopyN(io.Discard, body, limit.MaxSize+1)
 				return nil, err
 			}
 			data = append(make([]byte, 0, capacity), data...)
+			memory.Release()
+			memory = replacement
 		}
 		count, err := body.Read(data[len(data):cap(data)])
 		data = data[:len(data)+count]
@@ -57,7 +62,7 @@ func ReadBody(ctx context.Context, body io.Reader, declaredSize int64, limit Bod
 		case size > limit.MaxSize:
 			return nil, limit.ErrTooLarge
 		case errors.Is(err, io.EOF):
-			return data, memory.Grow(ctx, size*(limit.MemoryFactor-1))
+			return data, memory.GrowDecoded(ctx, size*(limit.MemoryFactor-1), size)
 		case err != nil:
 			return nil, err
 		}

@@ -73,11 +73,14 @@ func runBudgetTest(t *testing.T, test func(t *testing.T, root, other caller)) {
 func TestFrontEndsShareOneBudget(t *testing.T) {
 	runBudgetTest(t, func(t *testing.T, root, _ caller) {
 		finishLarge := stallRequests(root, "POST /v1/batch", 480, 1<<20, 1<<20-1)
+		start := time.Now()
+		require.Equal(t, acceptedCodes, sendBodies(root, 60<<10))
+		require.Less(t, time.Since(start), time.Second, "small bodies must not wait for queued requests to time out")
 		require.Equal(t, refusedCodes, sendBodies(root, 1<<20))
 		finishLarge()
 		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)
 		require.Equal(t, refusedCodes, sendBodies(root, 1<<20))
-		require.Equal(t, acceptedCodes, sendBodies(root, 16<<10))
+		require.Equal(t, acceptedCodes, sendBodies(root, 60<<10))
 		// Each refusal takes a queue timeout, and six of them would outlast the stalled uploads.
 		finishLarge()
 		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)

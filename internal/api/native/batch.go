@@ -101,7 +101,7 @@ func reserveOperations(ctx context.Context, bodySize int, requests []*writeReque
 	}
 	memory := admission.NewReservation(ctx)
 	concurrency = min(len(requests), minBatchConcurrency)
-	err = memory.Grow(ctx, lineMemoryFactor*lineBytes+int64(concurrency)*runningOperationCost)
+	err = memory.GrowDecoded(ctx, lineMemoryFactor*lineBytes+int64(concurrency)*runningOperationCost, int64(bodySize))
 	if err == nil && memory.TryGrow(int64(len(requests)-concurrency)*runningOperationCost) {
 		concurrency = len(requests)
 	}

@@ -67,7 +67,7 @@ func Admit(ctx context.Context, accountName string) error {
 	if err := r.acquire(ctx, slots, 1); err != nil || r.overheadBytes <= requestBytes {
 		return err
 	}
-	_, err := r.acquireMemory(ctx, r.overheadBytes)
+	_, err := r.acquireMemory(ctx, r.overheadBytes, r.overheadBytes <= maxSmallBytes)
 	r.overheadBytes = 0
 	return err
 }

@@ -5,8 +5,13 @@ import (
 	"math"
 )
 
-// maxSmallBytes is the largest amount that may come from Limits.SmallBytes.
-const maxSmallBytes = 256 << 10
+const (
+	// maxSmallBytes is the largest amount that Grow takes from Limits.SmallBytes. It covers a listing
+	// of a few paths, with which the registry finds a blob.
+	maxSmallBytes = 512 << 10
+	// maxSmallBodySize is the largest bodySize for which GrowDecoded uses Limits.SmallBytes.
+	maxSmallBodySize = 64 << 10
+)
 
 // Reservation is a part of the memory of a Request. It ends with the request unless it is released
 // earlier. It is not safe for concurrent use.
@@ -20,11 +25,21 @@ func NewReservation(ctx context.Context) Reservation { return Reservation{reques
 
 // Grow waits for byteCount further bytes. It has the errors of Admit.
 func (m *Reservation) Grow(ctx context.Context, byteCount int64) error {
+	return m.acquireMemory(ctx, byteCount, byteCount <= maxSmallBytes)
+}
+
+// GrowDecoded is Grow for the values decoded from a body of bodySize bytes. A small body counts as small
+// whatever it decodes to, so that large transfers cannot block ordinary manifests and part lists.
+func (m *Reservation) GrowDecoded(ctx context.Context, byteCount, bodySize int64) error {
+	return m.acquireMemory(ctx, byteCount, byteCount <= maxSmallBytes || bodySize <= maxSmallBodySize)
+}
+
+func (m *Reservation) acquireMemory(ctx context.Context, byteCount int64, isSmall bool) error {
 	if byteCount == 0 || !m.lockRequest() {
 		return nil
 	}
 	defer m.request.controller.mu.Unlock()
-	kind, err := m.request.acquireMemory(ctx, byteCount)
+	kind, err := m.request.acquireMemory(ctx, byteCount, isSmall)
 	if err == nil {
 		m.held[kind] += byteCount
 	}
@@ -89,8 +104,8 @@ func (m *Reservation) lockRequest() bool {
 }
 
 // acquireMemory returns the resource from which it took byteCount.
-func (r *Request) acquireMemory(ctx context.Context, byteCount int64) (resource, error) {
-	if byteCount <= maxSmallBytes && r.tryAcquire(smallMemory, byteCount) {
+func (r *Request) acquireMemory(ctx context.Context, byteCount int64, isSmall bool) (resource, error) {
+	if isSmall && r.tryAcquire(smallMemory, byteCount) {
 		return smallMemory, nil
 	}
 	return memory, r.acquire(ctx, memory, byteCount)
