@@ -22,6 +22,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/background/fsck"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -82,7 +84,7 @@ func populateCluster(c caller) {
 	c.requireSuccess("PUT /bucket/multipart?partNumber=1&uploadId="+upload.ID, "part")
 	c.requireSuccess("POST /v2/image/blobs/uploads/?digest=sha256:"+hashContent("config"), "config")
 	c.requireSuccess("PUT /v2/image/manifests/latest", formatManifest("config"), "Content-Type", manifestType)
-	// The above become confirmed. The rest leave a pending ref, a pending blob and an outbox row.
+	// The above become confirmed. The rest leave a pending blob and outbox rows.
 	time.Sleep(time.Minute)
 	c.requireSuccess("PUT /v1/files/files/pending", "pending")
 	c.requireSuccess("DELETE /v1/files/files/deleted", "")
@@ -95,13 +97,8 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS) {
 	etag := decodeUpload(t, c.requireSuccess("GET "+target, "")).PartETag
 	c.requireSuccess("POST "+target, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>")
 	require.Contains(t, c.requireSuccess("PUT /v1/files/files/new", "small"), `"deduplicated":true`)
-	cluster.WaitUntil(func() error {
-		time.Sleep(10 * time.Second)
-		if report, err := cluster.Nodes[0].Fsck.Run(t.Context(), true); err != nil || !report.Converged {
-			return errors.Join(err, fmt.Errorf("fsck report: %+v", report))
-		}
-		return nil
-	})
+	converged := waitUntilConverged(t, cluster)
+	require.Positive(t, converged.RefCount)
 	verifyOutcomes(c, directory)
 	for target, expected := range map[string]string{
 		"/v1/files/files/small": "small", "/v1/files/files/empty": "", "/v1/files/files/large-4": largeContent, "/v1/files/files/pending": "pending",
@@ -120,6 +117,35 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS) {
 	require.Equal(t, http.StatusNotFound, c.sendRequest("GET /v1/files/files/deleted", "").Code)
 	require.Equal(t, http.StatusForbidden, c.useToken(scopedToken).sendRequest("GET /v1/files/bucket/object", "").Code)
 	require.Equal(t, http.StatusUnauthorized, c.useToken(revokedToken).sendRequest("GET /v1/files/files/small", "").Code)
+
+	deleteAllLinks(t, cluster.Nodes[0].Volume)
+	emptied := waitUntilConverged(t, cluster)
+	emptied.Problems = nil
+	require.Equal(t, &fsck.Report{Converged: true}, emptied, "deleting every link must free every ref, entry and blob")
+}
+
+// waitUntilConverged returns the first fsck report without problems, which include pending refs.
+func waitUntilConverged(t *testing.T, cluster *nodetest.Cluster) (report *fsck.Report) {
+	cluster.WaitUntil(func() (err error) {
+		time.Sleep(10 * time.Second)
+		if report, err = cluster.Nodes[0].Fsck.Run(t.Context(), true); err != nil || !report.Converged {
+			return errors.Join(err, fmt.Errorf("fsck report: %+v", report))
+		}
+		return nil
+	})
+	return report
+}
+
+// deleteAllLinks deletes the hidden links of the front ends too.
+func deleteAllLinks(t *testing.T, files *volume.Volume) {
+	for _, prefix := range []core.Path{"", core.HiddenPrefix} {
+		listing, err := files.List(t.Context(), core.ListRequest{Prefix: prefix})
+		require.NoError(t, err)
+		require.Empty(t, listing.Next)
+		for _, file := range listing.Files {
+			require.NoError(t, files.Delete(t.Context(), volume.DeleteRequest{Path: file.Path}))
+		}
+	}
 }
 
 // multipartUpload has one field of each S3 response that describes an upload.

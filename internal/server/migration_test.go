@@ -3,6 +3,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -32,6 +33,7 @@ func TestMigrationSurvivesCrashAtEveryStep(t *testing.T) {
 		images := captureStart(t, cloneDisk(disks[0]))
 		require.Greater(t, len(images), 20)
 		expected := recoverNode(t, cloneDisk(disks[0]))
+		require.Positive(t, expected.pendingRefCount, "the fixture must leave pending refs to resolve")
 		isTested := map[string]bool{}
 		for step, image := range images {
 			files := map[string]uint32{}
@@ -79,11 +81,15 @@ func captureStart(t *testing.T, disk *vfs.MemFS) (images []*vfs.MemFS) {
 	return images
 }
 
+// pendingRefPrefix starts the keys of the pending refs of format 1.
+var pendingRefPrefix = []byte{byte(shard.Index), byte(3 | shard.Partitioned | shard.WithID)}
+
 // nodeContents is what a node has once it has started.
 type nodeContents struct {
-	id        core.NodeID
-	blobs     []blob.Info
-	shardRows map[string]string
+	id              core.NodeID
+	blobs           []blob.Info
+	shardRows       map[string]string
+	pendingRefCount int
 }
 
 func recoverNode(t *testing.T, disk *vfs.MemFS) nodeContents {
@@ -104,6 +110,9 @@ func recoverNode(t *testing.T, disk *vfs.MemFS) nodeContents {
 	defer db.Close()
 	err = database.Scan(db, []byte{byte(shard.Control)}, []byte{byte(shard.Index) + 1}, func(key, value []byte) error {
 		contents.shardRows[string(key)] = string(value)
+		if bytes.HasPrefix(key, pendingRefPrefix) {
+			contents.pendingRefCount++
+		}
 		return nil
 	})
 	require.NoError(t, err)
