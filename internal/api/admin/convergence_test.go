@@ -112,6 +112,7 @@ func TestContentSavedDuringAZoneOutageMovesAfterIt(t *testing.T) {
 			return len(members) == 5
 		}, time.Minute, time.Millisecond)
 		f.StopNode(4)
+		time.Sleep(10 * time.Second) // The audits that the new zone triggers must not be what finds the content.
 		f.saveSettledFiles(5)
 		time.Sleep(30 * time.Second)
 		report := fetchJSON[fsck.Report](f, "GET /v1/fsck")
@@ -119,7 +120,9 @@ func TestContentSavedDuringAZoneOutageMovesAfterIt(t *testing.T) {
 		f.waitForProblems("node_unreachable", "repair_failing")
 
 		require.NoError(t, f.StartNode(4, setZone("second")))
-		f.waitForProblems()
+		// The status omits a repair that is not failing, so it can be healthy before the content has moved.
+		time.Sleep(15 * time.Second)
+		require.Empty(t, f.fetchProblems())
 		f.requireSeparation(2, getZone)
 	})
 }

@@ -78,6 +78,7 @@ func TestRetriesWithTimeoutFinishMD5(t *testing.T) {
 
 func TestOneRequestComputesMD5ForAll(t *testing.T) {
 	runCluster(t, func(c testCluster) {
+		time.Sleep(time.Minute) // A claim is lost when its index leader changes, as it does in a new cluster.
 		data := generateData(12 << 20)
 		file, readers := c.putSlowFile(data)
 		firstErr := make(chan error, 1)
@@ -85,7 +86,7 @@ func TestOneRequestComputesMD5ForAll(t *testing.T) {
 			_, _, err := readers[0].Volume.ResolveMD5(c.Context(), file)
 			firstErr <- err
 		}()
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(300 * time.Millisecond)                             // The first request finds two leaders and takes the claim.
 		ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second) // outlasts a claim that is not renewed
 		defer cancel()
 		_, _, err := readers[1].Volume.ResolveMD5(ctx, file)
