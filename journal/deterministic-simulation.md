@@ -50,7 +50,7 @@ gives the same results.
 - Pebble reports some failed fsyncs by a panic, not through its logger. That failed about 3% of the
   seeds until a panic after an injected error counted as the crash of that node.
 - A write of unknown outcome is usually modeled as an operation that never ends, which doubles the
-  search for each one. `internal/history` applies such a write only when a response needs it. That
+  search for each one. `internal/testsupport/history` applies such a write only when a response needs it. That
   still took over 20 s in about 1 of 10,000 seeds, until equal unread writes were searched only once.
 - Clients gave up before a node's own 10 s timeout, so no client ever saw "outcome unknown", and the
   mutation that reports a timeout as a refusal survived 400 seeds. With early cancellation, seed 4

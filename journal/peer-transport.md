@@ -15,7 +15,7 @@ data must not delay Raft messages, and 1,000 nodes cannot keep all-to-all connec
   and the send queue would still be ours. Its reader copies each payload into a buffer and then into
   a packet before the application copies it again.
 
-`go test -bench . ./internal/transport`, loopback, client and server in one process on a busy
+`go test -bench . ./internal/platform/transport`, loopback, client and server in one process on a busy
 2-core VM. CPU time of both sides in µs, as the range of three alternating runs:
 
 | Operation | gRPC | Frames on TLS | Allocations |

@@ -180,7 +180,7 @@ more query, which was not timed. A linearizable claim query would instead slow e
 
 The simulation now links by hash, and fails if a link or a copy misses content that stayed linked. It
 catches a build in which every uncached link with a claimant misses. It found neither real defect in
-700 seeds each, so the directed tests in `internal/volume` guard them.
+700 seeds each, so the directed tests in `internal/coordinator/volume` guard them.
 
 ### Lost uploads
 

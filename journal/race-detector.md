@@ -4,7 +4,7 @@ The simulation interleaves goroutines only where they block or lock, so it canno
 therefore runs the unit tests with `-race`. Plain `make test` does not, because that needs a C compiler.
 
 The first run found no race, and took 10 minutes of CPU on a 2-core VM, compilation included. The second
-died in `internal/control` with a segmentation fault inside ThreadSanitizer, while a timer started a
+died in `internal/service/control` with a segmentation fault inside ThreadSanitizer, while a timer started a
 goroutine.
 
 The cause is in Go 1.26.8. All timers of a `testing/synctest` bubble run under one race context
@@ -23,7 +23,7 @@ A test without any of our code, in which 8 goroutines of one bubble repeat `time
 
 ## What the randomized schedule found
 
-`-race` also randomizes the order of goroutines, which made three tests of `internal/control` fail.
+`-race` also randomizes the order of goroutines, which made three tests of `internal/service/control` fail.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -32,10 +32,10 @@ const (
 	SurplusReplicas   Problem = "surplus_replicas"   // an entry with more replicas than required
 	MisplacedReplicas Problem = "misplaced_replicas" // an entry in one zone, although another is usable
 	MisplacedVoters   Problem = "misplaced_voters"   // a shard whose voters share a host, or a zone without need
-	PendingRefs       Problem = "pending_refs"       // a ref that is not resolved yet
+	PendingRefs       Problem = "pending_refs"       // a ref of format 1 that is not resolved yet
 	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
 	GarbageBytes      Problem = "garbage_bytes"      // a byte of a deleted small blob that is not erased yet
-	OutboxRows        Problem = "outbox_rows"        // a queued release or deletion
+	OutboxRows        Problem = "outbox_rows"        // a queued acquisition, release or deletion
 	AwaitingReclaims  Problem = "awaiting_reclaim"   // an entry without refs
 )
 

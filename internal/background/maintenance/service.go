@@ -44,7 +44,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// ReclaimDelay is how long content without refs stays linkable, rounded up to whole epochs.
 	ReclaimDelay time.Duration
-	// AuditInterval is the mean time between audits of the confirmed refs and blobs (24 hours).
+	// AuditInterval is the mean time between audits of the refs and confirmed blobs (24 hours).
 	AuditInterval time.Duration
 	// IsReclaimSuspended stops the removal of refs, entries and blobs while it returns true.
 	IsReclaimSuspended func() bool
@@ -112,7 +112,7 @@ func (s *Service) RepairProgress() *repair.Progress { return &s.config.Repairer.
 // CountFailures returns the number of background actions that have failed since the node started.
 func (s *Service) CountFailures() int64 { return s.failureCount.Load() }
 
-// getResolveEpoch returns the epoch below which pending items are resolved.
+// getResolveEpoch returns the epoch below which pending blobs are resolved.
 func (s *Service) getResolveEpoch() core.Epoch { return s.getEpochBefore(pendingEpochCount) }
 
 // getReclaimEpoch returns the epoch below which released entries are reclaimed.

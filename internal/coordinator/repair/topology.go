@@ -65,19 +65,19 @@ func (t Topology) planZoneMove(replicas []core.Location) plan {
 	if len(holders) < len(replicas) || !t.needsSecondZone(holders) {
 		return plan{keep: replicas}
 	}
-	zone, outsider := holders[0].Zone, t.zoneMembers[0]
-	if outsider.Zone == zone {
-		outsider = t.zoneMembers[1]
+	zone, destination := holders[0].Zone, t.zoneMembers[0]
+	if destination.Zone == zone {
+		destination = t.zoneMembers[1]
 	}
-	// The host of outsider stays free, because it may be the only one with a node in another zone.
-	moved := slices.IndexFunc(holders, func(holder core.Member) bool { return holder.Host == outsider.Host })
+	// The host of destination stays free, because it may be the only one with a node in another zone.
+	moved := slices.IndexFunc(holders, func(holder core.Member) bool { return holder.Host == destination.Host })
 	if moved < 0 {
 		moved = len(holders) - 1
 	}
 	next := plan{keep: slices.Delete(slices.Clone(replicas), moved, moved+1), missingCount: 1}
 	all, _ := t.members.ListMembers()
 	for _, member := range all {
-		if member.Role == core.Active && member.Zone == zone && member.Host != outsider.Host {
+		if member.Role == core.Active && member.Zone == zone && member.Host != destination.Host {
 			next.excluded = append(next.excluded, core.Location{Node: member.ID})
 		}
 	}
