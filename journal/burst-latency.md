@@ -53,3 +53,27 @@ That was not measured by itself: all kept changes together took 432; 334; 444 to
 
 During a backlog, a node's large transfers and repair copies share about 500 MB/s, or get 4 MB/s each
 if that is more. `mixed-capacity` did not slow down: 2,135; 1,406; 2,278 duplicates/s against 2,085; 1,301; 2,198.
+
+## Bursts of new connections
+
+`bench cron` opens 5,000 connections within 250 ms. Over HTTP and HTTPS, the kernel counted no overflow of
+an accept queue. A `perf` profile of the nodes under HTTPS on a 2-core VM, with the final reads, shows:
+
+| Part | Share of the nodes' CPU time |
+|---|---|
+| TLS handshakes, of which the hybrid key exchange is half | 9.4% |
+| Parsing requests | 1.9% |
+| Gateway, metrics, authentication, admission and the connection table | 1.2% |
+| Accept loop | 0.9% |
+
+We had suspected the gateway and the accept loop, and left both alone. The key exchange stays, because a cheaper
+one would give up post-quantum secrecy.
+
+Go starts a TLS connection with records of one packet, so the first 16 KiB take six writes. Client and server
+now send full records. That saves a little CPU time; the change in latency is within the noise.
+
+| `cron` over HTTPS | Small first records | Full records |
+|---|---|---|
+| p99 in ms | 863; 660; 668 | 762; 661; 634 |
+| CPU of all nodes per save in ms | 1.60; 1.42; 1.43 | 1.48; 1.38; 1.29 |
+| CPU of the clients per save in ms | 0.70; 0.66; 0.65 | 0.68; 0.63; 0.62 |

@@ -29,3 +29,20 @@ CPU time of the whole `bench --keep` process in native mode, 16 KiB files, 64 cl
 
 At that cost, 50,000 reads/s take about 8 cores. This is an extrapolation: the rate was not reached on
 this machine. An open loop prints its start lag, which shows when the generator falls behind.
+
+## Bursts
+
+`cron` stands for 5,000 machines in one process. Runs are on a 32-core VM, in alternating rounds. Over HTTP,
+the VM's host was overloaded in rounds 2 and 3, and round 2 timed out before its last variant. For eight
+processes, a cell describes the process with the median p99.
+
+| Variant | Start lag p99 in ms | Save p99 in ms | Generator CPU per save in ms |
+|---|---|---|---|
+| HTTP, `--heap 0` | 136; 2,352; 237 | 822; 6,953; 3,153 | 0.65; 2.69; 1.43 |
+| HTTP, 1 GiB of heap touched beforehand (kept) | 6; 801; 196 | 425; 6,186; 1,246 | 0.26; 0.67; 0.32 |
+| the same in eight processes | 6; none; 19 | 453; none; 1,230 | |
+| HTTPS, one process | 191; 125; 71 | 863; 660; 668 | 0.70; 0.66; 0.65 |
+| HTTPS, eight processes | 21; 12; 38 | 724; 774; 733 | |
+
+Several processes start their requests earlier, but the saves end no sooner, so `bench` remains one process.
+The machine is the limit: over HTTPS, clients and nodes need 21 CPU-seconds, which is 650 ms of 32 cores.
