@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/logtrial"
 )
 
 // Config configures Open. A zero size selects its default.
@@ -63,7 +64,7 @@ func Open(config Config) (*pebble.DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open metadata store %s: %w", config.Directory, err)
 	}
-	return db, nil
+	return db, logtrial.OpenLog(config.FS, config.Directory+"/raft")
 }
 
 // Get decodes the value of key into value and reports whether the key exists.
