@@ -22,7 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/platform/logtrial"
 )
 
 // Config configures Open. A zero size selects its default.
@@ -64,7 +63,7 @@ func Open(config Config) (*pebble.DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open metadata store %s: %w", config.Directory, err)
 	}
-	return db, logtrial.OpenLog(config.FS, config.Directory+"/raft")
+	return db, nil
 }
 
 // Get decodes the value of key into value and reports whether the key exists.

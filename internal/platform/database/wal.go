@@ -1,10 +1,6 @@
 package database
 
-import (
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/wutong-build/dedupvol/internal/platform/logtrial"
-)
+import "github.com/cockroachdb/pebble/v2/vfs"
 
 const (
 	walCategory vfs.DiskWriteCategory = "pebble-wal"
@@ -19,12 +15,6 @@ type paddingFS struct{ vfs.FS }
 
 func (p paddingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := p.FS.Create(name, category)
-	if err == nil && logtrial.IsEnabled("trial") {
-		if category == walCategory {
-			return logtrial.NewFile(file, "wal", 0), nil
-		}
-		return logtrial.CountingFile{File: file, Kind: string(category)}, nil
-	}
 	if err != nil || category != walCategory {
 		return file, err
 	}
@@ -40,9 +30,6 @@ func (p paddingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrite
 	file, err := p.FS.ReuseForWrite(oldName, newName, category)
 	if err != nil {
 		return nil, err
-	}
-	if logtrial.IsEnabled("trial") {
-		return logtrial.NewFile(file, "wal", info.Size()), nil
 	}
 	return &paddedFile{File: file, paddedSize: info.Size()}, nil
 }

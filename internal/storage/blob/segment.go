@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/logtrial"
 )
 
 // The kind of a segment is the lowest bit of its number. Recovery replays only log segments.
@@ -100,20 +99,14 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 	// An fdatasync that overwrites allocated blocks writes no metadata, so a small batch that
 	// extends the file also writes zeros for its successors. For a large batch, writing every byte
 	// twice would cost more than the metadata write. See journal/small-blobs.md.
-	if padding := s.config.SegmentSize / 64; !logtrial.IsEnabled("trial") && log.offset+size > log.allocatedSize && size < padding/8 {
+	if padding := s.config.SegmentSize / 64; log.offset+size > log.allocatedSize && size < padding/8 {
 		log.buffer = append(log.buffer, make([]byte, padding)...)
 	}
-	if logtrial.IsEnabled("trial") {
-		if _, err := log.file.Write(log.buffer); err != nil {
-			return err
-		}
-	} else if _, err := log.file.WriteAt(log.buffer, log.offset); err != nil {
+	if _, err := log.file.WriteAt(log.buffer, log.offset); err != nil {
 		// A later, shorter batch would leave client data where recovery expects a header.
 		return errors.Join(err, s.abandonSegment(size))
 	}
-	if logtrial.IsEnabled("shared") {
-		logtrial.AppendToLog(log.buffer)
-	} else if err := s.checkSync(log.file.SyncData()); err != nil {
+	if err := s.checkSync(log.file.SyncData()); err != nil {
 		return err
 	}
 	log.allocatedSize = max(log.allocatedSize, log.offset+int64(len(log.buffer)))
@@ -148,9 +141,6 @@ func (s *Store) startSegment() (err error) {
 		return err
 	}
 	s.log.segment, s.log.file, err = s.createSegment(logSegment)
-	if err == nil && logtrial.IsEnabled("trial") {
-		s.log.file = logtrial.NewFile(s.log.file, "seg", 0)
-	}
 	return err
 }
 

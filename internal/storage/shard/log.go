@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/logtrial"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -144,18 +143,9 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 	}
 	incarnations := w.store.endpoint.Incarnations().GetTable()
 	tx.saveIncarnations(w.incarnations.Load(), incarnations)
-	start := time.Now()
-	logtrial.Counters.Add("raft", int64(tx.batch.Len()))
-	if !tx.batch.Empty() {
-		logtrial.Counters.Add("raftSyncs", 1000)
-	}
-	if logtrial.IsEnabled("dedicated") && !tx.batch.Empty() {
-		logtrial.AppendToLog(tx.batch.Repr())
-		_ = tx.batch.Close()
-	} else if err := tx.commit(pebble.Sync); err != nil {
+	if err := tx.commit(pebble.Sync); err != nil {
 		return err
 	}
-	logtrial.Counters.Add("raftUs", time.Since(start).Microseconds())
 	w.incarnations.Store(incarnations)
 	for _, write := range writes {
 		if write.flushed != nil {
@@ -206,8 +196,6 @@ func (r *replica) truncateLog(tx *Transaction) {
 		r.appliedLogBytes -= entryOverheadBytes + len(raftEntry.GetData())
 		r.state.Truncated = Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
 	}
-	if !logtrial.IsEnabled("dedicated") {
-		tx.deleteLogEntries(r.id, firstIndex, lastIndex)
-	}
+	tx.deleteLogEntries(r.id, firstIndex, lastIndex)
 	tx.recordError(r.storage.Compact(lastIndex))
 }
