@@ -40,7 +40,7 @@ type Config struct {
 // Open opens or creates the store.
 func Open(config Config) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS:                 paddingFS{config.FS},
+		FS:                 walFS{config.FS},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          cmp.Or(config.CacheBytes, 256<<20),
 		MemTableSize:       cmp.Or(config.MemTableBytes, 32<<20),

@@ -1,52 +1,127 @@
 package database
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/platform/directio"
+)
 
 const (
 	walCategory vfs.DiskWriteCategory = "pebble-wal"
+	// walBufferBytes bounds the unsynced bytes of a log that are only in memory.
+	walBufferBytes = 256 << 10
 	// maxPaddingBytes bounds the zeros that one commit pays for.
 	maxPaddingBytes = 512 << 10
 )
 
-// paddingFS writes zeros ahead of the end of each write-ahead log. An fdatasync that only
-// overwrites allocated blocks writes no file system metadata. Pebble gets the same effect by
-// recycling logs, but only after several memtables have filled. Recovery stops at the zeros.
-type paddingFS struct{ vfs.FS }
+// walFS opens each of Pebble's write-ahead logs as a walFile.
+type walFS struct{ vfs.FS }
 
-func (p paddingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := p.FS.Create(name, category)
+func (w walFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := w.FS.Create(name, category)
 	if err != nil || category != walCategory {
 		return file, err
 	}
-	return &paddedFile{File: file}, nil
+	return newWALFile(file, 0), nil
 }
 
 // ReuseForWrite pads too, because a recycled log may be much shorter than its successor.
-func (p paddingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	info, err := p.Stat(oldName)
+func (w walFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	info, err := w.Stat(oldName)
 	if err != nil {
 		return nil, err
 	}
-	file, err := p.FS.ReuseForWrite(oldName, newName, category)
+	file, err := w.FS.ReuseForWrite(oldName, newName, category)
 	if err != nil {
 		return nil, err
 	}
-	return &paddedFile{File: file, paddedSize: info.Size()}, nil
+	return newWALFile(file, info.Size()), nil
 }
 
-func (p paddingFS) Unwrap() vfs.FS { return p.FS }
+func (w walFS) Unwrap() vfs.FS { return w.FS }
 
-type paddedFile struct {
+// walFile is an append-only file whose sync costs one direct write and one flush of the device.
+// Every Raft log waits for that sync. See journal/raft-log.md.
+//
+//   - Appended bytes stay in memory until a sync, or until the buffer is full. A killed process
+//     therefore loses unsynced commits, as a power cut does.
+//   - A partial block is written again with the next bytes. Its earlier bytes are unchanged, so any
+//     mix of old and new sectors after a power cut preserves them.
+//   - Zeros are written ahead of the end, because an fdatasync that only overwrites allocated blocks
+//     needs no file system metadata. Recovery stops at the zeros. Pebble gets the same effect by
+//     recycling logs, but only after several memtables have filled.
+type walFile struct {
 	vfs.File
-	size       int64
-	paddedSize int64
+	// buffer holds the bytes from bufferOffset, which is aligned, to the end of the log.
+	buffer        []byte
+	bufferOffset  int64
+	isDirty       bool
+	allocatedSize int64
 }
 
-func (f *paddedFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	if f.size += int64(count); err == nil && f.size > f.paddedSize {
-		f.paddedSize = f.size + min(f.size, maxPaddingBytes)
-		_, err = f.WriteAt(make([]byte, f.paddedSize-f.size), f.size)
-	}
-	return count, err
+func newWALFile(file vfs.File, allocatedSize int64) *walFile {
+	directio.SetEnabled(file, true)
+	return &walFile{File: file, buffer: directio.MakeBuffer(walBufferBytes)[:0], allocatedSize: allocatedSize}
 }
+
+func (f *walFile) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		count := min(len(remaining), walBufferBytes-len(f.buffer))
+		f.buffer, remaining = append(f.buffer, remaining[:count]...), remaining[count:]
+		f.isDirty = true
+		if len(f.buffer) == walBufferBytes {
+			if err := f.writeBuffer(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
+// writeBuffer writes the buffer as whole blocks, and keeps only its last block, if that is partial.
+func (f *walFile) writeBuffer() error {
+	if !f.isDirty {
+		return nil
+	}
+	blocks := f.buffer[:directio.RoundUp(len(f.buffer))]
+	clear(blocks[len(f.buffer):])
+	if err := directio.WriteAt(f.File, blocks, f.bufferOffset); err != nil {
+		return err
+	}
+	endOffset := f.bufferOffset + int64(len(blocks))
+	completeBytes := len(f.buffer) - len(f.buffer)%directio.Alignment
+	f.buffer = append(f.buffer[:0], f.buffer[completeBytes:]...)
+	f.bufferOffset += int64(completeBytes)
+	f.isDirty = false
+	return f.writePadding(endOffset)
+}
+
+// writePadding writes zeros from endOffset if the log has grown beyond its allocated blocks.
+func (f *walFile) writePadding(endOffset int64) error {
+	if endOffset <= f.allocatedSize {
+		return nil
+	}
+	size := min(endOffset, maxPaddingBytes)
+	f.allocatedSize = endOffset + size
+	return directio.WriteAt(f.File, directio.MakeBuffer(int(size)), endOffset)
+}
+
+func (f *walFile) Sync() error {
+	if err := f.writeBuffer(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *walFile) SyncData() error {
+	if err := f.writeBuffer(); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}
+
+func (f *walFile) SyncTo(int64) (isFullSync bool, err error) { return true, f.SyncData() }
+
+func (f *walFile) Close() error { return errors.Join(f.writeBuffer(), f.File.Close()) }

@@ -3,11 +3,11 @@ package blob
 import (
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/directio"
 )
 
 const (
@@ -18,8 +18,6 @@ const (
 	// bulkQueueDepth bounds the blocks of all the node's uploads in the device's queue, and thereby
 	// the delay that they add to the fsync of a small blob or a Raft log.
 	bulkQueueDepth = 2
-	// directAlignment divides the address, length and offset of a direct write.
-	directAlignment = 4096
 )
 
 // Writer is an unsealed large blob. It is not safe for concurrent use, and after an error it can
@@ -82,19 +80,13 @@ func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
 func (w *Writer) BypassPageCache() { w.isDirect = true }
 
 func (w *Writer) writeBlock(data []byte) error {
-	if w.isDirect && isAligned(data, w.size) {
+	if w.isDirect && directio.IsAligned(data, w.size) {
 		w.store.bulkSlots.acquire()
 		defer w.store.bulkSlots.release()
-		setDirectIO(w.file, true)
-		defer setDirectIO(w.file, false)
+		directio.SetEnabled(w.file, true)
+		defer directio.SetEnabled(w.file, false)
 	}
-	_, err := w.file.WriteAt(data, w.size)
-	return err
-}
-
-// isAligned reports whether data can move to or from offset by direct I/O.
-func isAligned(data []byte, offset int64) bool {
-	return (uintptr(unsafe.Pointer(&data[0]))|uintptr(len(data))|uintptr(offset))%directAlignment == 0
+	return directio.WriteAt(w.file, data, w.size)
 }
 
 // writeBack sends the blocks before end to the disk, one at a time. It makes nothing durable.

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package directio
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// SetEnabled does nothing, because O_DIRECT is specific to Linux.
+func SetEnabled(vfs.File, bool) {}
