@@ -27,6 +27,8 @@ type segmentLog struct {
 	offset        int64
 	allocatedSize int64
 	buffer        []byte
+	// meanBatchSize is an exponential moving average, in bytes.
+	meanBatchSize int64
 }
 
 // segmentRecord is one copy of a small blob.
@@ -96,20 +98,13 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 		request.header.epoch = s.config.Epochs.Now()
 		log.buffer = append(request.header.appendTo(log.buffer), request.data...)
 	}
-	// An fdatasync that overwrites allocated blocks writes no metadata, so a small batch that
-	// extends the file also writes zeros for its successors. For a large batch, writing every byte
-	// twice would cost more than the metadata write. See journal/small-blobs.md.
-	if padding := s.config.SegmentSize / 64; log.offset+size > log.allocatedSize && size < padding/8 {
-		log.buffer = append(log.buffer, make([]byte, padding)...)
-	}
-	if _, err := log.file.WriteAt(log.buffer, log.offset); err != nil {
+	if err := log.writeBuffer(s.config.SegmentSize / 64); err != nil {
 		// A later, shorter batch would leave client data where recovery expects a header.
 		return errors.Join(err, s.abandonSegment(size))
 	}
 	if err := s.checkSync(log.file.SyncData()); err != nil {
 		return err
 	}
-	log.allocatedSize = max(log.allocatedSize, log.offset+int64(len(log.buffer)))
 	// This transaction needs no sync, because recovery repeats it from the segment.
 	return s.updateCatalog(func(t *transaction) error {
 		for _, request := range batch {
@@ -117,6 +112,36 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 		}
 		return nil
 	})
+}
+
+// writeBuffer writes the batch in l.buffer at the end of the log.
+//
+// An fdatasync that overwrites allocated blocks writes no metadata, so while batches are small, one
+// that extends the file also writes paddingSize zeros for its successors. With large batches, writing
+// every byte twice would cost more than the metadata write. See journal/small-blobs.md.
+func (l *segmentLog) writeBuffer(paddingSize int64) error {
+	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
+		return err
+	}
+	size := int64(len(l.buffer))
+	l.meanBatchSize += (size - l.meanBatchSize) / 16
+	if l.offset+size <= l.allocatedSize {
+		return nil
+	}
+	l.allocatedSize = l.offset + size
+	if max(size, l.meanBatchSize) >= paddingSize/8 {
+		return nil
+	}
+	// One large write would create a large folio, which the kernel would scan and count at every sync.
+	zeros := make([]byte, diskBlockSize)
+	for end := l.allocatedSize + paddingSize; l.allocatedSize < end; {
+		count, err := l.file.WriteAt(zeros[:min(diskBlockSize, end-l.allocatedSize)], l.allocatedSize)
+		if err != nil {
+			return err
+		}
+		l.allocatedSize += int64(count)
+	}
+	return nil
 }
 
 // insertLogRecord catalogs the record at offset, advances the tail and returns the record's end.
