@@ -118,7 +118,7 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 //
 // An fdatasync that overwrites allocated blocks writes no metadata, so while batches are small, one
 // that extends the file also writes paddingSize zeros for its successors. With large batches, writing
-// every byte twice would cost more than the metadata write. See journal/small-blobs.md.
+// every byte twice would cost more than the metadata write. See journal/raft-log.md.
 func (l *segmentLog) writeBuffer(paddingSize int64) error {
 	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
 		return err
@@ -129,7 +129,7 @@ func (l *segmentLog) writeBuffer(paddingSize int64) error {
 		return nil
 	}
 	l.allocatedSize = l.offset + size
-	if max(size, l.meanBatchSize) >= paddingSize/8 {
+	if size >= paddingSize/8 || l.meanBatchSize >= paddingSize/16 {
 		return nil
 	}
 	// One large write would create a large folio, which the kernel would scan and count at every sync.
