@@ -283,9 +283,9 @@ func TestRestartsWithAWrongClockDisableNoDirectory(t *testing.T) {
 			}))
 		}
 		oldDisk := cluster.CopyDisk(0)
-		for step := range time.Duration(10) {
-			restartNode(cluster.CopyDisk(0), (5-step)*time.Hour)
-			time.Sleep(step * time.Millisecond)
+		for step := range 10 {
+			restartNode(cluster.CopyDisk(0), time.Duration(5-step)*time.Hour)
+			time.Sleep(time.Duration(step) * time.Millisecond)
 		}
 		require.NoError(t, waitForEviction(t, cluster.Nodes[0]), "a crash loop")
 

@@ -20,9 +20,9 @@ import (
 
 func formatMD5ETag(data []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(data)) }
 
-// putWithoutMD5 saves a file as the other front ends do.
-func (f *fixture) putWithoutMD5(key string, data []byte) {
-	target := volume.Target{Path: core.Path(bucket + "/" + key)}
+// putWithoutMD5 saves the object "key" as the other front ends do.
+func (f *fixture) putWithoutMD5(data []byte) {
+	target := volume.Target{Path: core.Path(bucket + "/key")}
 	request := volume.PutRequest{Target: target, Body: bytes.NewReader(data), Size: int64(len(data))}
 	_, err := f.cluster.Nodes[1].Volume.Put(f.Context(), request)
 	require.NoError(f, err)
@@ -98,7 +98,7 @@ func TestFileWithoutMD5HasStableETagAndComputedMD5(t *testing.T) {
 	f := newFixture(t)
 	for _, size := range []int{100, 2 << 20} {
 		data := generateData(0, size)
-		f.putWithoutMD5("key", data)
+		f.putWithoutMD5(data)
 		require.Empty(t, f.headObject("key", types.ChecksumModeEnabled).Metadata)
 		for range 2 {
 			require.Equal(t, encodeMD5(data), f.headObject("key", "").Metadata["md5chksum"])
@@ -106,7 +106,7 @@ func TestFileWithoutMD5HasStableETagAndComputedMD5(t *testing.T) {
 		}
 		require.Equal(t, formatMD5ETag(data), *f.putObject("duplicate", data).ETag)
 	}
-	f.putWithoutMD5("key", nil)
+	f.putWithoutMD5(nil)
 	f.requireETag(formatMD5ETag(nil), "key", nil)
 }
 
@@ -116,7 +116,7 @@ func TestETagDoesNotRevealEarlierSave(t *testing.T) {
 	data := []byte("guessable")
 	expected := fmt.Sprintf(`"%x-1"`, sha256.Sum256(data))
 	f.putObject("earlier", data)
-	f.putWithoutMD5("key", data)
+	f.putWithoutMD5(data)
 	f.requireETag(expected, "key", data)
 	f.sendSigned(http.MethodPut, "/artifacts/copy", "", "X-Amz-Copy-Source", "artifacts/key")
 	f.requireETag(expected, "copy", data)

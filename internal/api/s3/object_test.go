@@ -176,7 +176,7 @@ func TestConditionsAcceptEveryETagForm(t *testing.T) {
 	f := newFixture(t)
 	hashed, unhashed := []byte("saved with an MD5"), []byte("saved without an MD5")
 	putHashed := func() { f.putObject("key", hashed) }
-	putUnhashed := func() { f.putWithoutMD5("key", unhashed) }
+	putUnhashed := func() { f.putWithoutMD5(unhashed) }
 	for etag, putFile := range map[string]func(){
 		formatMD5ETag(hashed):                          putHashed,
 		fmt.Sprintf(`"%x"`, sha256.Sum256(hashed)):     putHashed,

@@ -77,7 +77,7 @@ func TestSlowHeadSendsInterimResponses(t *testing.T) {
 		cluster := nodetest.Start(t, 3)
 		f := &fixture{T: t, cluster: cluster, token: cluster.RootToken}
 		f.server = &httptest.Server{URL: "http://localhost"} // only names the host to sign
-		f.putWithoutMD5("key", []byte("content"))
+		f.putWithoutMD5([]byte("content"))
 		recorder := &statusRecorder{ResponseWriter: httptest.NewRecorder()}
 		handler := newHandler(cluster, slowMD5Volume{cluster.Nodes[0].Volume})
 		handler.ServeHTTP(recorder, f.newSignedRequest(http.MethodHead, "/artifacts/key", ""))

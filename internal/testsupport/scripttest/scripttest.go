@@ -69,10 +69,11 @@ func (s *script) runDirective(_ *testing.T, directive *datadriven.TestData) stri
 	if directive.Cmd == "interleave" {
 		return s.runInterleavings(directive.Input)
 	}
-	line := directive.Cmd
+	words := []string{directive.Cmd}
 	for _, argument := range directive.CmdArgs {
-		line += " " + argument.String()
+		words = append(words, argument.String())
 	}
+	line := strings.Join(words, " ")
 	s.history = append(s.history, line)
 	before := s.describeState()
 	output := s.runLine(line)
