@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -30,27 +31,34 @@ func TestMigrationSurvivesCrashAtEveryStep(t *testing.T) {
 		disks := loadDisks(t, directory)
 		originalFiles := map[string]uint32{}
 		hashFiles(t, disks[0], "/data", originalFiles)
-		images := captureStart(t, cloneDisk(disks[0]))
-		require.Greater(t, len(images), 20)
+		// An image takes about 30 MB, so only the distinct ones are kept.
+		images, isCaptured := map[int]*vfs.MemFS{}, map[string]bool{}
+		stepCount := visitStartSteps(t, cloneDisk(disks[0]), func(step int, captureImage func() *vfs.MemFS) {
+			image, files := captureImage(), map[string]uint32{}
+			hashFiles(t, image, "/data", files)
+			if files["/data/FORMAT"] == originalFiles["/data/FORMAT"] {
+				assert.Equal(t, originalFiles, files, "step %d changed a directory that format 1 accepts", step)
+			}
+			if description := fmt.Sprint(files); !isCaptured[description] {
+				images[step], isCaptured[description] = image, true
+			}
+		})
+		require.Greater(t, stepCount, 20)
 		expected := recoverNode(t, cloneDisk(disks[0]))
 		require.Positive(t, expected.pendingRefCount, "the fixture must leave pending refs to resolve")
-		isTested := map[string]bool{}
 		for step, image := range images {
-			files := map[string]uint32{}
-			hashFiles(t, image, "/data", files)
-			if isTested[fmt.Sprint(files)] {
-				continue
-			}
-			isTested[fmt.Sprint(files)] = true
-			if files["/data/FORMAT"] == originalFiles["/data/FORMAT"] {
-				require.Equal(t, originalFiles, files, "step %d changed a directory that format 1 accepts", step)
-			}
 			require.Equal(t, expected, recoverNode(t, image), "step %d", step)
+			delete(images, step)
 		}
 
 		for index, disk := range disks {
-			images := captureStart(t, disk)
-			disks[index] = images[len(images)*(index+1)/(len(disks)+1)]
+			stepCount := visitStartSteps(t, cloneDisk(disk), func(int, func() *vfs.MemFS) {})
+			visitStartSteps(t, disk, func(step int, captureImage func() *vfs.MemFS) {
+				if step == stepCount*(index+1)/(len(disks)+1) {
+					disks[index] = captureImage()
+				}
+			})
+			require.NotSame(t, disk, disks[index])
 		}
 		verifyFixture(t, directory, disks)
 	})
@@ -62,23 +70,27 @@ func startIsolatedNode(t *testing.T, disk *vfs.MemFS, injector errorfs.InjectorF
 	return nodetest.StartEmpty(t, 1, func(config *node.Config) { config.FS = errorfs.Wrap(disk, injector) })
 }
 
-// captureStart starts a node on disk, and returns what a kill leaves before each of its writes, and
-// what a power cut leaves before each of its syncs.
-func captureStart(t *testing.T, disk *vfs.MemFS) (images []*vfs.MemFS) {
+// visitStartSteps starts a node on disk, and calls visit before each of its writes and syncs.
+// captureImage returns what a kill leaves before a write, and what a power cut leaves before a sync.
+func visitStartSteps(
+	t *testing.T, disk *vfs.MemFS, visit func(step int, captureImage func() *vfs.MemFS),
+) (stepCount int) {
 	var mu sync.Mutex
 	startIsolatedNode(t, disk, func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		switch {
 		case op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData:
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+			visit(stepCount, func() *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) })
+			stepCount++
 		case op.Kind == errorfs.OpFileClose || op.Kind == errorfs.OpMkdirAll: // neither changes a file
 		case op.Kind.ReadOrWrite() == errorfs.OpIsWrite:
-			images = append(images, cloneDisk(disk))
+			visit(stepCount, func() *vfs.MemFS { return cloneDisk(disk) })
+			stepCount++
 		}
 		return nil
 	}).StopNode(0)
-	return images
+	return stepCount
 }
 
 // pendingRefPrefix starts the keys of the pending refs of format 1.
@@ -131,7 +143,8 @@ func hashFiles(t *testing.T, disk vfs.FS, path string, checksums map[string]uint
 	file, err := disk.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
-	data, err := io.ReadAll(file)
+	checksum := crc32.NewIEEE()
+	_, err = io.Copy(checksum, file)
 	require.NoError(t, err)
-	checksums[path] = crc32.ChecksumIEEE(data)
+	checksums[path] = checksum.Sum32()
 }
