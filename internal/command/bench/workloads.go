@@ -46,11 +46,13 @@ var Workloads = []Workload{
 	{"mixed-capacity", "the requests of mixed in a closed loop, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: 256 << 20}, runMixedCapacity},
 	{
 		"headline", "the highest rate of mixed, up to 512 KiB, with a save p99 under 50 ms, in 10 trials",
-		Parameters{Count: 10, Rate: 1000, Duration: burstPeriod, Size: 512 << 10}, runHeadline,
+		Parameters{Count: 10, Rate: 1000, Duration: burstPeriod, Size: 512 << 10},
+		runHeadline,
 	},
 	{
 		"cron", "10,000 saves of 16 KiB within 250 ms from 5,000 new connections, half under one prefix",
-		Parameters{Clients: 5000, Count: 10_000, Duration: 250 * time.Millisecond, Size: smallSize}, runCron,
+		Parameters{Clients: 5000, Count: 10_000, Duration: 250 * time.Millisecond, Size: smallSize},
+		runCron,
 	},
 	{"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second", Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize}, runPeak},
 	{"storm", "5,000 agents save one new 256 MiB file within a minute (native only)", Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100}, runStorm},
