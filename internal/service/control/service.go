@@ -72,6 +72,8 @@ type Service struct {
 	leader atomic.Pointer[leaderView]
 	// syncedAt is the time of the last exchange with a member, or nil before the first.
 	syncedAt atomic.Pointer[time.Time]
+	// lastCallerAddress is that of the last peer that synced with this node other than by a heartbeat.
+	lastCallerAddress atomic.Pointer[string]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
 

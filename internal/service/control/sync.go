@@ -77,12 +77,32 @@ func (s *Service) syncFromPeers(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+// callSilentMembers is the control leader's Task that gives its address to the members that are not
+// alive. A member that kept its own address while all others moved has no other way to find them.
+func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
+	for core.Sleep(ctx, core.ComputeTickDelay(maxSuspectTimeout)) {
+		var addresses []string
+		for _, member := range s.listPresentMembers() {
+			if member.Liveness != core.Alive {
+				addresses = append(addresses, member.Address)
+			}
+		}
+		for _, address := range s.samplePeers(addresses) {
+			request := &syncRequest{Sender: s.config.Self, Cursor: s.mirror.view.Load().cursor}
+			callCtx, cancel := context.WithTimeout(ctx, peerTimeout)
+			_, _ = syncMethod.CallAddress(callCtx, s.endpoint, address, request) // most such members are down
+			cancel()
+		}
+	}
+}
+
 // IsAwaitingPeers reports whether the node knows the address of a peer, and has not yet synced with any.
 func (s *Service) IsAwaitingPeers() bool {
 	return s.syncedAt.Load() == nil && len(s.SamplePeerAddresses()) > 0
 }
 
-// SamplePeerAddresses returns a few of the join addresses and of the other members' addresses.
+// SamplePeerAddresses returns a few of the join addresses and of the other members' addresses, and
+// that of the last peer that called.
 func (s *Service) SamplePeerAddresses() []string {
 	var memberAddresses []string
 	for _, member := range s.listPresentMembers() {
@@ -93,6 +113,9 @@ func (s *Service) SamplePeerAddresses() []string {
 		}
 	}
 	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
+	if caller := s.lastCallerAddress.Load(); caller != nil {
+		addresses = append(addresses, *caller)
+	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
 }
@@ -139,6 +162,7 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 	case request.Sender.ID == s.config.Self.ID:
 		return nil, fmt.Errorf("%w: a join address leads to the node itself", core.ErrInvalid)
 	default:
+		s.lastCallerAddress.Store(new(request.Sender.Address))
 		s.recordHints(request.Hints)
 		response.Hints = s.listHints()
 	}
