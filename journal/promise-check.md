@@ -3,7 +3,8 @@
 The code's own tests could share its blind spots. This check was made apart from the implementation:
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
-separate VMs. A [second](#second-check) and a [third check](#third-check) cover later commits.
+separate VMs. A [second](#second-check), a [third](#third-check) and a [fourth check](#fourth-check) cover
+later commits.
 
 ## Promises and evidence
 
@@ -256,3 +257,83 @@ It made no power cuts, and used no wrong clocks, full disks, clusters above five
 clients such as crane. P5's bound of 150 deleted copies per host was run only at 50. At 2 s for each further
 segment, 150 would take about 8 minutes. The test of the control leader's disk was not shown to fail
 without `6b0b9e8`, and may miss that short interval. The list under [Unchecked](#unchecked) still applies.
+
+## Fourth check
+
+This check covers link-first saves, incarnations and node removal, against P1 to P5. P6, compression and erasure
+coding are not built. It ran the production binary on loopback, on a 2-core VM that was busy with other jobs (load
+average 10 to 25). The recorder and the checker were Python scripts that share no code with the project's harness.
+
+### Method of the fourth check
+
+Twelve clients used the native API, S3 and the registry on random nodes, without retries. Eight of them deleted the last
+path of a content and saved, linked or copied it again, concurrently or up to 7 s later. Faults ran one at a time: kill
+one node or all, pause a leader, restore an old copy, empty, clone, move, swap addresses, drain and remove. Two more were
+aimed at the save protocol:
+
+- Kill the coordinator of 20 new saves, also while an index or namespace leader is paused. Then read, copy, link by hash
+  and delete those paths through other nodes.
+- Pause the coordinator of 16 duplicates and 8 new saves for 6 to 16 s, and delete the last refs meanwhile.
+
+| Promise | Check |
+|---|---|
+| P1 | Each content starts with a unique marker. After a kill of all nodes, the markers of acknowledged files that are never overwritten must be in two data directories. |
+| P2 | Every body has the SHA-256 of a write to its path that was not refused. |
+| P3 | No read returns a value that an acknowledged write, or another read, has superseded. A write of unknown outcome may apply at any later time. |
+| P4 | No 500, and no `content_missing` for a copy. Every path is read before and after convergence. |
+| P5 | `fsck` passes. In `blobs/`, each live marker occurs twice and each deleted one never. |
+
+The checker can fail: after all three disks of a cluster were rolled back, it reported 24 violations of P3.
+
+### Results of the fourth check
+
+*Fast* is `--epoch-interval 1s --reclaim-delay 0s --dead-timeout 20s`. Times count from the last delete, and are upper
+bounds, because all paths were read first.
+
+| Commit | Nodes, settings | Faults | Records | Violations | `fsck` clean | Disks clean |
+|---|---|---|---|---|---|---|
+| `a0c554b` | 4, default | 16 | 5,505 | 0 | 223 s | 250 s |
+| `a0c554b` | 4, fast | 29 | 8,987 | 0 | 18 s | 31 s |
+| `401e77f` | 5, fast, `--split-rows 150` | 16 | 8,579 | 0 | 13 s | 31 s |
+| `9f65907` | 6, fast, `--large-cluster-hosts 5` | 14 | 5,477 | 0 | 12 s | 20 s |
+| `3881b1f` | 4, fast | 4 | 2,357 | 0 | 7 s | 9 s |
+
+Of 247 saves whose coordinator was killed before it answered, 99 became visible, all intact. Of the links that raced
+with a last delete, 626 succeeded and 266 missed.
+
+The reproductions of the first release's faults ran on `a0c554b`. Those with node faults used fast settings.
+
+| Scenario | Result |
+|---|---|
+| Restored disk, with a swapped or reused address | 503 until the third node starts, then 12 of 12 changes |
+| Twins | The earlier one exits. 16 of 16 files remain. Either directory can be kept. |
+| Removal under load | 169 of 169 files have two copies |
+| Changed `--host` or `--zone`; no `--host` | `content_misplaced`, mended within 5 s; one host, and saves are refused |
+| Removed `metadata/`, truncated log | Converged in 22 and 17 s. No blob outlives its file. |
+| Paused control leader, `--dead-timeout 30s` | Repaired after 32 s |
+| 1,000 of 10,000 files of 8 kB deleted | All erased within 21 s. The three nodes wrote 215 MB meanwhile, metadata included. |
+| 500 stalled ranges; 225 listings; 2,000 uploads | Peak memory of 171, 579 and 122 MiB. Another token's save and listing took 8.7, 11.3 and 1.3 s. |
+| 400 idle connections at a limit of 200 | `/-/ready` answers in 1.9 s |
+| awscli 1.45 and 2.36, s3cmd, rclone, mc, wget | All work. An empty PUT gets its 100. `rclone check` finds a change in a native 20 MiB file. |
+| Literal `;`, `partNumber=1`, stalled body, ListBuckets, S3 503s in metrics | As documented |
+| BuildKit cache index; delete of a listed child; `logical_bytes` of an image | 201; 405; counted once |
+| Upgrade from a killed first release, itself killed three times | 173 of 173 paths |
+
+### Findings of the fourth check
+
+1. **`status` was healthy while files had one copy.** After a disk was restored, 237 of 1,000 files were on one host, and
+   `status` listed no problem during the 11 s of repair. The docs then allow the next host to stop. On `9f65907`, the
+   same steps give `content_degraded` until the last file is repaired.
+2. That repair makes more copies than it needs. On `9f65907`, 345 files lacked one copy, and the disks gained 547.
+3. Directly after a delete, `logical_bytes` has fallen but `reclaimable_bytes` has not risen, so "Space saved" is too low.
+   It was right 2 s later, and the docs now state that delay.
+
+A wrong guess: a `Link` whose two sealed blobs are both on nodes that were removed while the coordinator was paused might
+replace a good file with a lost one. Three runs on `9f65907` reached that order, and all 18 saves were acknowledged and
+readable. Killing the coordinator directly after that `Link` was not tried.
+
+### Not covered by the fourth check
+
+Power cuts, partitions, full disks, wrong clocks, overlapping faults, multipart uploads under faults and more than eight
+nodes. A kill keeps the page cache, so the check of P1 does not test fsync. The marker scan omits registry blobs. Not run:
+the Java and .NET SDKs, awscli 2.17 with a 507, claims and outbox backpressure under overload, systemd and the container.
