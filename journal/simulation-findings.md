@@ -80,3 +80,19 @@ On 7076b77, all 100,000 seeds passed, but `rule-2-split-drops-floor` survived th
 
 On ea043ec, seed 5,765 is the first that catches it. Stalled saves later brought that down to seed 14, and the
 limit back to 5,000. See [simulated-operator.md](simulated-operator.md).
+
+## Unsynced changes of a killed process
+
+Nine of the first 2,008 seeds on commit a0c554b, built with the mutations, ended with a deleted blob that a
+power cut would have restored. In each, a node was killed between the unlink of a large blob and the sync of
+its directory. The next process saw no file, and had no reason to sync. Reading the code for that pattern found
+three more cases: the adoption of an unsynced link, and the rescan of an unsynced record or erasure.
+
+| Option | Verdict |
+|---|---|
+| Excuse the blob, because a restored file is adopted and deleted again | Rejected. It leaves the other three cases. |
+| Sync each directory in the background, before its files are adopted | Not built. A lookup can adopt a file earlier. |
+| Sync the 18 directories concurrently at each start, and each segment before its rescan | Kept |
+
+The mutations of the fsyncs for erasure, replay and the generation were rarely caught, because few random faults
+start at an fsync of a blob store. Two faults now wait for one, and every erasure is checked on a copy of the disk.

@@ -28,6 +28,8 @@ var infrastructureFaults = []fault{
 		cyclePower(i.selectInstances(func(other *instance) bool { return other.machine == i.machine }))
 	}},
 	{"power cut of all hosts", func(i *instance) { cyclePower(i.instances) }},
+	{"power cut at an fsync of a blob store", atBlobSync(func(i *instance) { i.restartAfter(i.cutPower) })},
+	{"kill at an fsync of a blob store, then a power cut", atBlobSync(cutPowerAfterRestart)},
 	{"graceful restart", restartGracefully},
 	{"pause", func(i *instance) { i.pauseProcess(choose(drawFaultDuration(), drawFaultDuration(), 11*time.Second)) }},
 	{"repeated pauses of the control leader", pauseControlLeaderRepeatedly},

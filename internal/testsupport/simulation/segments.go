@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,6 +27,7 @@ func (i *instance) checkRescan(opened *node.Node) {
 func (s *simulation) checkErasure() error {
 	for _, i := range s.instances {
 		var headerCount int64
+		var paths []string
 		durable := disk{files: i.disk.files.CrashClone(vfs.CrashCloneCfg{})}
 		for _, path := range durable.listBlobFiles() {
 			if strings.HasPrefix(path, blobDirectory+"/uploads/") {
@@ -33,10 +35,11 @@ func (s *simulation) checkErasure() error {
 			}
 			data := must(durable.files.UnsafeGetFileDataBuffer(path))
 			headerCount += int64(bytes.Count(data, blobHeaderPrefix))
+			paths = append(paths, path)
 		}
 		err := i.callNode(func(_ context.Context, n *node.Node) error {
 			if blobCount := n.Blobs.GetUsage().BlobCount; headerCount > blobCount {
-				return fmt.Errorf("%s has %d blobs on its disk and %d in its catalog", i.name, headerCount, blobCount)
+				return fmt.Errorf("%s has %d blobs in its catalog and %d in %s", i.name, blobCount, headerCount, paths)
 			}
 			return nil
 		})
@@ -45,4 +48,27 @@ func (s *simulation) checkErasure() error {
 		}
 	}
 	return nil
+}
+
+// checkErasureDurability follows a write over the header at offset of path. Once the store reports no
+// garbage, a power cut must not restore that header. It runs in the node's process, and ends with it.
+func (d *mountedDisk) checkErasureDurability(path string, offset int64) {
+	start := time.Now()
+	for hasGarbage := true; hasGarbage; {
+		time.Sleep(monitorInterval)
+		hasGarbage = d.process.node == nil || d.process.node.Blobs.GetUsage().GarbageBytes > 0
+	}
+	// After a failed write, a compaction may have taken over the record and not yet removed its segment.
+	if d.fullUntil.After(start) || hasBlobHeader(d.files, path, offset) {
+		return
+	}
+	if hasBlobHeader(d.files.CrashClone(vfs.CrashCloneCfg{}), path, offset) {
+		i := d.process.instance
+		i.reportViolation("a power cut would restore an erased record: %s, offset %d of %s", i.name, offset, path)
+	}
+}
+
+func hasBlobHeader(files *vfs.MemFS, path string, offset int64) bool {
+	data, err := files.UnsafeGetFileDataBuffer(path)
+	return err == nil && offset < int64(len(data)) && bytes.HasPrefix(data[offset:], blobHeaderPrefix)
 }

@@ -42,6 +42,8 @@ type simulation struct {
 	trace hash.Hash32
 	// steps receives an instance at each of its calls and fsyncs, while a fault waits for one.
 	steps chan *instance
+	// syncTriggers are the faults that wait for an fsync of a blob store.
+	syncTriggers []syncTrigger
 
 	// expelledNodes holds the nodes whose removal was requested, and removedNodes those for which it
 	// was acknowledged.
