@@ -8,7 +8,7 @@ import (
 
 //msgp:ignore EpochClock WallClock
 
-// Epoch is the cluster's logical time. It orders pending refs and blobs against shard floors.
+// Epoch is the cluster's logical time. It orders links and blobs against shard floors.
 type Epoch uint64
 
 // WallClock returns a node's calendar time, which may be wrong or jump. It dates files and expires

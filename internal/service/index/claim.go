@@ -14,9 +14,9 @@ const (
 // and lives in the memory of the index leader. Time is an input.
 type claim struct {
 	holders map[string]*holder
-	// vacancyCount is the number of claimants that the current round may still admit.
-	vacancyCount int
-	roundCount   int
+	// remainingGrantCount is the number of claimants that the current round may still admit.
+	remainingGrantCount int
+	roundCount          int
 	// changed is closed and replaced when the waiters should ask again.
 	changed chan struct{}
 }
@@ -53,13 +53,13 @@ func (c *claim) admitClaimant(now time.Time, request *claimRequest) bool {
 	}
 	if isTakeover := request.HasBody && reserved != nil && !reserved.hasStarted; !isTakeover {
 		if !now.Before(c.getDeadline()) {
-			c.vacancyCount = max(1, 1<<min(c.roundCount, 20)/2)
+			c.remainingGrantCount = max(1, 1<<min(c.roundCount, 20)/2)
 			c.roundCount++
 		}
-		if c.vacancyCount == 0 {
+		if c.remainingGrantCount == 0 {
 			return false
 		}
-		c.vacancyCount--
+		c.remainingGrantCount--
 	}
 	c.holders[request.Claimant] = &holder{deadline: now.Add(claimTimeout), hasStarted: request.HasBody}
 	return true

@@ -121,9 +121,9 @@ func (s *simulation) checkDurability(file core.File, start time.Time) {
 		return
 	}
 	defer scheduler.SwapProcess(scheduler.SwapProcess(nil))
-	holderCount := s.countHolders(file.Fingerprint, start)
+	isDurable := s.hasTwoHolders(file.Fingerprint, start)
 	s.startCheck(func(ctx context.Context, n *node.Node) error {
-		if holderCount < index.MinReplicaCount && isStillLinked(ctx, n, file) {
+		if !isDurable && isStillLinked(ctx, n, file) {
 			s.reportLoss("an acknowledged save is not on two machines: path %s, write %s", file.Path, toValue(file))
 		}
 		return nil
@@ -137,8 +137,8 @@ type holder struct {
 	machine *machine
 }
 
-// countHolders counts distinct members on distinct machines, up to index.MinReplicaCount.
-func (s *simulation) countHolders(fingerprint core.Fingerprint, start time.Time) int {
+// hasTwoHolders reports whether two distinct members on distinct machines have the content.
+func (s *simulation) hasTwoHolders(fingerprint core.Fingerprint, start time.Time) bool {
 	var candidates, holders []holder
 	isVictimExcused := s.hasBitRot || !s.lastLossAt.Before(start)
 	if isVictimExcused {
@@ -155,15 +155,18 @@ func (s *simulation) countHolders(fingerprint core.Fingerprint, start time.Time)
 		}
 		candidates = append(candidates, candidate)
 	}
+	// Every pair counts: a twin shares its node with one holder, and may share its machine with another.
 	for _, candidate := range candidates {
-		isCounted := slices.ContainsFunc(holders, func(counted holder) bool {
-			return counted.node == candidate.node || counted.machine == candidate.machine
-		})
-		if len(holders) < index.MinReplicaCount && !isCounted && s.hasContent(candidate.image, fingerprint) {
-			holders = append(holders, candidate)
+		if !s.hasContent(candidate.image, fingerprint) {
+			continue
 		}
+		isIndependent := func(other holder) bool { return other.node != candidate.node && other.machine != candidate.machine }
+		if slices.ContainsFunc(holders, isIndependent) {
+			return true
+		}
+		holders = append(holders, candidate)
 	}
-	return len(holders)
+	return false
 }
 
 // hasContent recovers the blob store in image and reports whether it has a blob of fingerprint.
@@ -173,6 +176,9 @@ func (s *simulation) hasContent(image vfs.FS, fingerprint core.Fingerprint) bool
 	db := must(database.Open(config.Database))
 	config.Blob.FS, config.Blob.Directory, config.Blob.Logger, config.Blob.DB = image, blobDirectory, logger, db
 	store := must(blob.Open(config.Blob))
+	if store.IsRescanning() { // which is part of the recovery
+		must(0, store.WaitForAdoption(context.Background()))
+	}
 	infos := must(store.Scan(blob.Key{Fingerprint: fingerprint}, 100))
 	isPresent := slices.ContainsFunc(infos, func(info blob.Info) bool {
 		return info.Key.Fingerprint == fingerprint && store.CheckPresence(info.Key) == nil
