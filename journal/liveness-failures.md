@@ -1,4 +1,4 @@
-# Three seeds that did not converge
+# Seeds that did not converge
 
 On a0c554b, seeds 701 and 2684 ended with a node that was never marked alive, and 2120 with content on a
 destroyed disk. The first guess was address discovery. It caused none of them.
@@ -37,6 +37,13 @@ mass failure, with ten times the dead timeout. They could also have returned wit
 
 The command now repeats a failed round. `resume` is refused while a loss is unrecorded. Recording it instead would
 evict a node whose disk the operator has since found.
+
+## 10208: the removal of a working voter
+
+This seed failed on 9f65907. One of three voters had lost its disk. Control recorded a second as dead, although it
+had just rejoined, and the balancer removed it to make way for a learner on the same host. That left no quorum. Every
+removal now requires a current majority of the remaining voters. Promoting the learner instead was rejected,
+because two of four voters could then be lost with one host.
 
 ## A node whose peers all moved
 

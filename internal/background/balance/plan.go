@@ -107,8 +107,12 @@ func (p *planInput) planLearner(learner core.Member, voters []core.Member) actio
 			isReplaced := voter.Liveness == core.Dead && voter.Host == learner.Host
 			return (voter.Role == core.Removed || isReplaced) && voter.ID != p.leader
 		}
-		if index := slices.IndexFunc(voters, isGone); index >= 0 {
+		isRemovable := func(voter core.Member) bool { return isGone(voter) && p.hasQuorumWithout(voters, voter.ID) }
+		if index := slices.IndexFunc(voters, isRemovable); index >= 0 {
 			return action{operation: removeReplica, node: voters[index].ID}
+		}
+		if slices.ContainsFunc(voters, isGone) {
+			return action{operation: wait}
 		}
 		return action{operation: promoteLearner, node: learner.ID}
 	case p.isLearnerStuck || !learner.AcceptsReplicas():
@@ -117,10 +121,16 @@ func (p *planInput) planLearner(learner core.Member, voters []core.Member) actio
 	return action{operation: wait}
 }
 
+// hasQuorumWithout reports whether a majority of the voters other than excluded keeps up with the log.
+// A voter that control records as dead may still be part of this shard's only quorum.
+func (p *planInput) hasQuorumWithout(voters []core.Member, excluded core.NodeID) bool {
+	isCounted := func(voter core.Member) bool { return voter.ID != excluded && p.isCurrent[voter.ID] }
+	return countFunc(voters, isCounted) > (len(voters)-1)/2
+}
+
 func (p *planInput) planRemoval(voters []core.Member) action {
 	worst := p.chooseWorstVoter(voters)
-	currentCount := countFunc(voters, func(voter core.Member) bool { return voter.ID != worst.ID && p.isCurrent[voter.ID] })
-	if currentCount <= (len(voters)-1)/2 {
+	if !p.hasQuorumWithout(voters, worst.ID) {
 		return action{operation: wait}
 	}
 	if worst.ID != p.leader {

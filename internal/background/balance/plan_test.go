@@ -106,6 +106,8 @@ func TestPlanAction(t *testing.T) {
 
 		"voter, voter, voter dead, learner host=3":                             {removeReplica, 3, false},
 		"voter, voter, voter dead current, learner host=3":                     {removeReplica, 3, false},
+		"voter, voter dead, voter dead current, learner host=3":                {operation: wait},
+		"voter, voter dead current, voter removed, learner host=2":             {removeReplica, 3, false},
 		"voter, voter, voter, spare, spare loaded, spare loaded, spare loaded": {addLearner, 4, false},
 	} {
 		require.Equal(t, expected, parsePlanInput(t, nodes).planAction(), nodes)
