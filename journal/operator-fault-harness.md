@@ -55,3 +55,9 @@ kill it was 3.6, 6.1 and 18.4 s, of which 0.8 to 1.3 s came after the last exit.
 |---|---|---|
 | An empty disk during a restart of all nodes | With fewer than 5 voters, the operator follows `status`, because an empty node at an address no longer proves a loss | No acknowledged write may be lost, and `fsck` must list no lost entry before `recover resume`. With 5 voters no command is allowed. |
 | The size of the blob files | It excludes holes, by which small blobs are now erased | The limits are unchanged, and every fault run must now end with 0 bytes of blob files. |
+
+## The full soak
+
+One 32-core VM runs four of these clusters at a time, or 200 faults in 11 minutes. Whether all 1,000 faults
+pass, beside enough seeds to find a failure in ten thousand, needs more cores than one VM has. The clusters and the
+seeds are independent, so they were spread over several 8-core VMs.
