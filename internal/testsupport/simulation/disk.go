@@ -54,6 +54,15 @@ func (d *disk) mount(p *process) vfs.FS {
 	return mounted
 }
 
+// ReuseForWrite intercepts the syncs of a recycled log, whose file errorfs does not wrap.
+func (d *mountedDisk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	return errorfs.WrapFile(file, errorfs.InjectorFunc(d.interceptOperation)), nil
+}
+
 // Lock does nothing, because a killed process never releases a lock of vfs.MemFS.
 func (*mountedDisk) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
