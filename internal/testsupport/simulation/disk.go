@@ -79,6 +79,7 @@ func (d *mountedDisk) interceptOperation(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
 		d.process.instance.offerStep()
+		d.process.instance.offerBlobSync(operation.Path)
 		time.Sleep(max(time.Until(d.stalledUntil), 0) + rand.N(d.process.instance.syncLatency))
 		if d.failsNextSync {
 			d.failsNextSync, d.process.hasInjectedError = false, true
@@ -88,6 +89,9 @@ func (d *mountedDisk) interceptOperation(operation errorfs.Op) error {
 		// The metadata store writes to the reserve.
 		if time.Now().Before(d.fullUntil) && strings.HasPrefix(operation.Path, blobDirectory) {
 			return syscall.ENOSPC
+		}
+		if operation.Kind == errorfs.OpFileWriteAt && hasBlobHeader(d.files, operation.Path, operation.Offset) {
+			go d.checkErasureDurability(operation.Path, operation.Offset)
 		}
 	}
 	return nil
