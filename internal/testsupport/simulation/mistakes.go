@@ -170,7 +170,8 @@ func alternateQuorums(original, clone *instance) {
 	others := original.shuffleOthers(original, clone)
 	middle := (len(others) + rand.IntN(2)) / 2
 	usesPauses := drawBool(0.5)
-	originalSide, cloneSide := append(slices.Clone(others[:middle]), original), append(others[middle:], clone)
+	originalSide := append(slices.Clone(others[:middle]), original)
+	cloneSide := append(slices.Clone(others[middle:]), clone)
 	for _, absent := range [][]*instance{originalSide, cloneSide} {
 		duration := drawDuration(2*time.Second, 5*time.Second)
 		if usesPauses {
