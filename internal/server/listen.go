@@ -17,6 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxUnsentBytes bounds what a client's socket queues beyond the bytes in flight. By default Linux accepts
+// 4 MiB for a client that reads nothing, and producing those bytes for hundreds of such clients takes
+// seconds of CPU from the others (journal/request-admission.md).
+const maxUnsentBytes = 256 << 10
+
 // openListeners also completes the advertised addresses in config.Node.
 func openListeners(config *Config) (client, peer net.Listener, err error) {
 	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
@@ -26,7 +31,7 @@ func openListeners(config *Config) (client, peer net.Listener, err error) {
 	if !address.IP.IsLoopback() && config.CertificateFile == "" && !config.AllowsPlainHTTP {
 		return nil, nil, fmt.Errorf("--listen %s would accept tokens over unencrypted HTTP; set --tls-cert and --tls-key, or --allow-plain-http", config.ListenAddress)
 	}
-	if client, err = net.Listen("tcp", address.String()); err != nil {
+	if client, err = listenForClients(address.String()); err != nil {
 		return nil, nil, fmt.Errorf("--listen: %w", err)
 	}
 	if peer, err = net.Listen("tcp", config.PeerAddress); err != nil {
@@ -36,6 +41,17 @@ func openListeners(config *Config) (client, peer net.Listener, err error) {
 		return nil, nil, errors.Join(err, client.Close(), peer.Close())
 	}
 	return client, peer, nil
+}
+
+// listenForClients sets maxUnsentBytes on the listener, from which the accepted sockets inherit it.
+func listenForClients(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
+	}}
+	config.SetMultipathTCP(false) // Go's default is MPTCP, for which older kernels lack the option.
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 func completeAddresses(config *Config, client *net.TCPAddr, peer net.Addr) error {

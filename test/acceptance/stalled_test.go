@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -126,11 +127,16 @@ func BenchmarkStalledRequests(b *testing.B) {
 			for index := range 5000 {
 				openStalledConnection(b, nodes[0], token, kind.formatRequest(index, fileMiB), body)
 			}
-			time.Sleep(6 * time.Second) // Queued requests and unsent headers time out after 10 s.
-			start := time.Now()
-			requireService(b, nodes[0])
-			b.ReportMetric(float64(time.Since(start).Milliseconds()), "other-token-ms")
-			time.Sleep(6 * time.Second)
+			var durations []time.Duration
+			// Queued requests and unsent headers time out after 10 s.
+			for deadline := time.Now().Add(12 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
+				start := time.Now()
+				requireService(b, nodes[0])
+				durations = append(durations, time.Since(start))
+			}
+			slices.Sort(durations)
+			b.ReportMetric(durations[len(durations)/2].Seconds(), "other-token-median-s")
+			b.ReportMetric(slices.Max(durations).Seconds(), "other-token-max-s")
 			b.ReportMetric(getPeakMiB(nodes[0]), "peak-MiB")
 			b.ReportMetric(max(getPeakMiB(nodes[1]), getPeakMiB(nodes[2])), "peer-MiB")
 		})
