@@ -35,7 +35,7 @@ Uploads from peers have memory of their own, because two full nodes would otherw
 ## Results
 
 On a 2-core VM with a load average of 15 to 24 from other jobs. [The sizing guide](../docs/sizing.md#stalled-requests)
-has the memory: at most 1,045 MiB with 5,000 stalled requests.
+has the current figures. The memory was then at most 1,045 MiB with 5,000 stalled requests.
 
 | One 256 MiB file through curl, three alternating runs | ad0dd7d | With admission |
 |---|---|---|
@@ -44,11 +44,25 @@ has the memory: at most 1,045 MiB with 5,000 stalled requests.
 
 Admitting a small request and reserving its buffer takes 2.1 µs and 4 allocations (`BenchmarkSmallRequest`).
 
-The other token's requests all succeeded, but took up to 11 s together. The node was probably still
-filling the sockets of 350 transfers; that was not separated from the time in the queues.
+The other token's requests all succeeded, but took up to 11 s together.
+
+### Unsent bytes
+
+On the nearly idle VM they still took up to 4.9 s. Linux accepted 3.9 MB for each client that read nothing, so
+the node spent both cores on filling sockets, up to the kernel's `tcp_mem` pressure threshold.
+
+| `TCP_NOTSENT_LOWAT`, 5,000 stalled downloads | Unset | 1 MiB | **256 KiB** |
+|---|---|---|---|
+| The other token's slowest round in each run, s | 4.9, 1.9, 3.1 | 1.6 | 1.4, 0.7, 1.4 |
+| The kernel's TCP memory, MiB | 1,501 | not measured | 143–159 |
+| Median of 7 downloads of 512 MiB over loopback, two series, s | 0.53, 0.49 | 0.53 (second series) | 0.56, 0.49 |
+
+Stalled uploads still delay it by 2.2 to 5.3 s (the latter without this option, which affects only sending).
+`/-/ready`, which is never queued, was as slow, so the cause is CPU saturation. Socket buffers then took 956 MiB.
 
 ## Mistakes
 
+- The benchmark first measured the other token once, after 6 s, when an idle VM has almost filled the sockets.
 - The queues were first bounded only by memory. With `--max-connections 64`, one token's queued requests
   held every connection, and another token waited 11 s. With a bound on their number it waits 1.4 to 2.5 s.
 - The first benchmark read a 64 MiB file and reported 308 MiB, because the downloads shared cached blocks.
@@ -61,7 +75,7 @@ filling the sockets of 350 transfers; that was not separated from the time in th
 
 ## Not covered
 
-- Socket buffers, and headers that net/http has not finished reading.
+- Sockets' receive buffers, and headers that net/http has not finished reading.
 - The queue of an upload's MD5, at most 1 MiB, which drains when its client stalls.
 - An HTTP/2 upload is charged a whole window even if it waits for `100 Continue`. About 165 large ones of a
   token can therefore wait on one node, against about 10,000 on HTTP/1.1.
