@@ -34,3 +34,10 @@ it back. Rebalancing now leaves such a replica in place.
 A new boot ID does not delay readiness, because a rebooted node must serve while control has no quorum.
 Two containers can therefore count as two hosts between the registration of the first and of the second.
 The second then sees its host change, and checks its blobs.
+
+## A finding that was dropped
+
+One seed in 15,000 kept both replicas in one zone for good. Both holders audited the entry after the second zone
+had returned, and neither found it misplaced. The check ignored a holder that was recorded as dead, and nothing
+repeats an audit when such a node returns. Dead holders now count. By the code, an index leader with an older view of
+the zones could also drop the one repair that a new blob requests, so a misplaced blob now stays pending.

@@ -50,10 +50,11 @@ func ListBlobItems(infos []blob.Info) []fence.Item {
 
 // resolveBlobs confirms the blobs that an entry lists, and removes those that none can come to list.
 func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
-	inspected, _ := s.inspectBlobs(ctx, infos)
+	inspected, misplaced := s.inspectBlobs(ctx, infos)
 	var confirmed, removed []blob.Key
 	for _, info := range fence.Select(infos, inspected, fence.Present) {
-		if info.Pending {
+		// A leader with another view of the zones may drop the repair, so a misplaced blob comes up again.
+		if info.Pending && !slices.Contains(misplaced, info.Key.Fingerprint) {
 			confirmed = append(confirmed, info.Key)
 		}
 	}

@@ -86,7 +86,8 @@ func (s *Service) auditPlacement(ctx context.Context) error {
 func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) error {
 	return VisitBlobs(s.config.Blobs.Scan, func(infos []blob.Info) error {
 		for delay := auditPause; core.Sleep(ctx, delay); delay = retryInterval {
-			outcomes, hasMisplaced := s.inspectBlobs(ctx, infos)
+			outcomes, misplaced := s.inspectBlobs(ctx, infos)
+			hasMisplaced := len(misplaced) > 0
 			if hasMisplaced {
 				s.placement.hasFindings.Store(true)
 			}
@@ -101,11 +102,10 @@ func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) err
 
 // inspectBlobs reports whether an entry lists each of infos now, and requests the repair of those
 // entries that are misplaced. If that request fails, all outcomes are fence.Unknown.
-func (s *Service) inspectBlobs(ctx context.Context, infos []blob.Info) (outcomes []fence.Outcome, hasMisplaced bool) {
+func (s *Service) inspectBlobs(ctx context.Context, infos []blob.Info) (outcomes []fence.Outcome, misplaced []core.Fingerprint) {
 	outcomes = make([]fence.Outcome, len(infos))
 	entries := s.index.LookupAll(ctx, listFingerprints(infos))
 	topology := s.readTopology()
-	var misplaced []core.Fingerprint
 	for position, entry := range entries {
 		key := infos[position].Key
 		switch {
@@ -123,5 +123,5 @@ func (s *Service) inspectBlobs(ctx context.Context, infos []blob.Info) (outcomes
 	if s.index.RequestRepairs(ctx, misplaced) != nil {
 		clear(outcomes)
 	}
-	return outcomes, len(misplaced) > 0
+	return outcomes, misplaced
 }

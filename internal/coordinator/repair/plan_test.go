@@ -61,3 +61,14 @@ func TestReplicaOnARemovedNodeDoesNotCount(t *testing.T) {
 	members := memberList{{ID: 1, Host: "1", Role: core.Draining}, {ID: 2, Host: "2", Role: core.Removed}}
 	require.Equal(t, listLocations(1), SelectDistinctHosts(members, listLocations(1, 2)))
 }
+
+func TestReplicaOnADeadNodeCanBeMisplaced(t *testing.T) {
+	topology := NewTopology(memberList{
+		{ID: 1, Host: "1", Zone: "east"},
+		{ID: 2, Host: "2", Zone: "east", Liveness: core.Dead},
+		{ID: 3, Host: "3", Zone: "west"},
+		{ID: 4, Host: "4", Zone: "east", Role: core.Removed},
+	})
+	require.True(t, topology.IsMisplaced(listLocations(1, 2)))
+	require.False(t, topology.IsMisplaced(listLocations(1, 4)))
+}

@@ -36,7 +36,7 @@ func NewTopology(members core.Membership) Topology {
 func (t Topology) HasSeveralZones() bool { return len(t.zoneMembers) > 1 }
 
 // IsMisplaced reports whether two of replicas share a host, or all share a zone although another can
-// take one. It ignores the replicas that are replaced in any case.
+// take one. A replica on a dead node counts, because the node may return before it is replaced.
 func (t Topology) IsMisplaced(replicas []core.Location) bool {
 	holders := t.listRemainingHolders(replicas)
 	hostCount := core.CountHosts(slices.Values(holders), len(holders), func(core.Member) bool { return true })
@@ -46,7 +46,7 @@ func (t Topology) IsMisplaced(replicas []core.Location) bool {
 func (t Topology) listRemainingHolders(replicas []core.Location) []core.Member {
 	holders := make([]core.Member, 0, len(replicas))
 	for _, location := range replicas {
-		if member, isKnown := t.members.GetMember(location.Node); isKnown && !member.NeedsReplacement() {
+		if member, isKnown := t.members.GetMember(location.Node); isKnown && member.Role != core.Removed {
 			holders = append(holders, member)
 		}
 	}
