@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ func (v *Volume) Stat(ctx context.Context, path core.Path) (core.File, error) {
 		return core.File{}, err
 	}
 	resolved, err := v.namespace.Resolve(ctx, path)
+	if errors.Is(err, core.ErrNotFound) {
+		err = cmp.Or(v.checkPeers(), err)
+	}
 	if err == nil && resolved.Acquisition != nil {
 		err = v.completeCommit(ctx, &resolved)
 	}

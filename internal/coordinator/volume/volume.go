@@ -51,7 +51,19 @@ func New(config Config) *Volume {
 
 // List returns one page of paths.
 func (v *Volume) List(ctx context.Context, request core.ListRequest) (core.Listing, error) {
+	if err := v.checkPeers(); err != nil {
+		return core.Listing{}, err
+	}
 	return v.namespace.List(ctx, request)
+}
+
+// checkPeers fails on a node that has never known another. Its namespace is empty, either because nothing
+// can be saved yet, or because its disk is an image from that time of a cluster that now has files.
+func (v *Volume) checkPeers() error {
+	if members, _ := v.config.Members.ListMembers(); len(members) < index.MinReplicaCount {
+		return fmt.Errorf("%w: the node knows no other member; start one, or check --join", core.ErrUnavailable)
+	}
+	return nil
 }
 
 // Delete removes a path. The namespace releases its ref afterwards.

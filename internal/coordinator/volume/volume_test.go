@@ -130,3 +130,14 @@ func TestRepeatedConcatenationReadsNoParts(t *testing.T) {
 		c.requireContent(3, "second", data)
 	})
 }
+
+func TestNodeWithoutPeersReportsNoAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.StartEmpty(t, 1)
+		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken))
+		_, err := cluster.Nodes[0].Volume.Stat(t.Context(), "a")
+		require.ErrorContains(t, err, "knows no other member")
+		_, err = cluster.Nodes[0].Volume.List(t.Context(), core.ListRequest{})
+		require.ErrorContains(t, err, "knows no other member")
+	})
+}
