@@ -36,7 +36,8 @@ restarted every shard. `recover resume` then erased the only record of the loss,
 mass failure, with ten times the dead timeout. They could also have returned with their old quorum.
 
 The command now repeats a failed round. `resume` is refused while a loss is unrecorded. Recording it instead would
-evict a node whose disk the operator has since found.
+evict a node whose disk the operator has since found. A second `declare-lost` adds to the unrecorded list, because a
+shorter list would otherwise erase that record too.
 
 ## 10208: the removal of a working voter
 
@@ -44,6 +45,17 @@ This seed failed on 9f65907. One of three voters had lost its disk. Control reco
 had just rejoined, and the balancer removed it to make way for a learner on the same host. That left no quorum. Every
 removal now requires a current majority of the remaining voters. Promoting the learner instead was rejected,
 because two of four voters could then be lost with one host.
+
+## 185: a split that no survivor applied
+
+This seed failed on d3bc6e4. Two voters split a shard while the third was isolated, added a replica to the left half,
+and were lost. Forced recovery chose the new replica for its longer log. Its snapshot then deleted the third voter's
+rows of the right half, which were the only copy, and no node had a replica of that shard to restart.
+
+Forced recovery now first collects the descriptors of all surviving replicas. If no right half survives, it continues
+from a replica that precedes the split, and discards the left half's later changes. Creating an empty right half was
+rejected, because it loses every row. A range of which no survivor has any rows still stays without a leader. So does
+a right half whose left half kept its quorum, or was split again into a shard that survives.
 
 ## A node whose peers all moved
 

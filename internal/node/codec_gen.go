@@ -5,13 +5,14 @@ package node
 import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0001 := range z.Lost {
 		o, err = z.Lost[za0001].MarshalMsg(o)
@@ -21,6 +22,14 @@ func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.RestartsShards)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SplitParents)))
+	for za0002 := range z.SplitParents {
+		o, err = z.SplitParents[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SplitParents", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -62,6 +71,27 @@ func (z *declareLostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SplitParents")
+			return
+		}
+		if cap(z.SplitParents) >= int(zb0003) {
+			z.SplitParents = (z.SplitParents)[:zb0003]
+		} else {
+			z.SplitParents = make([]shard.Descriptor, zb0003)
+		}
+		for za0002 := range z.SplitParents {
+			bts, err = z.SplitParents[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SplitParents", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -80,20 +110,31 @@ func (z *declareLostRequest) Msgsize() (s int) {
 	for za0001 := range z.Lost {
 		s += z.Lost[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.SplitParents {
+		s += z.SplitParents[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.RestartedCount)
 	o, err = z.Failure.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Failure")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Descriptors)))
+	for za0001 := range z.Descriptors {
+		o, err = z.Descriptors[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Descriptors", za0001)
+			return
+		}
 	}
 	return
 }
@@ -123,6 +164,27 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Descriptors")
+			return
+		}
+		if cap(z.Descriptors) >= int(zb0002) {
+			z.Descriptors = (z.Descriptors)[:zb0002]
+		} else {
+			z.Descriptors = make([]shard.Descriptor, zb0002)
+		}
+		for za0001 := range z.Descriptors {
+			bts, err = z.Descriptors[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Descriptors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -137,7 +199,10 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *declareLostResponse) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + z.Failure.Msgsize()
+	s = 1 + msgp.IntSize + z.Failure.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Descriptors {
+		s += z.Descriptors[za0001].Msgsize()
+	}
 	return
 }
 

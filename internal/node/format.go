@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // This file declares everything that the package stores or sends.
@@ -26,10 +27,14 @@ type declareLostRequest struct {
 	Lost []core.NodeID
 	// RestartsShards is false in the first round, which only suspends reclamation.
 	RestartsShards bool
+	// SplitParents is the result of shard.Store.FindSplitParents.
+	SplitParents []shard.Descriptor
 }
 
 type declareLostResponse struct {
 	RestartedCount int
 	// Failure concerns the other shards. The error of a call would discard RestartedCount.
 	Failure core.Failure
+	// Descriptors describes the node's replicas. It is empty if RestartsShards was set.
+	Descriptors []shard.Descriptor
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
@@ -37,37 +38,40 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead", core.ErrPrecondition, id, running.Address)
 		}
 	}
-	survivors, err := n.suspendReclamation(ctx, lost)
+	survivors, descriptors, err := n.suspendReclamation(ctx, lost)
 	if err != nil {
 		return 0, err
 	}
+	parents := n.Shards.FindSplitParents(descriptors, slices.Concat(survivors, lost))
+	request := &declareLostRequest{Lost: lost, RestartsShards: true, SplitParents: parents}
 	for failedCount := 0; ; {
-		_, count, err := n.broadcastLoss(ctx, survivors, &declareLostRequest{Lost: lost, RestartsShards: true}, restartTimeout)
-		restartedCount += count
+		_, total, err := n.broadcastLoss(ctx, survivors, request, restartTimeout)
+		restartedCount += total.RestartedCount
 		if err != nil {
 			failedCount++
 		}
 		if failedCount == maxFailedRounds {
 			return restartedCount, err
 		}
-		if err == nil && count == 0 {
+		if err == nil && total.RestartedCount == 0 {
 			return restartedCount, n.Control.RecordLoss(ctx, lost)
 		}
 		core.Sleep(ctx, time.Second) // the restarted replicas apply their logs, which may contain splits
 	}
 }
 
-// suspendReclamation returns the nodes that have suspended reclamation. Only a member that is
-// recorded as down may be missing: it learns of the suspension from its first sync.
-func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]core.NodeID, error) {
+// suspendReclamation returns the nodes that have suspended reclamation, and the descriptors of their
+// replicas. Only a member that is recorded as down may be missing: it learns of the suspension from its first sync.
+func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]core.NodeID, []shard.Descriptor, error) {
 	members := n.listMembersExcept(lost)
-	suspended, _, _ := n.broadcastLoss(ctx, members, &declareLostRequest{Lost: lost}, suspendTimeout)
+	suspended, total, _ := n.broadcastLoss(ctx, members, &declareLostRequest{Lost: lost}, suspendTimeout)
 	for _, id := range members {
 		if member, _ := n.Mirror.GetMember(id); member.Liveness == core.Alive && !slices.Contains(suspended, id) {
-			return nil, fmt.Errorf("%w: node %s on host %s does not answer; start it, or declare it lost too", core.ErrPrecondition, id, member.Host)
+			return nil, nil, fmt.Errorf("%w: node %s on host %s does not answer; start it, or declare it lost too",
+				core.ErrPrecondition, id, member.Host)
 		}
 	}
-	return suspended, nil
+	return suspended, total.Descriptors, nil
 }
 
 // ResumeReclamation ends the suspension by ForceRecovery. If that did not complete, it fails with
@@ -139,8 +143,8 @@ func (n *Node) listMembersExcept(excluded []core.NodeID) []core.NodeID {
 	return ids
 }
 
-// broadcastLoss returns the nodes that completed request, and the errors of the others.
-func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *declareLostRequest, timeout time.Duration) (completed []core.NodeID, restartedCount int, err error) {
+// broadcastLoss returns the nodes that completed request, the combined responses, and the errors of the others.
+func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *declareLostRequest, timeout time.Duration) (completed []core.NodeID, total declareLostResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -151,7 +155,8 @@ func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *
 			mu.Lock()
 			defer mu.Unlock()
 			if callErr == nil {
-				restartedCount += response.RestartedCount
+				total.RestartedCount += response.RestartedCount
+				total.Descriptors = append(total.Descriptors, response.Descriptors...)
 				callErr = response.Failure.Err()
 			}
 			if callErr != nil {
@@ -162,15 +167,25 @@ func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *
 		})
 	}
 	calls.Wait()
-	return completed, restartedCount, err
+	return completed, total, err
 }
 
 func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest) (*declareLostResponse, error) {
-	if err := n.Mirror.DeclareLost(request.Lost); err != nil || !request.RestartsShards {
-		return &declareLostResponse{}, err
+	if len(request.Lost) == 0 {
+		return &declareLostResponse{}, n.Mirror.ClearLosses()
+	}
+	if err := n.Mirror.DeclareLost(request.Lost); err != nil {
+		return nil, err
+	}
+	if !request.RestartsShards {
+		response := &declareLostResponse{}
+		for _, status := range n.Shards.ListStatuses() {
+			response.Descriptors = append(response.Descriptors, status.Descriptor)
+		}
+		return response, nil
 	}
 	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
-	restarted, err := n.Shards.DeclareLost(ctx, request.Lost)
+	restarted, err := n.Shards.DeclareLost(ctx, request.Lost, request.SplitParents...)
 	return &declareLostResponse{RestartedCount: len(restarted), Failure: core.NewFailure(err)}, nil
 }

@@ -94,8 +94,27 @@ func (m *Mirror) GetDirectoryEntry(kind shard.Kind, start shard.Key) DirectoryEn
 }
 
 // DeclareLost durably suspends reclamation on this node until the control shard has recorded the
-// loss of nodes, and with it the suspension for the whole cluster. It replaces the previous list.
+// loss of nodes, and with it the suspension for the whole cluster. It adds to the previous list.
 func (m *Mirror) DeclareLost(nodes []core.NodeID) error {
+	m.lostNodesMu.Lock()
+	defer m.lostNodesMu.Unlock()
+	combined := m.ListUnrecordedLosses()
+	for _, node := range nodes {
+		if !slices.Contains(combined, node) {
+			combined = append(combined, node)
+		}
+	}
+	return m.saveLostNodes(combined)
+}
+
+// ClearLosses durably empties the list of the nodes given to DeclareLost.
+func (m *Mirror) ClearLosses() error {
+	m.lostNodesMu.Lock()
+	defer m.lostNodesMu.Unlock()
+	return m.saveLostNodes(nil)
+}
+
+func (m *Mirror) saveLostNodes(nodes []core.NodeID) error {
 	lost := &nodeList{Nodes: nodes}
 	m.lostNodes.Store(lost)
 	return m.db.Set([]byte(lostNodesKey), codec.Encode(lost), pebble.Sync)

@@ -41,6 +41,8 @@ type Mirror struct {
 	records   sync.Map
 	view      atomic.Pointer[view]
 	lostNodes atomic.Pointer[nodeList]
+	// lostNodesMu serializes the writers of lostNodes.
+	lostNodesMu sync.Mutex
 	// addressHints maps a core.NodeID to a storedHint.
 	addressHints sync.Map
 

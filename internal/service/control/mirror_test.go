@@ -84,6 +84,18 @@ func TestLocalSuspensionIsDurableUntilTheLossIsRecorded(t *testing.T) {
 	require.False(t, mirror.isReclaimSuspended())
 }
 
+func TestDeclareLostAddsToUnrecordedLosses(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	mirror := openTestMirror(t, disk)
+	for _, lost := range [][]core.NodeID{{7, 8}, {8}, {9}} {
+		require.NoError(t, mirror.DeclareLost(lost))
+	}
+	mirror = openTestMirror(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.Equal(t, []core.NodeID{7, 8, 9}, mirror.ListUnrecordedLosses())
+	require.NoError(t, mirror.ClearLosses())
+	require.False(t, mirror.isReclaimSuspended())
+}
+
 // BenchmarkMirrorUpdate measures the CPU time of one directory change at the design target.
 func BenchmarkMirrorUpdate(b *testing.B) {
 	const nodeCount, shardCount = 1000, 8000

@@ -19,19 +19,20 @@ const generationGap = 1 << 16
 
 // DeclareLost is the local part of forced recovery, which the operator runs on every surviving
 // node. The lost nodes count as having reported in recovery handshakes until this node restarts.
-// A shard that has lost its quorum continues on its survivors, from the longest surviving log.
+// A shard that has lost its quorum continues on its survivors, from the longest surviving log. If it
+// is in parents, the result of FindSplitParents, only the replicas with that range count as survivors.
 //
 // Acknowledged commands may be lost, so the caller first suspends reclamation, and the lost nodes
 // must never return with their disks. It returns the shards that it restarted; call it again until
 // no node returns any, because the surviving logs may contain splits.
-func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID) ([]Descriptor, error) {
+func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID, parents ...Descriptor) ([]Descriptor, error) {
 	s.addLostNodes(lost)
 	var restarted []Descriptor
 	var failures []error
 	for _, r := range s.listReplicas() {
 		descriptor := r.view.Load().state.Descriptor
 		collected := s.collectReports(ctx, descriptor, nil)
-		survivors, err := collected.rankSurvivors()
+		survivors, err := collected.rankSurvivors(parents)
 		if err == nil && collected.descriptor.ID == r.id && len(survivors) > 0 && survivors[0].Node == s.endpoint.Self() {
 			if err = s.forceReplicas(ctx, r, survivors, collected); err == nil {
 				restarted = append(restarted, descriptor)
@@ -40,6 +41,38 @@ func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID) ([]Descript
 		failures = append(failures, err)
 	}
 	return restarted, errors.Join(failures...)
+}
+
+// FindSplitParents returns the descriptors in surviving that precede a split whose right half has no
+// surviving replica. Their replicas have the only copy of its rows, which a snapshot of the left half
+// would delete. surviving describes every replica on the nodes in knownNodes, which include the lost ones.
+func (s *Store) FindSplitParents(surviving []Descriptor, knownNodes []core.NodeID) []Descriptor {
+	versionsByID := map[ID][]Descriptor{}
+	for _, descriptor := range surviving {
+		versionsByID[descriptor.ID] = append(versionsByID[descriptor.ID], descriptor)
+	}
+	isUnknown := func(member Replica) bool { return !slices.Contains(knownNodes, member.Node) }
+	var parents []Descriptor
+	for _, versions := range versionsByID {
+		newest := slices.MaxFunc(versions, func(a, b Descriptor) int { return cmp.Compare(a.Generation, b.Generation) })
+		widest := newest
+		for _, version := range versions {
+			if widest.End != "" && version.Contains(widest.End) {
+				widest = version
+			}
+		}
+		if widest.End == newest.End {
+			continue
+		}
+		isDescendant := func(other Descriptor) bool {
+			return other.ID != widest.ID && other.Generation > widest.Generation && other.overlaps(&widest)
+		}
+		right, _ := s.shards.Lookup(newest.Kind, newest.End)
+		if !slices.ContainsFunc(surviving, isDescendant) && !slices.ContainsFunc(right.Replicas, isUnknown) {
+			parents = append(parents, widest)
+		}
+	}
+	return parents
 }
 
 func (s *Store) addLostNodes(lost []core.NodeID) {
@@ -55,7 +88,7 @@ func (s *Store) listLostNodes() []core.NodeID {
 }
 
 // rankSurvivors returns the remaining replicas, longest log first, or none if they form a quorum.
-func (s *survey) rankSurvivors() ([]Replica, error) {
+func (s *survey) rankSurvivors(parents []Descriptor) ([]Replica, error) {
 	remaining := s.descriptor
 	remaining.Replicas = slices.DeleteFunc(slices.Clone(remaining.Replicas), func(member Replica) bool { return s.isLost(member.Node) })
 	if remaining.CountVoters() > s.descriptor.CountVoters()/2 {
@@ -70,6 +103,15 @@ func (s *survey) rankSurvivors() ([]Replica, error) {
 		case received.Replica == member.ID:
 			survivors = append(survivors, Replica{ID: member.ID, Node: member.Node})
 		}
+	}
+	lacksParentRange := func(member Replica) bool {
+		reported := s.reports[member.Node].Descriptor
+		return !slices.ContainsFunc(parents, func(parent Descriptor) bool {
+			return parent.ID == reported.ID && parent.End == reported.End
+		})
+	}
+	if complete := slices.DeleteFunc(slices.Clone(survivors), lacksParentRange); len(complete) > 0 {
+		survivors = complete
 	}
 	slices.SortFunc(survivors, func(a, b Replica) int {
 		return cmp.Or(s.reports[b.Node].Last.compare(s.reports[a.Node].Last), cmp.Compare(a.ID, b.ID))

@@ -137,6 +137,38 @@ func TestDeclareLostRestoresQuorum(t *testing.T) {
 	})
 }
 
+// Node 3 misses a split, and node 4 then joins only the left half, with a longer log.
+func TestDeclareLostKeepsRightHalfWithoutReplica(t *testing.T) {
+	runCluster(t, 4, 3, func(c *testCluster) {
+		c.incrementCounter("a", 2)
+		c.incrementCounter("z", 3)
+		time.Sleep(time.Second)
+		c.crashNode(3)
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		right := c.findLeader("m").GetStatus().Descriptor
+		c.addVoter("", 4)
+		lost, allNodes := []core.NodeID{1, 2}, []core.NodeID{1, 2, 3, 4}
+		for _, node := range lost {
+			c.crashNode(node)
+		}
+		c.startNode(3)
+		surviving := []Descriptor{c.stores[3].ListStatuses()[0].Descriptor, c.stores[4].ListStatuses()[0].Descriptor}
+		require.Empty(c, c.stores[4].FindSplitParents(append(surviving, right), allNodes), "the right half survives")
+		require.Empty(c, c.stores[3].FindSplitParents(surviving, allNodes[1:]), "node 1 may have the right half")
+		parents := c.stores[4].FindSplitParents(surviving, allNodes)
+		for _, node := range []core.NodeID{4, 3} {
+			_, err := c.stores[node].DeclareLost(c.Context(), lost, parents...)
+			require.NoError(c, err)
+		}
+		c.requireCounter("z", 3)
+		c.addVoter("", 4)
+		c.moveLeader("", 4)
+		c.requireCounter("a", 2)
+		c.incrementCounter("z", 1)
+		c.requireCounter("z", 4)
+	})
+}
+
 func TestComputeBounds(t *testing.T) {
 	newSurvey := func(voterCount int, lost []core.NodeID, reporters ...core.NodeID) *survey {
 		collected := &survey{lost: lost, reports: map[core.NodeID]*report{}}
