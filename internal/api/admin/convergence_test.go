@@ -177,7 +177,7 @@ func TestStatusReportsLostContent(t *testing.T) {
 			}
 		}
 		f.restartNode(1, setZone(""))
-		f.waitForProblems("content_lost")
+		f.waitForProblems("content_degraded", "content_lost")
 		f.saveFile("again", "0")
 		f.waitForProblems()
 	})
