@@ -1,8 +1,15 @@
 package simulation
 
 import (
+	"context"
 	"path"
+	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 // syncTriggerTimeout bounds the wait of a fault for its fsync.
@@ -49,6 +56,34 @@ func cutPowerAfterRestart(i *instance) {
 	for p := i.process; p != nil && p == i.process && p.node == nil; {
 		time.Sleep(i.syncLatency)
 	}
+	i.checkReplayDurability()
 	time.Sleep(drawDuration(time.Millisecond, 300*time.Millisecond))
 	i.restartAfter(i.cutPower)
+}
+
+// checkReplayDurability requires that a power cut would keep the small pending blobs that a start has found.
+func (i *instance) checkReplayDurability() {
+	p, files := i.process, i.disk.files
+	listBlobs := func() []blob.Info {
+		var infos []blob.Info
+		err := i.callNode(func(_ context.Context, n *node.Node) (err error) {
+			if i.process == p && !p.isClosing && !n.Blobs.IsRescanning() {
+				infos, err = n.Blobs.ListPending(blob.Key{}, 8)
+			}
+			return err
+		})
+		if err != nil {
+			return nil
+		}
+		return infos
+	}
+	for _, info := range listBlobs() {
+		if info.Size > blockSize || info.Epoch == blob.UnknownEpoch || i == i.victim {
+			continue
+		}
+		isDurable := i.hasContent(files.CrashClone(vfs.CrashCloneCfg{}), info.Key.Fingerprint)
+		if !isDurable && slices.Contains(listBlobs(), info) {
+			i.reportViolation("a power cut would remove a blob that has a row: %s on %s", info.Key, i.name)
+		}
+	}
 }
