@@ -144,7 +144,7 @@ func reclaimDuringSaves(i *instance) {
 	}
 	time.Sleep(100 * time.Millisecond)
 	i.sendSave(context.Background(), i.beginSave(path, i.createContent(1+rand.IntN(blockSize))))
-	time.Sleep(choose[time.Duration](2, 6) * i.tunables.EpochInterval)
+	time.Sleep(time.Duration(choose(2, 6)) * i.tunables.EpochInterval)
 	close(released)
 	running.Wait()
 }
