@@ -58,3 +58,18 @@ Other stores made 5,000 small saves, and dedupvol 20,000. A cell has the rate an
 `large-new` through S3 regressed in its tail: runs 4 and 6 had a p50 of 221 and 251 ms, against 221 in run 5.
 Node CPU per file was 251 and 271 ms against 162, and for `stream-save` 25 s against 17. The cause of the tail was
 not isolated. Uploads now [compute an MD5](s3-etag.md).
+
+## 7bdcdc4, `large-new` through S3 on an empty store
+
+`SYSTEMS=s3 scripts/compare.sh large-new` (96 files), in alternating runs on a 32-core VM, with at most 0.51 s of vCPU wait.
+
+| Server | MB/s | p99, ms | Node CPU per file, ms |
+|---|---|---|---|
+| ad0dd7d | 894; 1,387; 1,396; 1,316 | 416; 269; 239; 342 | 434; 161; 162; 163 |
+| 7bdcdc4 | 1,258; 1,221; 1,186; 1,113 | 263; 267; 305; 329 | 236; 236; 236; 239 |
+
+The median rate is 11% lower, and the tail of 1 s is absent. Either it needs the preceding workloads or a commit after
+998a966 removed it; the sequence was not repeated.
+
+A wrong guess for the CPU cost was the listener's socket options (fe3cc61). Runs took 14.3, 11.2 and 10.9 s with them
+and 11.0, 11.4 and 11.0 s without, at 527, 238 and 230 against 236, 240 and 233 ms of CPU per file.
