@@ -72,7 +72,8 @@ func (r *receiver) pullBlocks(
 		if err != nil {
 			return err
 		}
-		if err := consume(layout.SplitBlock(index, encoded)); err != nil {
+		block, end := layout.SplitBlock(index, encoded)
+		if err := consume(block.Data, end); err != nil {
 			return err
 		}
 	}

@@ -110,8 +110,7 @@ func (s *Store) adoptFile(key Key) error {
 	})
 }
 
-// describeFile derives the row of a large blob from the length of its file. The blob is corrupt if its
-// header disagrees, but some of its blocks may still be intact.
+// describeFile returns the row with which the file of key is adopted.
 func (s *Store) describeFile(key Key) (record, error) {
 	file, err := s.fs.Open(s.getFilePath(key))
 	if err != nil {
@@ -122,15 +121,9 @@ func (s *Store) describeFile(key Key) (record, error) {
 	if err != nil {
 		return record{}, err
 	}
-	headerOffset := max(info.Size()-headerSize, 1)
-	entryCount := (headerOffset - 1) / int64(s.config.BlockSize+entrySize)
-	expected := header{key: Key{Fingerprint: key.Fingerprint}, size: headerOffset - entryCount*entrySize}
-	encoded := make([]byte, headerSize)
-	if _, err := file.ReadAt(encoded, headerOffset); err != nil && !isDamage(err) {
-		return record{}, err
-	}
-	isCorrupt := !slices.Equal(encoded, expected.appendTo(nil))
-	return record{Size: expected.size, Epoch: UnknownEpoch, Pending: true, Corrupt: isCorrupt}, nil
+	row, err := s.readTrailer(key, file, info.Size())
+	row.Epoch, row.Pending = UnknownEpoch, true
+	return row, err
 }
 
 // isDamage reports whether the error of a read means a truncated file or an unreadable sector.

@@ -24,7 +24,7 @@ func TestVerifyBlockRejectsEveryChange(t *testing.T) {
 			require.ErrorIs(t, layout.VerifyBlock(index, encoded[1:]), core.ErrCorrupt)
 			for offset := range encoded {
 				encoded[offset] ^= 1
-				require.False(t, layout.isValidBlock(index, encoded), "block %d, offset %d", index, offset)
+				require.ErrorIs(t, layout.VerifyBlock(index, encoded), core.ErrCorrupt, "block %d, offset %d", index, offset)
 				encoded[offset] ^= 1
 			}
 		}

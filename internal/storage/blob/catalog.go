@@ -70,7 +70,7 @@ func (s *Store) listBlobs(t table, after Key, limit int) ([]Info, error) {
 	err := s.scanRows(t, append(encodeRowKey("", after), 0), limit, func(suffix, value []byte) error {
 		var row record
 		err := codec.Decode(value, &row)
-		infos = append(infos, Info{Key: decodeKey(suffix), Size: row.Size, Epoch: row.Epoch, Pending: row.Pending, Corrupt: row.Corrupt})
+		infos = append(infos, row.getInfo(decodeKey(suffix)))
 		return err
 	})
 	return infos, err

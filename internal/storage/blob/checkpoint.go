@@ -47,7 +47,7 @@ func restoreCheckpoint(digest hash.Hash, checkpoint Checkpoint, offset int64) {
 
 // Layout is the division of some content into blocks.
 //
-// An encoded block is the block's data followed by its proof: the checkpoint entry of its start,
+// An encoded block is a StoredBlock's data followed by its proof: the checkpoint entry of its start,
 // unless it is the first block, and that of its end, unless it is the last.
 type Layout struct {
 	Fingerprint core.Fingerprint
@@ -72,6 +72,12 @@ func (l Layout) getProofRange(index int64) (offset int64, size int) {
 	return first * entrySize, int(end-first) * entrySize
 }
 
+// GetProofSize returns the number of bytes that follow the stored data in encoded block index.
+func (l Layout) GetProofSize(index int64) int {
+	_, size := l.getProofRange(index)
+	return size
+}
+
 // encodeEntry binds the checkpoint at the end of block index to its content and position, so that a
 // block from another file or offset cannot pass verification with its own checkpoints.
 func (l Layout) encodeEntry(index int64, checkpoint Checkpoint) (entry [entrySize]byte) {
@@ -80,28 +86,12 @@ func (l Layout) encodeEntry(index int64, checkpoint Checkpoint) (entry [entrySiz
 	return entry
 }
 
-// SplitBlock returns the data of an encoded block and its end checkpoint, which is zero for the last.
-func (l Layout) SplitBlock(index int64, encoded []byte) (data []byte, end Checkpoint) {
-	if index < l.CountBlocks()-1 {
-		end = Checkpoint(encoded[len(encoded)-entrySize:])
-	}
-	return encoded[:l.GetDataSize(index)], end
-}
-
-// VerifyBlock returns core.ErrCorrupt unless encoded is block index of the content.
-func (l Layout) VerifyBlock(index int64, encoded []byte) error {
-	if !l.isValidBlock(index, encoded) {
-		return fmt.Errorf("%w: block %d of content %s does not match its hash", core.ErrCorrupt, index, l.Fingerprint)
-	}
-	return nil
-}
-
-func (l Layout) isValidBlock(index int64, encoded []byte) bool {
-	dataSize := l.GetDataSize(index)
-	if _, proofSize := l.getProofRange(index); len(encoded) != dataSize+proofSize {
+// matchesProof reports whether data is the content of block index, given the proof of that block.
+func (l Layout) matchesProof(index int64, data, proof []byte) bool {
+	if len(data) != l.GetDataSize(index) || len(proof) != l.GetProofSize(index) {
 		return false
 	}
-	digest, proof := sha256.New(), encoded[dataSize:]
+	digest := sha256.New()
 	if index > 0 {
 		if l.encodeEntry(index-1, Checkpoint(proof)) != [entrySize]byte(proof) {
 			return false
@@ -109,7 +99,7 @@ func (l Layout) isValidBlock(index int64, encoded []byte) bool {
 		restoreCheckpoint(digest, Checkpoint(proof), index*l.BlockSize)
 		proof = proof[entrySize:]
 	}
-	digest.Write(encoded[:dataSize])
+	digest.Write(data)
 	if len(proof) == 0 {
 		return core.Fingerprint(digest.Sum(nil)) == l.Fingerprint
 	}

@@ -70,8 +70,8 @@ func (z *Key) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -81,6 +81,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendInt64(o, z.FreeBytes)
 	o = msgp.AppendInt64(o, z.SlackBytes)
+	o = msgp.AppendInt64(o, z.SavedBytes)
 	return
 }
 
@@ -165,6 +166,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SavedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SavedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -179,7 +188,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -341,11 +350,39 @@ func (z *catalogState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z encodingFlags) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *encodingFlags) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = encodingFlags(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z encodingFlags) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendInt64(o, z.Size)
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendInt64(o, z.StoredSize)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -355,7 +392,8 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Corrupt)
 	o = msgp.AppendUint64(o, z.Segment)
 	o = msgp.AppendInt64(o, z.Offset)
-	o = msgp.AppendUint8(o, z.Encoding)
+	o = msgp.AppendUint8(o, uint8(z.Encoding))
+	o = msgp.AppendInt64(o, z.SavedBytes)
 	return
 }
 
@@ -368,9 +406,9 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		z.StoredSize, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Size")
+			err = msgp.WrapError(err, "StoredSize")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -416,9 +454,21 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Encoding, bts, err = msgp.ReadUint8Bytes(bts)
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoding")
+				return
+			}
+			z.Encoding = encodingFlags(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SavedBytes, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Encoding")
+			err = msgp.WrapError(err, "SavedBytes")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -438,7 +488,7 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *record) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size
+	s = 1 + msgp.Int64Size + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

@@ -70,7 +70,7 @@ func (s *Store) moveRecords(ctx context.Context, sources []uint64) error {
 		moved := current
 		moved.Segment, moved.Offset = output, copied.Offset
 		t.replaceRecord(copied.key, &current, &moved)
-		t.addToSegment(output, segmentUsage{GarbageBytes: -(headerSize + current.Size)})
+		t.addToSegment(output, segmentUsage{GarbageBytes: -(headerSize + current.StoredSize)})
 		return nil
 	})
 }
@@ -88,10 +88,10 @@ func (s *Store) copyRecords(
 			if err != nil {
 				return err
 			}
-			_, err = source.ReadAt(buffer[:headerSize+row.Size], row.Offset-headerSize)
+			_, err = source.ReadAt(buffer[:headerSize+row.StoredSize], row.Offset-headerSize)
 			return errors.Join(err, source.Close())
 		})
-		encoded := buffer[:headerSize+current.Size]
+		encoded := buffer[:headerSize+current.StoredSize]
 		switch {
 		case err != nil && !IsLost(err):
 			return nil, 0, err

@@ -29,12 +29,12 @@ type erasure struct {
 // queueErasure requires that the record is already counted as garbage.
 func (t *transaction) queueErasure(key Key, row record) {
 	t.setRow(encodeOffsetKey(tableErasures, key, row), codec.Encode(&row))
-	t.addToSegment(row.Segment, segmentUsage{QueuedBytes: headerSize + row.Size})
+	t.addToSegment(row.Segment, segmentUsage{QueuedBytes: headerSize + row.StoredSize})
 }
 
 func (t *transaction) dequeueErasure(e erasure) {
 	t.deleteRow(encodeOffsetKey(tableErasures, e.key, e.record))
-	t.addToSegment(e.Segment, segmentUsage{QueuedBytes: -(headerSize + e.Size)})
+	t.addToSegment(e.Segment, segmentUsage{QueuedBytes: -(headerSize + e.StoredSize)})
 }
 
 func (s *Store) listErasures(segment uint64) ([]erasure, error) {
@@ -106,7 +106,7 @@ func (s *Store) eraseRecords(erasures []erasure) error {
 	}
 	coverage.Mark("record erased in place")
 	return updateEach(s, erasures, func(t *transaction, e erasure) error {
-		size := headerSize + e.Size
+		size := headerSize + e.StoredSize
 		t.dequeueErasure(e)
 		t.addToSegment(e.Segment, segmentUsage{GarbageBytes: -size, SlackBytes: size - e.holeBytes, HoleBytes: e.holeBytes})
 		return nil
@@ -127,7 +127,7 @@ func (s *Store) zeroRecords(erasures []erasure) error {
 	}
 	for index := range erasures {
 		e := &erasures[index]
-		start, end := e.Offset-headerSize, min(e.Offset+e.Size, info.Size())
+		start, end := e.Offset-headerSize, min(e.Offset+e.StoredSize, info.Size())
 		if start >= end {
 			continue
 		}

@@ -31,13 +31,14 @@ const (
 // fixture is a store on a crashable file system, whose operations under testDirectory can be intercepted.
 type fixture struct {
 	*Store
-	t           *testing.T
-	memory      *vfs.MemFS
-	db          *pebble.DB
-	random      *rand.Rand
-	interceptor atomic.Pointer[func(errorfs.Op) error]
-	fatalCount  atomic.Int32
-	logBuffer   bytes.Buffer
+	t              *testing.T
+	memory         *vfs.MemFS
+	db             *pebble.DB
+	random         *rand.Rand
+	interceptor    atomic.Pointer[func(errorfs.Op) error]
+	fatalCount     atomic.Int32
+	logBuffer      bytes.Buffer
+	isCompressible bool
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -115,7 +116,10 @@ func isWrite(op errorfs.Op) bool {
 func (f *fixture) generateBlob(size int) (Key, []byte) {
 	data := make([]byte, size)
 	for index := range data {
-		data[index] = byte(f.random.Uint32())
+		// With isCompressible, the second half of each 64 bytes is zero, except in every third block.
+		if !f.isCompressible || index%64 < 32 || index/testBlockSize%3 == 1 {
+			data[index] = byte(f.random.Uint32())
+		}
 	}
 	fingerprint := sha256.Sum256(data)
 	id := core.BlobID(fingerprint[:])
@@ -127,7 +131,7 @@ func appendBlocks(writer *Writer, data []byte) error {
 	digest := sha256.New()
 	for block := range slices.Chunk(data, writer.store.BlockSize()) {
 		digest.Write(block)
-		if err := writer.AppendBlock(block, GetCheckpoint(digest)); err != nil {
+		if err := writer.AppendStoredBlock(CompressBlock(block, nil), GetCheckpoint(digest)); err != nil {
 			return err
 		}
 	}
@@ -136,7 +140,7 @@ func appendBlocks(writer *Writer, data []byte) error {
 
 func writeBlob(store *Store, key Key, data []byte) error {
 	if len(data) <= store.SmallLimit() {
-		_, err := store.Put(key, data)
+		_, err := store.PutBlock(key, CompressBlock(data, nil))
 		return err
 	}
 	writer, err := store.CreateWriter(int64(len(data)))
@@ -175,7 +179,8 @@ func (f *fixture) requireReadable(keys ...Key) {
 		for index := range reader.Layout().CountBlocks() {
 			encoded, err := reader.ReadBlock(index, buffer)
 			require.NoError(f.t, err)
-			data, _ := reader.Layout().SplitBlock(index, encoded)
+			data, err := reader.Layout().DecodeBlock(index, encoded, make([]byte, testBlockSize))
+			require.NoError(f.t, err)
 			digest.Write(data)
 		}
 		reader.Close()
@@ -195,7 +200,7 @@ func (f *fixture) requireConsistent() (keys []Key) {
 	require.NoError(f.t, err)
 	var contentBytes int64
 	for _, info := range infos {
-		keys, contentBytes = append(keys, info.Key), contentBytes+info.Size
+		keys, contentBytes = append(keys, info.Key), contentBytes+info.StoredSize
 	}
 	usage := f.GetUsage()
 	require.Equal(f.t, []int64{int64(len(infos)), int64(len(pending)), contentBytes}, []int64{usage.BlobCount, usage.PendingCount, usage.ContentBytes})
@@ -221,7 +226,7 @@ func (f *fixture) requireErasure() {
 		for _, key := range members {
 			row, _, err := f.getRecord(key)
 			require.NoError(f.t, err)
-			clear(data[row.Offset-headerSize : row.Offset+row.Size])
+			clear(data[row.Offset-headerSize : row.Offset+row.StoredSize])
 		}
 		require.Zero(f.t, countNonzeroBytes(data), "segment %d", segment)
 	}

@@ -3,42 +3,64 @@ package blob
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/compression"
 )
 
 const (
 	headerVersion = 1
-	// encodingRaw stores the content bytes unchanged.
-	encodingRaw = 0
-
-	headerMagic = "DV"
-	headerSize  = 72
+	headerMagic   = "DV"
+	headerSize    = 72
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // header precedes each record of a segment, and ends the file of a large blob.
 type header struct {
-	key   Key
+	key Key
+	// size is the number of stored bytes in a record, and of content bytes in a file.
 	size  int64
 	epoch core.Epoch
+	flags encodingFlags
 }
 
 func (h header) appendTo(buffer []byte) []byte {
 	start := len(buffer)
-	buffer = append(append(buffer, headerMagic...), headerVersion, encodingRaw)
+	buffer = append(append(buffer, headerMagic...), headerVersion, byte(h.flags))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.size))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.epoch))
 	buffer = append(append(buffer, h.key.Fingerprint[:]...), h.key.ID[:]...)
 	return binary.BigEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
 }
 
-// matchesData reports whether data starts with the content that h describes.
-func (h header) matchesData(data []byte) bool {
-	return h.size > 0 && h.size <= int64(len(data)) && sha256.Sum256(data[:h.size]) == h.key.Fingerprint
+// verifyRecord reports whether data starts with the stored bytes that h describes. If so, it returns
+// the size of their content, which is at most blockSize.
+func (h header) verifyRecord(data []byte, blockSize int) (rawSize int64, isIntact bool) {
+	if h.size <= 0 || h.size > int64(len(data)) {
+		return 0, false
+	}
+	data = data[:h.size]
+	var err error
+	if h.flags.has(flagCompressed) {
+		scratch := getScratchBuffer(blockSize)
+		defer scratchPool.Put(scratch)
+		if data, err = compression.DecompressBlock(data, *scratch); err != nil || int64(len(data)) <= h.size {
+			return 0, false
+		}
+	}
+	return int64(len(data)), len(data) <= blockSize && sha256.Sum256(data) == h.key.Fingerprint
+}
+
+// describeRecord returns the row of the pending record whose header is at offset in segment.
+func (h header) describeRecord(segment uint64, offset, rawSize int64) record {
+	return record{
+		StoredSize: h.size, SavedBytes: rawSize - h.size, Encoding: h.flags,
+		Epoch: h.epoch, Pending: true, Segment: segment, Offset: offset + headerSize,
+	}
 }
 
 // decodeHeader returns core.ErrCorrupt unless encoded starts with an intact header.
@@ -52,13 +74,14 @@ func decodeHeader(encoded []byte) (header, error) {
 		size:  int64(binary.BigEndian.Uint64(encoded[4:])),
 		epoch: core.Epoch(binary.BigEndian.Uint64(encoded[12:])),
 		key:   decodeKey(encoded[20:]),
-	}, checkFormat(encoded[2], encoded[3])
+		flags: encodingFlags(encoded[3]),
+	}, checkFormat(encoded[2], encodingFlags(encoded[3]))
 }
 
-func checkFormat(version, encoding uint8) error {
-	if version != headerVersion || encoding != encodingRaw {
-		return fmt.Errorf("blob format version %d with encoding %d is not supported: expected version %d with encoding %d",
-			version, encoding, headerVersion, encodingRaw)
+func checkFormat(version uint8, flags encodingFlags) error {
+	if version != headerVersion || flags > knownFlags {
+		return fmt.Errorf("%w: blob has version %d and encoding %d, expected version %d and an encoding up to %d",
+			errors.ErrUnsupported, version, flags, headerVersion, knownFlags)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type Reader struct {
 	key            Key
 	layout         Layout
 	file           vfs.File
-	offset         int64
+	row            record
 	referenceCount int // guarded by store.mu
 }
 
@@ -32,22 +32,42 @@ func (s *Store) OpenReader(key Key) (*Reader, error) {
 	}
 	s.openingBlobs.add(key)
 	defer s.openingBlobs.remove(key)
-	var file vfs.File
-	current, err := s.accessFile(key, func(path string, row record) (err error) {
-		if err = checkFormat(headerVersion, row.Encoding); err == nil {
-			file, err = s.fs.Open(path)
-		}
+	var opened *Reader
+	_, err := s.accessFile(key, func(path string, row record) (err error) {
+		opened, err = s.openBlobFile(key, path, row)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	opened := &Reader{store: s, key: key, layout: s.GetLayout(key.Fingerprint, current.Size), file: file, offset: current.Offset}
 	shared := s.shareReader(key, opened)
 	if shared != opened {
-		_ = file.Close() // read-only
+		_ = opened.file.Close() // read-only
 	}
 	return shared, nil
+}
+
+// openBlobFile returns an unregistered Reader for the blob that row locates in the file at path.
+func (s *Store) openBlobFile(key Key, path string, row record) (*Reader, error) {
+	if err := checkFormat(headerVersion, row.Encoding); err != nil {
+		return nil, err
+	}
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	layout := s.GetLayout(key.Fingerprint, row.getRawSize())
+	if row.Encoding.has(flagFragment) {
+		h, err := readHeader(file, s.getTableEnd(row))
+		if errors.Is(err, core.ErrCorrupt) {
+			err = s.markCorrupt(key, err)
+		}
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		layout.Fingerprint = h.key.Fingerprint
+	}
+	return &Reader{store: s, key: key, layout: layout, file: file, row: row}, nil
 }
 
 // shareReader references the Reader of key. If there is none it registers opened, which may be nil.
@@ -93,8 +113,11 @@ func (r *Reader) Close() {
 // Layout returns the layout of the blob.
 func (r *Reader) Layout() Layout { return r.layout }
 
+// GetInfo describes the blob as it was when it was opened.
+func (r *Reader) GetInfo() Info { return r.row.getInfo(r.key) }
+
 // ReadBlock returns encoded block index, verified, in buffer, whose capacity must be MaxProofSize
-// more than the block's data. On core.ErrCorrupt the blob is marked as corrupt.
+// more than Layout.GetDataSize. On core.ErrCorrupt the blob is marked as corrupt.
 func (r *Reader) ReadBlock(index int64, buffer []byte) ([]byte, error) {
 	encoded, err := r.ReadUnverifiedBlock(index, buffer)
 	if err != nil {
@@ -106,17 +129,20 @@ func (r *Reader) ReadBlock(index int64, buffer []byte) ([]byte, error) {
 	return encoded, nil
 }
 
-// ReadUnverifiedBlock is ReadBlock for a peer that calls Layout.VerifyBlock itself.
+// ReadUnverifiedBlock is ReadBlock for a peer that calls Layout.DecodeBlock itself.
 func (r *Reader) ReadUnverifiedBlock(index int64, buffer []byte) ([]byte, error) {
 	if index < 0 || index >= r.layout.CountBlocks() {
 		return nil, fmt.Errorf("%w: blob %s of %d bytes has no block %d", core.ErrInvalid, r.key, r.layout.Size, index)
 	}
-	dataSize := r.layout.GetDataSize(index)
+	offset, storedSize, err := r.locateBlock(index)
+	if err != nil {
+		return nil, r.store.checkRead(r.key, err)
+	}
 	proofOffset, proofSize := r.layout.getProofRange(index)
-	encoded := buffer[:dataSize+proofSize]
-	_, err := r.file.ReadAt(encoded[:dataSize], r.offset+index*r.layout.BlockSize)
+	encoded := buffer[:storedSize+proofSize]
+	_, err = r.file.ReadAt(encoded[:storedSize], r.row.Offset+offset)
 	if err == nil && proofSize > 0 {
-		_, err = r.file.ReadAt(encoded[dataSize:], r.layout.Size+proofOffset)
+		_, err = r.file.ReadAt(encoded[storedSize:], r.row.StoredSize+proofOffset)
 	}
 	return encoded, r.store.checkRead(r.key, err)
 }
@@ -161,11 +187,10 @@ func (s *Store) accessFile(key Key, access func(path string, row record) error) 
 	}
 }
 
-// checkFileSize returns io.EOF if the file at path ends before the data and checkpoints of row.
+// checkFileSize returns io.EOF if the file at path ends before the blocks and tables of row.
 func (s *Store) checkFileSize(path string, row record) error {
-	tableSize := (row.Size - 1) / int64(s.config.BlockSize) * entrySize
 	info, err := s.fs.Stat(path)
-	if err == nil && info.Size() < row.Offset+row.Size+tableSize {
+	if err == nil && info.Size() < s.getTableEnd(row) {
 		return io.EOF
 	}
 	return err

@@ -212,9 +212,9 @@ func (s *Store) replaySegment(segment uint64) error {
 				t.addToSegment(segment, segmentUsage{GarbageBytes: countNonzeroBytes(tail)})
 				return nil
 			}
-			if h.matchesData(tail[headerSize:]) {
+			if rawSize, isIntact := h.verifyRecord(tail[headerSize:], s.config.BlockSize); isIntact {
 				coverage.Mark("segment record replayed")
-				t.insertLogRecord(segment, offset, h)
+				t.insertLogRecord(h.key, h.describeRecord(segment, offset, rawSize))
 			} else {
 				t.addToSegment(segment, segmentUsage{GarbageBytes: end})
 			}

@@ -48,7 +48,7 @@ func (s *Store) rescanSegment(segment uint64) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	found, garbageBytes := findRecords(segment, data)
+	found, garbageBytes := findRecords(segment, data, s.config.BlockSize)
 	keys, err := s.listKeys(tableMembers.appendNumber(segment))
 	if err != nil {
 		return err
@@ -107,15 +107,15 @@ func (s *Store) readSegment(segment uint64) ([]byte, error) {
 //
 // After a hole or damage it searches for the next header, which may be part of a client's file. Such a
 // record is harmless: its hash is verified, its epoch is ignored, and no entry lists it.
-func findRecords(segment uint64, data []byte) (found map[Key]record, garbageBytes int64) {
+func findRecords(segment uint64, data []byte, blockSize int) (found map[Key]record, garbageBytes int64) {
 	found = map[Key]record{}
 	for offset := int64(0); offset < int64(len(data)); {
 		rest := data[offset:]
-		h, isIntact := decodeIntactRecord(rest)
+		h, rawSize, isIntact := decodeIntactRecord(rest, blockSize)
 		if _, isRepeated := found[h.key]; isIntact && !isRepeated {
-			offset += headerSize
-			found[h.key] = record{Size: h.size, Epoch: UnknownEpoch, Pending: true, Segment: segment, Offset: offset}
-			offset += h.size
+			h.epoch = UnknownEpoch
+			found[h.key] = h.describeRecord(segment, offset, rawSize)
+			offset += headerSize + h.size
 			continue
 		}
 		skipped, _, _ := bytes.Cut(rest[1:], []byte(headerMagic))
@@ -125,9 +125,12 @@ func findRecords(segment uint64, data []byte) (found map[Key]record, garbageByte
 	return found, garbageBytes
 }
 
-func decodeIntactRecord(data []byte) (header, bool) {
+func decodeIntactRecord(data []byte, blockSize int) (h header, rawSize int64, isIntact bool) {
 	h, err := decodeHeader(data)
-	return h, err == nil && h.matchesData(data[headerSize:])
+	if err == nil {
+		rawSize, isIntact = h.verifyRecord(data[headerSize:], blockSize)
+	}
+	return h, rawSize, isIntact
 }
 
 func countNonzeroBytes(data []byte) int64 { return int64(len(data) - bytes.Count(data, []byte{0})) }

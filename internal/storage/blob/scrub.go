@@ -54,7 +54,7 @@ func (s *Store) saveScrubCursor(cursor Key) error {
 }
 
 func (s *Store) verifySmallBlob(key Key, row record) error {
-	return s.verifyBlob(key, make([]byte, row.Size), func(int) error { return nil })
+	return s.verifyBlob(key, make([]byte, row.StoredSize), func(int) error { return nil })
 }
 
 // verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each. It

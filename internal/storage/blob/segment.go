@@ -2,7 +2,6 @@ package blob
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,17 +38,26 @@ type segmentRecord struct {
 
 type putRequest struct {
 	header header
-	data   []byte
+	block  StoredBlock
 	result chan error
 }
 
-// Put stores a durable, pending blob of at most SmallLimit bytes, with one serial fsync. The caller
-// vouches that data matches key.Fingerprint, and never repeats a key.
+// Put is PutBlock for content whose compression is left to the store.
 func (s *Store) Put(key Key, data []byte) (core.Epoch, error) {
-	if len(data) == 0 || len(data) > s.config.SmallLimit {
-		return 0, fmt.Errorf("%w: small blob has %d bytes, expected 1 to %d", core.ErrInvalid, len(data), s.config.SmallLimit)
+	return s.PutBlock(key, NewRawBlock(data))
+}
+
+// PutBlock stores a durable, pending blob of at most SmallLimit content bytes, with one serial fsync.
+// The caller vouches that block matches key.Fingerprint, and never repeats a key.
+func (s *Store) PutBlock(key Key, block StoredBlock) (core.Epoch, error) {
+	if err := block.checkSize(s.config.SmallLimit); err != nil {
+		return 0, err
 	}
-	request := &putRequest{header: header{key: key, size: int64(len(data))}, data: data, result: make(chan error, 1)}
+	request := &putRequest{
+		header: header{key: key, size: int64(len(block.Data)), flags: newEncodingFlags(block.IsCompressed(), block.IsFinal)},
+		block:  block,
+		result: make(chan error, 1),
+	}
 	s.log.mu.Lock()
 	s.log.queue = append(s.log.queue, request)
 	s.log.mu.Unlock()
@@ -96,7 +104,7 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 	log.buffer = log.buffer[:0]
 	for _, request := range batch {
 		request.header.epoch = s.config.Epochs.Now()
-		log.buffer = append(request.header.appendTo(log.buffer), request.data...)
+		log.buffer = append(request.header.appendTo(log.buffer), request.block.Data...)
 	}
 	if err := log.writeBuffer(s.config.SegmentSize / 64); err != nil {
 		// A later, shorter batch would leave client data where recovery expects a header.
@@ -108,7 +116,8 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 	// This transaction needs no sync, because recovery repeats it from the segment.
 	return s.updateCatalog(func(t *transaction) error {
 		for _, request := range batch {
-			log.offset = t.insertLogRecord(log.segment, log.offset, request.header)
+			row := request.header.describeRecord(log.segment, log.offset, int64(request.block.RawSize))
+			log.offset = t.insertLogRecord(request.header.key, row)
 		}
 		return nil
 	})
@@ -144,10 +153,10 @@ func (l *segmentLog) writeBuffer(paddingSize int64) error {
 	return nil
 }
 
-// insertLogRecord catalogs the record at offset, advances the tail and returns the record's end.
-func (t *transaction) insertLogRecord(segment uint64, offset int64, h header) int64 {
-	t.replaceRecord(h.key, nil, &record{Size: h.size, Epoch: h.epoch, Pending: true, Segment: segment, Offset: offset + headerSize})
-	t.state.TailSegment, t.state.TailOffset = segment, offset+headerSize+h.size
+// insertLogRecord catalogs a record of the log, advances the tail and returns the record's end.
+func (t *transaction) insertLogRecord(key Key, row record) int64 {
+	t.replaceRecord(key, nil, &row)
+	t.state.TailSegment, t.state.TailOffset = row.Segment, row.Offset+row.StoredSize
 	return t.state.TailOffset
 }
 

@@ -29,7 +29,7 @@ func TestBlobLifecycle(t *testing.T) {
 		require.NoError(t, f.Confirm([]Key{keys[1], keys[1], {}}))
 		page, err := f.ListPending(keys[0], 1)
 		require.NoError(t, err)
-		require.Equal(t, []Info{{Key: keys[2], Size: page[0].Size, Epoch: 7, Pending: true}}, page)
+		require.Equal(t, []Info{{Key: keys[2], Size: page[0].Size, StoredSize: page[0].Size, Epoch: 7, Pending: true}}, page)
 		f.requireConsistent()
 
 		require.NoError(t, f.Delete(slices.Concat(keys, keys)))

@@ -114,19 +114,20 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	}
 	if before.Segment != 0 {
 		t.deleteRow(encodeOffsetKey(tableMembers, key, before))
-		size := headerSize + before.Size
+		size := headerSize + before.StoredSize
 		t.addToSegment(before.Segment, segmentUsage{LiveBytes: -size, GarbageBytes: size})
 	}
 	if after.Segment != 0 {
 		t.setRow(encodeOffsetKey(tableMembers, key, after), nil)
-		t.addToSegment(after.Segment, segmentUsage{LiveBytes: headerSize + after.Size})
+		t.addToSegment(after.Segment, segmentUsage{LiveBytes: headerSize + after.StoredSize})
 	}
 }
 
 func (t *transaction) addToTotals(row record, sign int64) {
 	totals := &t.state.Totals
 	totals.BlobCount += sign
-	totals.ContentBytes += sign * row.Size
+	totals.ContentBytes += sign * row.StoredSize
+	totals.SavedBytes += sign * row.SavedBytes
 	if row.Pending {
 		totals.PendingCount += sign
 	}

@@ -32,17 +32,22 @@ const UnknownEpoch core.Epoch = math.MaxUint64
 
 // Info describes a sealed blob.
 type Info struct {
-	Key  Key
+	Key Key
+	// Size is the number of content bytes, or of a fragment's own bytes.
 	Size int64
+	// StoredSize is Size after compression.
+	StoredSize int64
 	// Epoch is the node's epoch when the blob was sealed, or UnknownEpoch.
 	Epoch   core.Epoch
 	Pending bool
 	Corrupt bool
+	// Fragment marks a blob that Writer.SealFragment created.
+	Fragment bool
 }
 
 // Usage holds the totals of a store.
 type Usage struct {
-	// ContentBytes includes pending blobs and unsealed uploads.
+	// ContentBytes is the stored size. It includes pending blobs and unsealed uploads.
 	ContentBytes int64
 	BlobCount    int64
 	PendingCount int64
@@ -56,6 +61,8 @@ type Usage struct {
 	FreeBytes int64
 	// SlackBytes is the space that erased records still occupy, as zeros in partly used disk blocks.
 	SlackBytes int64
+	// SavedBytes is what ContentBytes would grow by without compression.
+	SavedBytes int64
 }
 
 // AuditReport counts the differences between the catalog and the files.
@@ -67,17 +74,52 @@ type AuditReport struct {
 	Examples []string
 }
 
+// encodingFlags describes the stored form of a blob. Format 1 set no flag.
+type encodingFlags uint8
+
+const (
+	flagCompressed encodingFlags = 1 << iota // at least one block is a zstd frame
+	flagFinal                                // no block awaits compression
+	flagFragment                             // the blocks verify against the digest in the header
+
+	knownFlags = flagCompressed | flagFinal | flagFragment
+)
+
+func newEncodingFlags(isCompressed, isFinal bool) (flags encodingFlags) {
+	if isCompressed {
+		flags |= flagCompressed
+	}
+	if isFinal {
+		flags |= flagFinal
+	}
+	return flags
+}
+
+func (f encodingFlags) has(flag encodingFlags) bool { return f&flag != 0 }
+
 // record is the catalog row of a blob.
 type record struct {
-	Size    int64
-	Epoch   core.Epoch
-	Pending bool
-	Corrupt bool
+	// StoredSize excludes the header and the tables.
+	StoredSize int64
+	Epoch      core.Epoch
+	Pending    bool
+	Corrupt    bool
 	// Segment is zero for a blob that has its own file.
 	Segment uint64
-	// Offset is the position of the first content byte in the file.
+	// Offset is the position of the first stored byte in the file.
 	Offset   int64
-	Encoding uint8
+	Encoding encodingFlags
+	// SavedBytes is the number of content bytes less StoredSize.
+	SavedBytes int64
+}
+
+func (r record) getRawSize() int64 { return r.StoredSize + r.SavedBytes }
+
+func (r record) getInfo(key Key) Info {
+	return Info{
+		Key: key, Size: r.getRawSize(), StoredSize: r.StoredSize, Epoch: r.Epoch,
+		Pending: r.Pending, Corrupt: r.Corrupt, Fragment: r.Encoding.has(flagFragment),
+	}
 }
 
 // segmentUsage is the catalog row of a segment. All sizes include record headers.

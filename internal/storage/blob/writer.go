@@ -3,6 +3,7 @@ package blob
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,12 +24,16 @@ const (
 // Writer is an unsealed large blob. It is not safe for concurrent use, and after an error it can
 // only be closed.
 type Writer struct {
-	store         *Store
-	name          string
-	file          vfs.File
-	size          int64
+	store      *Store
+	name       string
+	file       vfs.File
+	rawSize    int64
+	storedSize int64
+	// tail holds the stored bytes after the last multiple of directio.Alignment, which are not written yet.
+	tail          []byte
 	writebackSize int64
-	checkpoints   []Checkpoint
+	blockEnds     []blockEnd
+	isFinal       bool
 	isDirect      bool
 	isFinished    bool
 }
@@ -38,7 +43,7 @@ func (s *Store) CreateWriter(expectedSize int64) (*Writer, error) {
 	if err := s.admitWrite(max(expectedSize, 1)); err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, name: core.NewID[core.BlobID]().String()}
+	w := &Writer{store: s, name: core.NewID[core.BlobID]().String(), isFinal: true}
 	s.mu.Lock()
 	s.uploads[w.name] = struct{}{}
 	s.mu.Unlock()
@@ -51,42 +56,69 @@ func (s *Store) CreateWriter(expectedSize int64) (*Writer, error) {
 
 func (w *Writer) getPath() string { return w.store.joinPath(uploadDirectory, w.name) }
 
-// AppendBlock writes the next block, given the checkpoint at its end. Only the last block may be
-// shorter than BlockSize, and its checkpoint is ignored.
+// AppendBlock is AppendStoredBlock for a fragment, or for content whose compression is left to the store.
 func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
+	return w.AppendStoredBlock(NewRawBlock(data), end)
+}
+
+// AppendStoredBlock writes the next block, given the checkpoint at its end. Only the last block may
+// have fewer than BlockSize content bytes, and its checkpoint is ignored.
+func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 	blockSize := w.store.config.BlockSize
-	if w.isFinished || w.size%int64(blockSize) != 0 || len(data) == 0 || len(data) > blockSize {
-		return fmt.Errorf("%w: cannot append %d bytes at offset %d with BlockSize %d", core.ErrInvalid, len(data), w.size, blockSize)
+	if w.isFinished || w.rawSize%int64(blockSize) != 0 {
+		return fmt.Errorf("%w: cannot append at offset %d with BlockSize %d", core.ErrInvalid, w.rawSize, blockSize)
 	}
-	if err := w.store.admitWrite(int64(len(data))); err != nil {
+	if err := block.checkSize(blockSize); err != nil {
 		return err
 	}
-	if err := w.writeBlock(data); err != nil {
+	size := int64(len(block.Data))
+	if err := w.store.admitWrite(size); err != nil {
+		return err
+	}
+	if err := w.writeBlock(block.Data); err != nil {
 		return classifyWriteError(err)
 	}
-	w.size += int64(len(data))
-	w.store.unsealedBytes.Add(int64(len(data)))
-	if w.checkpoints = append(w.checkpoints, end); len(w.checkpoints) > deferredBlockCount {
+	w.rawSize += int64(block.RawSize)
+	w.storedSize += size
+	w.isFinal = w.isFinal && block.IsFinal
+	w.store.unsealedBytes.Add(size)
+	w.blockEnds = append(w.blockEnds, blockEnd{checkpoint: end, storedOffset: w.storedSize})
+	if len(w.blockEnds) > deferredBlockCount {
 		w.BypassPageCache()
 	}
 	if !w.isDirect {
 		return nil
 	}
 	// The deferred blocks follow gradually, because a long pause would look like a stalled host.
-	return w.writeBack(min(w.size, w.writebackSize+int64(blockSize)))
+	return w.writeBack(min(w.getFileSize(), w.writebackSize+int64(blockSize)))
 }
+
+func (w *Writer) getFileSize() int64 { return w.storedSize - int64(len(w.tail)) }
 
 // BypassPageCache sends further blocks straight to the disk. It suits bytes that will be sealed.
 func (w *Writer) BypassPageCache() { w.isDirect = true }
 
+// writeBlock appends data to the file and to tail. Frames have any length and no padding, so all but
+// aligned raw blocks are copied to make them fit for direct I/O.
 func (w *Writer) writeBlock(data []byte) error {
-	if w.isDirect && directio.IsAligned(data, w.size) {
+	offset := w.getFileSize()
+	if len(w.tail) > 0 || !directio.IsAligned(data, offset) {
+		scratch := getScratchBuffer(w.store.config.BlockSize)
+		defer scratchPool.Put(scratch)
+		data = append(append((*scratch)[:0], w.tail...), data...)
+	}
+	alignedSize := len(data) - len(data)%directio.Alignment
+	w.tail = append(w.tail[:0], data[alignedSize:]...)
+	if alignedSize == 0 {
+		return nil
+	}
+	if w.isDirect {
 		w.store.bulkSlots.acquire()
 		defer w.store.bulkSlots.release()
 		directio.SetEnabled(w.file, true)
 		defer directio.SetEnabled(w.file, false)
 	}
-	return directio.WriteAt(w.file, data, w.size)
+	return directio.WriteAt(w.file, data[:alignedSize], offset)
 }
 
 // writeBack sends the blocks before end to the disk, one at a time. It makes nothing durable.
@@ -104,7 +136,7 @@ func (w *Writer) writeBack(end int64) error {
 			return err
 		}
 		if isFullSync {
-			w.writebackSize = w.size
+			w.writebackSize = w.getFileSize()
 		}
 	}
 	return nil
@@ -113,7 +145,7 @@ func (w *Writer) writeBack(end int64) error {
 // FlushBlocks does the slow part of Seal in advance: it sends the deferred blocks to the disk, and
 // calls reportProgress after each.
 func (w *Writer) FlushBlocks(reportProgress func() error) (err error) {
-	for step := int64(w.store.config.BlockSize); err == nil && w.writebackSize+step <= w.size; {
+	for step := int64(w.store.config.BlockSize); err == nil && w.writebackSize+step <= w.getFileSize(); {
 		if err = w.writeBack(w.writebackSize + step); err == nil {
 			err = reportProgress()
 		}
@@ -125,14 +157,28 @@ func (w *Writer) FlushBlocks(reportProgress func() error) (err error) {
 // key.Fingerprint. A further call with a new key.ID creates another blob from the same bytes, even
 // if the first was deleted.
 func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
-	if size != w.size || size == 0 {
-		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.size, size)
+	flags := newEncodingFlags(w.storedSize < w.rawSize, w.isFinal)
+	return w.sealFile(key, w.store.GetLayout(key.Fingerprint, size), flags)
+}
+
+// SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
+// with AppendBlock. The caller vouches that digest is their SHA-256. They are never compressed.
+func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (core.Epoch, error) {
+	if w.storedSize != w.rawSize {
+		return 0, fmt.Errorf("%w: fragment %s has compressed blocks", core.ErrInvalid, key)
+	}
+	return w.sealFile(key, w.store.GetLayout(digest, size), flagFragment|flagFinal)
+}
+
+func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epoch, error) {
+	if layout.Size != w.rawSize || layout.Size == 0 {
+		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.rawSize, layout.Size)
 	}
 	s, path := w.store, w.store.getFilePath(key)
 	s.changingBlobs.add(key)
 	defer s.changingBlobs.remove(key)
 	// The bytes are durable before the link exists, so adoption need not verify a file that it finds.
-	err := w.finishFile(key.Fingerprint)
+	err := w.finishFile(layout, flags)
 	if err == nil {
 		err = s.fs.Link(w.getPath(), path)
 	}
@@ -143,8 +189,9 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 		return 0, errors.Join(classifyWriteError(err), s.unlinkFiles([]Key{key}))
 	}
 	epoch := s.config.Epochs.Now()
+	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Epoch: epoch, Pending: true}
 	err = s.updateCatalog(func(t *transaction) error {
-		t.replaceRecord(key, nil, &record{Size: size, Epoch: epoch, Pending: true})
+		t.replaceRecord(key, nil, &row)
 		return nil
 	})
 	if err != nil {
@@ -153,37 +200,30 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 	return epoch, s.syncCatalog()
 }
 
-// finishFile appends the checkpoint table and the header, and syncs the file. The header has no
-// blob ID or epoch, because several blobs may be links to this file.
-func (w *Writer) finishFile(fingerprint core.Fingerprint) error {
+// finishFile appends the tail and the trailer, and syncs the file.
+func (w *Writer) finishFile(layout Layout, flags encodingFlags) error {
 	if w.isFinished {
 		return nil
 	}
-	layout := w.store.GetLayout(fingerprint, w.size)
-	trailer := make([]byte, 0, len(w.checkpoints)*entrySize+headerSize)
-	for index, checkpoint := range w.checkpoints[:len(w.checkpoints)-1] {
-		entry := layout.encodeEntry(int64(index), checkpoint)
-		trailer = append(trailer, entry[:]...)
-	}
-	trailer = header{key: Key{Fingerprint: fingerprint}, size: w.size}.appendTo(trailer)
-	if _, err := w.file.WriteAt(trailer, w.size); err != nil {
+	rest := slices.Concat(w.tail, encodeTrailer(layout, flags, w.blockEnds))
+	if _, err := w.file.WriteAt(rest, w.getFileSize()); err != nil {
 		return err
 	}
-	if err := w.writeBack(w.size); err != nil {
+	if err := w.writeBack(w.getFileSize()); err != nil {
 		return err
 	}
 	if err := w.store.checkSync(w.file.Sync()); err != nil {
 		return err
 	}
-	w.isFinished, w.checkpoints = true, nil
-	w.store.unsealedBytes.Add(-w.size)
+	w.isFinished, w.blockEnds = true, nil
+	w.store.unsealedBytes.Add(-w.storedSize)
 	return nil
 }
 
 // Close removes the unsealed bytes. Sealed blobs remain. It must be called exactly once.
 func (w *Writer) Close() error {
 	if !w.isFinished {
-		w.store.unsealedBytes.Add(-w.size)
+		w.store.unsealedBytes.Add(-w.storedSize)
 	}
 	return errors.Join(w.file.Close(), w.removeUpload())
 }
