@@ -36,6 +36,10 @@ func newClusterCommand() *cli.Command {
 						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultNodeCount), Usage: "number of nodes",
 					},
 					&cli.IntFlag{
+						Name: "zones", Destination: &config.ZoneCount, Validator: requireMinimum(1),
+						DefaultText: "as saved, or none", Usage: "number of zones, which the nodes are assigned round-robin",
+					},
+					&cli.IntFlag{
 						Name: "base-port", Destination: &config.BasePort, Validator: requireMinimum(1),
 						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultBasePort), Usage: "first port; each node takes two",
 					},

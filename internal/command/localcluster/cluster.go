@@ -36,12 +36,13 @@ const (
 	attemptTimeout = 10 * time.Second
 )
 
-// Config configures Start. A zero NodeCount or BasePort, or empty ServeFlags, keeps the saved value.
+// Config configures Start. A zero number, or empty ServeFlags, keeps the saved value.
 type Config struct {
 	Directory string
 	// Executable is the path of the dedupvol binary.
 	Executable string
 	NodeCount  int
+	ZoneCount  int
 	BasePort   int
 	ServeFlags []string
 }

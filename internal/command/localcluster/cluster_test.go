@@ -113,7 +113,9 @@ func TestAdministrationCommands(t *testing.T) {
 	s := newShell(t)
 	s.requireFailure("dedupvol cluster up --base-port $PORT -- --data x", "--data")
 	s.requireFailure("dedupvol cluster up --nodes 2 --base-port $PORT -- --dead-timout 1s", "dead-timout")
-	s.requireSuccess("dedupvol cluster up; dedupvol token create --prefix a,b/ team >token")
+	s.requireFailure("dedupvol cluster up --zones 3", "only 2 nodes")
+	s.requireSuccess("dedupvol cluster up --zones 2; dedupvol token create --prefix a,b/ team >token")
+	require.Regexp(t, `node-2 +zone-2`, s.requireSuccess("dedupvol node ls"))
 	s.requireFailure("dedupvol init --peer 127.0.0.1:$((PORT+1)) --secret-file .dedupvol/secret", "already initialized")
 	s.requireFailure("dedupvol cluster down other-directory", "wrong argument count")
 	const recoverToken = "DEDUPVOL_TOKEN= dedupvol token recover --peer 127.0.0.2:$((PORT+3))"

@@ -44,15 +44,7 @@ func (c *Cluster) StartNode(executable string, number int) error {
 		return err
 	}
 	defer log.Close()
-	var joinAddresses []string
-	for other := range min(c.NodeCount, maxJoinAddresses) {
-		joinAddresses = append(joinAddresses, c.GetPeerAddress(other+1))
-	}
-	command := exec.Command(executable, append([]string{
-		"serve", "--data", c.getNodePath(number, "data"), "--host", fmt.Sprintf("node-%d", number),
-		"--listen", c.getClientAddress(number), "--peer-listen", c.GetPeerAddress(number),
-		"--join", strings.Join(joinAddresses, ","), "--secret-file", c.directory + "/" + secretFile,
-	}, c.ServeFlags...)...)
+	command := exec.Command(executable, c.buildArguments(number)...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return err
@@ -60,6 +52,22 @@ func (c *Cluster) StartNode(executable string, number int) error {
 	pid := command.Process.Pid
 	go func() { _ = command.Wait() }() // reaps the process if it exits before the caller does
 	return os.WriteFile(c.getNodePath(number, "pid"), fmt.Appendln(nil, pid), 0o600)
+}
+
+func (c *Cluster) buildArguments(number int) []string {
+	var joinAddresses []string
+	for other := range min(c.NodeCount, maxJoinAddresses) {
+		joinAddresses = append(joinAddresses, c.GetPeerAddress(other+1))
+	}
+	arguments := []string{
+		"serve", "--data", c.getNodePath(number, "data"), "--host", fmt.Sprintf("node-%d", number),
+		"--listen", c.getClientAddress(number), "--peer-listen", c.GetPeerAddress(number),
+		"--join", strings.Join(joinAddresses, ","), "--secret-file", c.directory + "/" + secretFile,
+	}
+	if c.ZoneCount > 0 {
+		arguments = append(arguments, "--zone", fmt.Sprintf("zone-%d", (number-1)%c.ZoneCount+1))
+	}
+	return append(arguments, c.ServeFlags...)
 }
 
 func checkPortIsFree(address string) error {

@@ -34,6 +34,7 @@ var reservedFlags = []string{"data", "listen", "peer-listen", "advertise", "adve
 // Cluster is the saved description of a local cluster. Its nodes are numbered from 1.
 type Cluster struct {
 	NodeCount     int        `json:"node_count"`
+	ZoneCount     int        `json:"zone_count"`
 	BasePort      int        `json:"base_port"`
 	ServeFlags    []string   `json:"serve_flags"`
 	Secret        string     `json:"secret"`
@@ -73,6 +74,7 @@ func (c *Cluster) loadState() error {
 
 func (c *Cluster) applyConfig(config Config) error {
 	nodeCount, basePort := cmp.Or(config.NodeCount, c.NodeCount, DefaultNodeCount), cmp.Or(config.BasePort, c.BasePort, DefaultBasePort)
+	zoneCount := cmp.Or(config.ZoneCount, c.ZoneCount)
 	isRunning := false
 	for number := 1; number <= c.NodeCount; number++ {
 		isRunning = isRunning || c.findProcess(number) != 0
@@ -86,13 +88,20 @@ func (c *Cluster) applyConfig(config Config) error {
 		return fmt.Errorf("--base-port %d does not leave 2 valid ports for each of %d nodes", basePort, nodeCount)
 	case basePort != c.BasePort && isRunning:
 		return fmt.Errorf("--base-port is %d, but the cluster in %s runs on %d; run `dedupvol cluster down` first", basePort, c.directory, c.BasePort)
+	case zoneCount > nodeCount:
+		return fmt.Errorf("--zones is %d, but there are only %d nodes", zoneCount, nodeCount)
+	case zoneCount != c.ZoneCount && isRunning:
+		return fmt.Errorf("--zones is %d, but the cluster in %s runs with %d; run `dedupvol cluster down` first",
+			zoneCount, c.directory, c.ZoneCount)
 	}
 	for _, flag := range config.ServeFlags {
-		if name, _, _ := strings.Cut(strings.TrimLeft(flag, "-"), "="); strings.HasPrefix(flag, "-") && slices.Contains(reservedFlags, name) {
+		name, _, _ := strings.Cut(strings.TrimLeft(flag, "-"), "=")
+		isReserved := slices.Contains(reservedFlags, name) || name == "zone" && zoneCount > 0
+		if strings.HasPrefix(flag, "-") && isReserved {
 			return fmt.Errorf("the serve flag --%s cannot be given to a local cluster", name)
 		}
 	}
-	c.NodeCount, c.BasePort = nodeCount, basePort
+	c.NodeCount, c.ZoneCount, c.BasePort = nodeCount, zoneCount, basePort
 	return nil
 }
 
