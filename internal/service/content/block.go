@@ -15,15 +15,14 @@ func (r *blockRequest) getBlockKey() blockKey {
 }
 
 // fetchVerifiedBlock gets a block from one node, which may be this one.
-func (d *downloader) fetchVerifiedBlock(ctx context.Context, node core.NodeID, request blockRequest) (*buffer, error) {
-	block, err := d.requestBlock(ctx, node, request)
+func (d *downloader) fetchVerifiedBlock(
+	ctx context.Context, node core.NodeID, request blockRequest,
+) (*verifiedBlock, error) {
+	encoded, err := d.requestBlock(ctx, node, request)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.getLayout(&request).VerifyBlock(request.Index, block.data); err != nil {
-		return nil, err
-	}
-	return block, nil
+	return d.decodeBlock(d.getLayout(&request), request.Index, encoded)
 }
 
 func (d *downloader) requestBlock(ctx context.Context, node core.NodeID, request blockRequest) (*buffer, error) {

@@ -3,7 +3,6 @@ package content
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +29,7 @@ type blockKey struct {
 }
 
 type cacheEntry struct {
-	block     *buffer // not pooled
+	block     *verifiedBlock // not pooled
 	expiresAt time.Time
 }
 
@@ -38,10 +37,11 @@ type cacheEntry struct {
 type flight struct {
 	done     chan struct{}
 	isShared bool
-	block    *buffer // not pooled; nil after a failure
+	block    *verifiedBlock // not pooled; nil after a failure
 }
 
-// blockCache holds verified blocks, and merges concurrent fetches of one block.
+// blockCache holds verified blocks, and merges concurrent fetches of one block. It keeps both forms of
+// a compressed block, so that a hit decodes nothing.
 //
 // A block of a large file is admitted only when it is requested again while it is in history, which
 // spans as many bytes as the cache. So a scan neither evicts anything nor pays for a copy.
@@ -56,7 +56,7 @@ type blockCache struct {
 	flights     map[blockKey]*flight
 }
 
-func getCacheCost(block *buffer) int64 { return int64(len(block.data)) + cacheEntryOverhead }
+func getCacheCost(block *verifiedBlock) int64 { return int64(block.countBytes()) + cacheEntryOverhead }
 
 func newBlockCache(capacity int64) *blockCache {
 	c := &blockCache{capacity: capacity, flights: map[blockKey]*flight{}}
@@ -68,11 +68,17 @@ func newBlockCache(capacity int64) *blockCache {
 	return c
 }
 
-// fetchCachedBlock is fetchBlock through the cache.
-func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, error) {
-	cache, key := f.downloader.cache, blockKey{fingerprint: f.layout.Fingerprint, size: f.layout.Size, index: index}
+// cachedSource is a blockSource behind a cache.
+type cachedSource struct {
+	blockSource
+	cache *blockCache
+}
+
+func (s cachedSource) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
+	cache, layout := s.cache, s.getLayout()
+	key := blockKey{fingerprint: layout.Fingerprint, size: layout.Size, index: index}
 	if key.size > cache.capacity {
-		windowBlockCount := cache.capacity / cacheWindowDivisor / f.layout.BlockSize
+		windowBlockCount := cache.capacity / cacheWindowDivisor / layout.BlockSize
 		cache.evictBlock(blockKey{key.fingerprint, key.size, index - windowBlockCount})
 	}
 	start := time.Now()
@@ -85,16 +91,16 @@ func (f *fetcher) fetchCachedBlock(ctx context.Context, index int64) (*buffer, e
 		ctx, cancel = context.WithDeadline(ctx, start.Add(readTimeout))
 		defer cancel()
 	}
-	block, err := f.fetchBlock(ctx, index)
+	block, err := s.blockSource.fetchBlock(ctx, index)
 	if isLeader {
-		cache.finishFlight(key, block, f.layout.CountBlocks() == 1)
+		cache.finishFlight(key, block, layout.CountBlocks() == 1)
 	}
 	return block, err
 }
 
 // lookUpBlock returns the block from the cache or from the fetch in progress. If there is neither,
 // a caller with canLead becomes the leader of a new flight, and must call finishFlight.
-func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey, canLead bool) (block *buffer, isLeader bool) {
+func (c *blockCache) lookUpBlock(ctx context.Context, key blockKey, canLead bool) (block *verifiedBlock, isLeader bool) {
 	c.mu.Lock()
 	entry, isCached := c.entries.Get(key)
 	current := c.flights[key]
@@ -131,7 +137,7 @@ func (c *blockCache) shareFlight(key blockKey) {
 }
 
 // finishFlight publishes a copy of block, which is nil after a failure. isHot bypasses history.
-func (c *blockCache) finishFlight(key blockKey, block *buffer, isHot bool) {
+func (c *blockCache) finishFlight(key blockKey, block *verifiedBlock, isHot bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	finished := c.flights[key]
@@ -149,7 +155,7 @@ func (c *blockCache) finishFlight(key blockKey, block *buffer, isHot bool) {
 		return
 	}
 	c.mu.Unlock()
-	finished.block = &buffer{data: slices.Clone(block.data)}
+	finished.block = block.clone()
 	c.mu.Lock()
 	c.entries.Add(key, cacheEntry{block: finished.block, expiresAt: time.Now().Add(cacheLifetime)})
 	for c.size += cost; c.size > c.capacity; {

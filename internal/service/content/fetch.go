@@ -23,7 +23,7 @@ const (
 
 var errNoReplicas = fmt.Errorf("%w: the list of replicas is empty", core.ErrContentMissing)
 
-// fetcher gets the verified blocks of some content from its replicas. Each block fails over and is
+// fetcher is the blockSource that reads the replicas of some content. Each block fails over and is
 // hedged by itself. It is safe for concurrent use.
 type fetcher struct {
 	downloader  *downloader
@@ -31,7 +31,7 @@ type fetcher struct {
 	replicas    atomic.Pointer[[]core.Location]
 	refresh     func(context.Context) (core.Content, error) // may be nil
 	refreshLock chan struct{}
-	// pinned holds the replica that pinReplica chose, which stays readable if it is unlisted.
+	// pinned holds the replica that pinContent chose, which stays readable if it is unlisted.
 	pinned []core.Location
 	// cacher is the value of blockRequest.Cacher.
 	cacher core.NodeID
@@ -46,12 +46,13 @@ func (d *downloader) newFetcher(content core.Content, refresh func(context.Conte
 	return f
 }
 
-// fetchBlock returns encoded block index, verified.
-func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*buffer, error) {
+func (f *fetcher) getLayout() blob.Layout { return f.layout }
+
+func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
 	d := f.downloader
 	defer d.readLatency.recordSince(time.Now())
-	return replicaOperation[*buffer]{
-		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*buffer, error) {
+	return replicaOperation[*verifiedBlock]{
+		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*verifiedBlock, error) {
 			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher}
 			block, err := d.fetchVerifiedBlock(ctx, node, request)
 			if errors.Is(err, core.ErrCorrupt) {
@@ -60,7 +61,7 @@ func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*buffer, error) 
 			}
 			return block, err
 		},
-		discard: (*buffer).release,
+		discard: (*verifiedBlock).release,
 	}.runOnReplicas(ctx, f)
 }
 

@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 
-//msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockRoute blockResponse
+//msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockRoute blockResponse pinResponse
 
 // Presence is a host's answer to whether it holds a replica.
 type Presence uint8
@@ -107,4 +107,9 @@ type blockRoute struct {
 // blockResponse holds an encoded block.
 type blockResponse struct {
 	Data []byte
+}
+
+type pinResponse struct {
+	// IsCompressed means that some blocks of the blob are zstd frames.
+	IsCompressed bool
 }

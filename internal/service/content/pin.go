@@ -7,48 +7,57 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// pin keeps one blob readable, even if it is deleted, until release is called.
-type pin struct {
+// replicaPin keeps the blob at location readable, even if it is deleted.
+type replicaPin struct {
+	contentPin
 	location core.Location
-	release  func()
 }
 
-// pinReplica pins the nearest replica that responds. It must precede all calls of fetchBlock.
-func (f *fetcher) pinReplica(ctx context.Context) (release func(), err error) {
-	pinned, err := replicaOperation[pin]{
-		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (pin, error) {
-			release, err := f.downloader.pinBlob(ctx, node, key)
-			return pin{location: core.Location{Node: node, Blob: key.ID}, release: release}, err
+// pinContent pins the nearest replica that responds.
+func (f *fetcher) pinContent(ctx context.Context) (contentPin, error) {
+	pinned, err := replicaOperation[replicaPin]{
+		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (replicaPin, error) {
+			pinned, err := f.downloader.pinBlob(ctx, node, key)
+			return replicaPin{contentPin: pinned, location: core.Location{Node: node, Blob: key.ID}}, err
 		},
-		discard: func(late pin) { late.release() },
+		discard: func(late replicaPin) { late.release() },
 	}.runOnReplicas(ctx, f)
 	f.pinned = []core.Location{pinned.location}
-	return pinned.release, err
+	return pinned.contentPin, err
+}
+
+func describePin(reader *blob.Reader) pinResponse {
+	info := reader.GetInfo()
+	return pinResponse{IsCompressed: info.StoredSize < info.Size}
 }
 
 // pinBlob returns once node has pinned the blob. The pin outlives ctx.
-func (d *downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (release func(), err error) {
+func (d *downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (contentPin, error) {
 	if !d.group.Enter() {
-		return nil, core.ErrStopped
+		return contentPin{}, core.ErrStopped
 	}
 	defer d.group.Leave()
 	if node == d.self {
 		reader, err := d.store.OpenReader(key)
-		return reader.Close, err
+		if err != nil {
+			return contentPin{}, err
+		}
+		return contentPin{release: reader.Close, isCompressed: describePin(reader).IsCompressed}, nil
 	}
 	pinCtx, cancel := context.WithCancel(d.group.Context())
 	defer context.AfterFunc(ctx, cancel)()
 	stream, err := openStream(pinCtx, d.host, pinMethod, node, &key)
 	if err != nil {
 		cancel()
-		return nil, err
+		return contentPin{}, err
 	}
-	_, err = stream.ReceiveData(nil)
+	var response pinResponse
+	err = stream.ReceiveMessage(&response)
 	go func(err error) {
 		defer cancel()
 		for err == nil && core.Sleep(pinCtx, keepaliveInterval) {
 			err = stream.SendData(nil)
 		}
 	}(err)
-	return cancel, err
+	return contentPin{release: cancel, isCompressed: response.IsCompressed}, err
 }

@@ -8,16 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/compression"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-)
-
-// The blocks that one read fetches and verifies concurrently are its share of readaheadBudget. All but
-// one of them are optional memory, so a read gets fewer when that is scarce.
-const (
-	readaheadBudget   = 48
-	minReadaheadDepth = 4
-	maxReadaheadDepth = 16
 )
 
 // downloader reads verified content from its replicas.
@@ -28,6 +20,8 @@ type downloader struct {
 	readLatency latencyEstimator
 	// readaheadCount is the number of open reads of several blocks.
 	readaheadCount atomic.Int64
+	// decodeSlots bounds the blocks that occupy a second buffer, which no reservation covers.
+	decodeSlots chan struct{}
 }
 
 // Open returns the verified bytes [offset, offset+length) of content; the result is also an
@@ -42,19 +36,44 @@ func (d *downloader) Open(
 		return nil, fmt.Errorf("%w: offset %d and length %d are outside content of %d bytes",
 			core.ErrInvalid, offset, length, content.Size)
 	}
+	return d.openReader(ctx, d.newReadSource(content, refresh), formContent, offset, length)
+}
+
+// OpenFrames is Open for the whole content and a caller that accepts zstd. The result is a FrameReader.
+func (d *downloader) OpenFrames(
+	ctx context.Context, content core.Content, refresh func(context.Context) (core.Content, error),
+) (io.ReadCloser, error) {
+	return d.openReader(ctx, d.newReadSource(content, refresh), formEncodedIfCompressed, 0, content.Size)
+}
+
+// FrameReader yields a zstd frame for each block if the content is stored compressed, and otherwise the
+// content bytes. Every frame was decoded and verified.
+type FrameReader interface {
+	// DescribeFrames reports whether the reader yields frames, and their total size or core.UnknownSize.
+	// It must precede the first read.
+	DescribeFrames() (size int64, isFramed bool)
+}
+
+// newReadSource returns the source of a client's read.
+func (d *downloader) newReadSource(content core.Content, refresh func(context.Context) (core.Content, error)) blockSource {
 	fetcher := d.newFetcher(content, refresh)
-	r := &reader{layout: fetcher.layout, offset: offset, end: offset + length}
-	if length == 0 {
-		return r, nil
-	}
 	if d.cache.capacity > 0 {
 		fetcher.cacher = d.self
 	}
-	var err error
+	return cachedSource{blockSource: fetcher, cache: d.cache}
+}
+
+func (d *downloader) openReader(
+	ctx context.Context, source blockSource, form blockForm, offset, length int64,
+) (_ io.ReadCloser, err error) {
+	r := &reader{layout: source.getLayout(), offset: offset, end: offset + length}
+	if length == 0 {
+		return r, nil
+	}
 	firstIndex, endIndex := offset/r.layout.BlockSize, (r.end-1)/r.layout.BlockSize+1
-	r.blocks, err = openBlockIterator(ctx, fetcher, fetcher.fetchCachedBlock, firstIndex, endIndex)
+	r.blocks, err = d.openBlockIterator(ctx, source, form, firstIndex, endIndex)
 	if err != nil {
-		return nil, fmt.Errorf("open content %s: %w", content.Fingerprint, err)
+		return nil, fmt.Errorf("open content %s: %w", r.layout.Fingerprint, err)
 	}
 	if err := r.fillBuffer(); err != nil {
 		r.blocks.close()
@@ -63,12 +82,13 @@ func (d *downloader) Open(
 	return r, nil
 }
 
-// reader trims blocks to a byte range.
+// reader trims blocks to a byte range, or turns them into frames.
 type reader struct {
 	layout blob.Layout
 	blocks *blockIterator
-	// unread holds the bytes that precede offset and are not yet returned.
+	// unread and then queued hold the output for the bytes before offset that is not yet returned.
 	unread      []byte
+	queued      [][]byte
 	offset, end int64
 	err         error
 }
@@ -78,18 +98,40 @@ func (r *reader) fillBuffer() error {
 	if len(r.unread) > 0 || r.err != nil {
 		return r.err
 	}
+	if len(r.queued) > 0 {
+		r.unread, r.queued = r.queued[0], r.queued[1:]
+		return nil
+	}
 	if r.offset == r.end {
 		return io.EOF
 	}
-	encoded, err := r.blocks.readBlock()
+	block, err := r.blocks.readBlock()
 	if err != nil {
 		r.err = fmt.Errorf("read content %s at offset %d: %w", r.layout.Fingerprint, r.offset, err)
 		return r.err
 	}
-	start := r.offset % r.layout.BlockSize
-	r.unread = encoded[start:min(r.layout.BlockSize, start+r.end-r.offset)]
-	r.offset += int64(len(r.unread))
+	index, start := r.offset/r.layout.BlockSize, r.offset%r.layout.BlockSize
+	end := min(r.layout.BlockSize, start+r.end-r.offset)
+	r.offset += end - start
+	if r.blocks.form == formContent {
+		r.unread = block[start:end]
+		return nil
+	}
+	stored, _ := r.layout.SplitBlock(index, block)
+	if r.unread = stored.Data; !stored.IsCompressed() {
+		parts := compression.FrameRawBlock(stored.Data)
+		r.unread, r.queued = parts[0], parts[1:]
+	}
 	return nil
+}
+
+// DescribeFrames implements FrameReader.
+func (r *reader) DescribeFrames() (size int64, isFramed bool) {
+	isFramed = r.blocks != nil && r.blocks.form == formEncoded
+	if r.layout.CountBlocks() > 1 {
+		return core.UnknownSize, isFramed
+	}
+	return int64(len(r.unread)), isFramed
 }
 
 func (r *reader) Read(destination []byte) (int, error) {
@@ -102,7 +144,7 @@ func (r *reader) Read(destination []byte) (int, error) {
 }
 
 func (r *reader) WriteTo(destination io.Writer) (total int64, err error) {
-	for len(r.unread) > 0 || r.offset < r.end {
+	for len(r.unread) > 0 || len(r.queued) > 0 || r.offset < r.end {
 		if err := r.fillBuffer(); err != nil {
 			return total, err
 		}
@@ -121,103 +163,4 @@ func (r *reader) Close() error {
 	}
 	r.blocks, r.err = nil, fs.ErrClosed
 	return nil
-}
-
-type blockFetchFunc func(ctx context.Context, index int64) (*buffer, error)
-
-// blockIterator returns consecutive blocks, with readahead.
-type blockIterator struct {
-	ctx        context.Context
-	fetchBlock blockFetchFunc
-	downloader *downloader
-	// The blocks before nextIndex are returned or in flight.
-	nextIndex, endIndex int64
-	inFlight            []chan outcome[*buffer]
-	current             *buffer
-	release             func() // nil for a single block, which needs no pin and no readahead
-	// reservation covers depth blocks of blockCost bytes. Cached blocks count too, because the
-	// iterator keeps them in memory after their eviction.
-	reservation admission.Reservation
-	depth       int
-	blockCost   int64
-}
-
-func openBlockIterator(
-	ctx context.Context, f *fetcher, fetchBlock blockFetchFunc, firstIndex, endIndex int64,
-) (*blockIterator, error) {
-	iterator := &blockIterator{
-		ctx: ctx, fetchBlock: fetchBlock, downloader: f.downloader, nextIndex: firstIndex, endIndex: endIndex,
-		reservation: admission.NewReservation(ctx), depth: 1, blockCost: getBufferCost(f.layout.GetDataSize(0)),
-	}
-	if endIndex-firstIndex == 1 {
-		return iterator, iterator.reservation.Grow(ctx, iterator.blockCost)
-	}
-	if err := iterator.reservation.Grow(ctx, iterator.blockCost+streamCost); err != nil {
-		return nil, err
-	}
-	unpin, err := f.pinReplica(ctx)
-	if err != nil {
-		iterator.reservation.Release()
-		return nil, err
-	}
-	ctx, cancel := f.downloader.group.BindContext(ctx)
-	f.downloader.readaheadCount.Add(1)
-	iterator.ctx, iterator.release = ctx, func() {
-		cancel()
-		unpin()
-		f.downloader.readaheadCount.Add(-1)
-	}
-	return iterator, nil
-}
-
-// readBlock returns the next encoded block, which is valid until the next call or close.
-func (i *blockIterator) readBlock() ([]byte, error) {
-	i.current.release()
-	i.current = nil
-	var fetched outcome[*buffer]
-	if i.release == nil {
-		fetched.result, fetched.err = i.fetchBlock(i.ctx, i.nextIndex)
-	} else {
-		i.downloader.bulk.waitForPermit(i.ctx)
-		i.startReadahead()
-		fetched, i.inFlight = <-i.inFlight[0], i.inFlight[1:]
-	}
-	if fetched.err != nil {
-		return nil, fetched.err
-	}
-	i.current = fetched.result
-	return i.current.data, nil
-}
-
-// adjustDepth moves depth toward the read's share, as far as memory and the blocks in flight allow.
-func (i *blockIterator) adjustDepth() {
-	share := min(max(readaheadBudget/int(i.downloader.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
-	remainingCount := len(i.inFlight) + int(i.endIndex-i.nextIndex)
-	target := max(min(share, remainingCount), len(i.inFlight))
-	for ; i.depth > target; i.depth-- {
-		i.reservation.Shrink(i.blockCost)
-	}
-	for i.depth < target && i.reservation.TryGrow(i.blockCost) {
-		i.depth++
-	}
-}
-
-func (i *blockIterator) startReadahead() {
-	i.adjustDepth()
-	for ; len(i.inFlight) < i.depth && i.nextIndex < i.endIndex; i.nextIndex++ {
-		index, fetched := i.nextIndex, make(chan outcome[*buffer], 1)
-		i.inFlight = append(i.inFlight, fetched)
-		go func() {
-			block, err := i.fetchBlock(i.ctx, index)
-			fetched <- outcome[*buffer]{result: block, err: err}
-		}()
-	}
-}
-
-func (i *blockIterator) close() {
-	i.current.release()
-	i.reservation.Release()
-	if i.release != nil {
-		i.release()
-	}
 }

@@ -38,8 +38,8 @@ func (r *receiver) executeOperation(
 		return r.vetoSeal(writer.Seal(command.Key, command.Size))
 	case commandPull:
 		writer.BypassPageCache() // a copy is never a duplicate, and should not evict what clients read
-		return 0, r.pullBlocks(ctx, command.Source, func(data []byte, end blob.Checkpoint) error {
-			if err := writer.AppendBlock(data, end); err != nil {
+		return 0, r.pullBlocks(ctx, command.Source, func(block blob.StoredBlock, end blob.Checkpoint) error {
+			if err := writer.AppendStoredBlock(block, end); err != nil {
 				return err
 			}
 			return reportProgress()
@@ -51,29 +51,29 @@ func (r *receiver) executeOperation(
 
 // pullBlocks calls consume with each verified block of source, in order. It bypasses the cache.
 func (r *receiver) pullBlocks(
-	ctx context.Context, source pullSource, consume func(data []byte, end blob.Checkpoint) error,
+	ctx context.Context, source pullSource, consume func(block blob.StoredBlock, end blob.Checkpoint) error,
 ) error {
 	ctx, cancel := r.group.BindContext(ctx)
 	defer cancel()
 	fetcher := r.downloader.newFetcher(source.Content, nil)
 	layout := fetcher.layout
-	blocks, err := openBlockIterator(ctx, fetcher, fetcher.fetchBlock, 0, layout.CountBlocks())
+	blocks, err := r.downloader.openBlockIterator(ctx, fetcher, formEncoded, 0, layout.CountBlocks())
 	if err != nil {
 		return err
 	}
 	defer blocks.close()
 	for index := range layout.CountBlocks() {
-		if source.IsPaced {
-			if err := r.repairLimiter.WaitN(ctx, layout.GetDataSize(index)); err != nil {
-				return err
-			}
-		}
 		encoded, err := blocks.readBlock()
 		if err != nil {
 			return err
 		}
 		block, end := layout.SplitBlock(index, encoded)
-		if err := consume(block.Data, end); err != nil {
+		if source.IsPaced {
+			if err := r.repairLimiter.WaitN(ctx, len(block.Data)); err != nil {
+				return err
+			}
+		}
+		if err := consume(block, end); err != nil {
 			return err
 		}
 	}

@@ -92,19 +92,19 @@ func (s *peerServer) readCachedBlock(ctx context.Context, key blockKey) (*buffer
 	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
 	defer cancel()
 	if block, _ := s.cache.lookUpBlock(ctx, key, false); block != nil {
-		return block, nil
+		return block.encoded, nil
 	}
 	return nil, fmt.Errorf("%w: block %d of content %s is not cached", core.ErrUnavailable, key.index, key.fingerprint)
 }
 
-// servePin acknowledges the pin with an empty frame, and holds it while empty frames arrive.
+// servePin acknowledges the pin with a pinResponse, and holds it while empty frames arrive.
 func (s *peerServer) servePin(_ context.Context, key *blob.Key, stream serverStream) error {
 	reader, err := s.store.OpenReader(*key)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	for err = stream.SendData(nil); err == nil; _, err = stream.ReceiveData(nil) {
+	for err = stream.SendMessage(new(describePin(reader))); err == nil; _, err = stream.ReceiveData(nil) {
 		stream.extendDeadline()
 	}
 	return err

@@ -13,13 +13,13 @@ func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putRes
 		return nil, err
 	}
 	response := putResponse{ID: core.NewID[core.BlobID]()}
-	putBlob := func(data []byte, _ blob.Checkpoint) (err error) {
+	putBlob := func(block blob.StoredBlock, _ blob.Checkpoint) (err error) {
 		key := blob.Key{Fingerprint: request.Fingerprint, ID: response.ID}
-		response.Epoch, err = s.vetoSeal(s.store.Put(key, data))
+		response.Epoch, err = s.vetoSeal(s.store.PutBlock(key, block))
 		return err
 	}
 	if len(request.Data) > 0 {
-		return &response, putBlob(request.Data, blob.Checkpoint{})
+		return &response, putBlob(blob.NewRawBlock(request.Data), blob.Checkpoint{})
 	}
 	if size := request.Source.Content.Size; !s.isSmall(size) {
 		return nil, fmt.Errorf("%w: content of %d bytes exceeds SmallLimit %d",

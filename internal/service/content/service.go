@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -58,7 +59,7 @@ func New(config Config) *Service {
 	local := newHost(config)
 	cache := newBlockCache(config.CacheBytes)
 	bulk := &bulkGate{permit: make(chan struct{}, 1)}
-	downloads := &downloader{host: local, cache: cache, bulk: bulk}
+	downloads := &downloader{host: local, cache: cache, bulk: bulk, decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	repairLimiter := rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize())
 	writes := &receiver{host: local, downloader: downloads, repairLimiter: repairLimiter}
 	uploads := &uploader{host: local, receiver: writes, bulk: bulk}

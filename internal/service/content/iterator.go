@@ -1,0 +1,159 @@
+package content
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// The blocks that one read fetches and verifies concurrently are its share of readaheadBudget. All but
+// one of them are optional memory, so a read gets fewer when that is scarce.
+const (
+	readaheadBudget   = 48
+	minReadaheadDepth = 4
+	maxReadaheadDepth = 16
+)
+
+// blockSource supplies the blocks of one content. It is safe for concurrent use.
+type blockSource interface {
+	getLayout() blob.Layout
+	// pinContent keeps the blocks readable, even if the content is deleted. It precedes all calls of
+	// fetchBlock, unless only one block is read.
+	pinContent(ctx context.Context) (contentPin, error)
+	fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error)
+}
+
+// contentPin lasts until release is called.
+type contentPin struct {
+	release func()
+	// isCompressed means that some of the pinned blocks are zstd frames.
+	isCompressed bool
+}
+
+// blockForm selects what a blockIterator returns.
+type blockForm uint8
+
+const (
+	formContent blockForm = iota // buffers that start with the content bytes
+	formEncoded
+	formEncodedIfCompressed // becomes one of the others, by the first block that is read at the latest
+)
+
+// blockIterator returns consecutive blocks, with readahead.
+type blockIterator struct {
+	ctx        context.Context
+	source     blockSource
+	form       blockForm
+	downloader *downloader
+	// The blocks before nextIndex are returned or in flight.
+	nextIndex, endIndex int64
+	inFlight            []chan outcome[*buffer]
+	current             *buffer
+	release             func() // nil for a single block, which needs no pin and no readahead
+	// reservation covers depth blocks of blockCost bytes. Cached blocks count too, because the
+	// iterator keeps them in memory after their eviction.
+	reservation admission.Reservation
+	depth       int
+	blockCost   int64
+}
+
+func (d *downloader) openBlockIterator(
+	ctx context.Context, source blockSource, form blockForm, firstIndex, endIndex int64,
+) (*blockIterator, error) {
+	iterator := &blockIterator{
+		ctx: ctx, source: source, form: form, downloader: d, nextIndex: firstIndex, endIndex: endIndex,
+		reservation: admission.NewReservation(ctx), depth: 1, blockCost: getBufferCost(source.getLayout().GetDataSize(0)),
+	}
+	if endIndex-firstIndex == 1 {
+		return iterator, iterator.reservation.Grow(ctx, iterator.blockCost)
+	}
+	if err := iterator.reservation.Grow(ctx, iterator.blockCost+streamCost); err != nil {
+		return nil, err
+	}
+	pinned, err := source.pinContent(ctx)
+	if err != nil {
+		iterator.reservation.Release()
+		return nil, err
+	}
+	iterator.resolveForm(pinned.isCompressed)
+	ctx, cancel := d.group.BindContext(ctx)
+	d.readaheadCount.Add(1)
+	iterator.ctx, iterator.release = ctx, func() {
+		cancel()
+		pinned.release()
+		d.readaheadCount.Add(-1)
+	}
+	return iterator, nil
+}
+
+func (i *blockIterator) resolveForm(isCompressed bool) {
+	switch {
+	case i.form != formEncodedIfCompressed:
+	case isCompressed:
+		i.form = formEncoded
+	default:
+		i.form = formContent
+	}
+}
+
+func (i *blockIterator) fetchBlock(index int64) (*buffer, error) {
+	block, err := i.source.fetchBlock(i.ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	i.resolveForm(block.decoded != nil)
+	return block.keepForm(i.form == formEncoded), nil
+}
+
+// readBlock returns the next block, which is valid until the next call or close.
+func (i *blockIterator) readBlock() ([]byte, error) {
+	i.current.release()
+	i.current = nil
+	var fetched outcome[*buffer]
+	if i.release == nil {
+		fetched.result, fetched.err = i.fetchBlock(i.nextIndex)
+	} else {
+		i.downloader.bulk.waitForPermit(i.ctx)
+		i.startReadahead()
+		fetched, i.inFlight = <-i.inFlight[0], i.inFlight[1:]
+	}
+	if fetched.err != nil {
+		return nil, fetched.err
+	}
+	i.current = fetched.result
+	return i.current.data, nil
+}
+
+// adjustDepth moves depth toward the read's share, as far as memory and the blocks in flight allow.
+func (i *blockIterator) adjustDepth() {
+	share := min(max(readaheadBudget/int(i.downloader.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
+	remainingCount := len(i.inFlight) + int(i.endIndex-i.nextIndex)
+	target := max(min(share, remainingCount), len(i.inFlight))
+	for ; i.depth > target; i.depth-- {
+		i.reservation.Shrink(i.blockCost)
+	}
+	for i.depth < target && i.reservation.TryGrow(i.blockCost) {
+		i.depth++
+	}
+}
+
+func (i *blockIterator) startReadahead() {
+	i.adjustDepth()
+	for ; len(i.inFlight) < i.depth && i.nextIndex < i.endIndex; i.nextIndex++ {
+		index, fetched := i.nextIndex, make(chan outcome[*buffer], 1)
+		i.inFlight = append(i.inFlight, fetched)
+		go func() {
+			block, err := i.fetchBlock(index)
+			fetched <- outcome[*buffer]{result: block, err: err}
+		}()
+	}
+}
+
+func (i *blockIterator) close() {
+	i.current.release()
+	i.reservation.Release()
+	if i.release != nil {
+		i.release()
+	}
+}
