@@ -43,6 +43,8 @@ var errorClasses = []struct {
 	{core.ErrContentMissing, ErrorClass{http.StatusNotFound, "content_missing"}},
 	{core.ErrCorrupt, ErrorClass{http.StatusInternalServerError, "corrupt"}},
 	{core.ErrNoSpace, ErrorClass{http.StatusInsufficientStorage, "no_space"}},
+	{core.ErrQuotaExceeded, ErrorClass{http.StatusInsufficientStorage, "quota_exceeded"}},
+	{core.ErrImmutable, ErrorClass{http.StatusConflict, "immutable"}},
 	{core.ErrOverloaded, ErrorClass{http.StatusTooManyRequests, "overloaded"}},
 	{core.ErrUnauthenticated, ErrorClass{http.StatusUnauthorized, "unauthenticated"}},
 	{core.ErrForbidden, ErrorClass{http.StatusForbidden, "forbidden"}},

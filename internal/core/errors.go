@@ -37,6 +37,9 @@ var (
 	// ErrWrongNode means that another node of the cluster now has the address that was called. It
 	// says nothing about the intended node, which may run elsewhere or return with its disk.
 	ErrWrongNode = errors.New("address belongs to another node")
+	// ErrImmutable and ErrQuotaExceeded mean that a Policy refused a write, which changed nothing.
+	ErrImmutable     = errors.New("immutable")
+	ErrQuotaExceeded = errors.New("quota exceeded")
 
 	errUnclassified = errors.New("internal error")
 )
@@ -46,7 +49,7 @@ var errorClasses = []error{
 	nil, errUnclassified, ErrOutcomeUnknown, ErrInvalid, ErrInvalidPath, ErrTooLarge, ErrNotFound,
 	ErrPrecondition, ErrHashMismatch, ErrSizeMismatch, ErrContentMissing, ErrCorrupt, ErrNoSpace,
 	ErrOverloaded, ErrUnauthenticated, ErrForbidden, ErrUnavailable, ErrFenced, ErrKeyExpired,
-	ErrWrongNode,
+	ErrWrongNode, ErrImmutable, ErrQuotaExceeded,
 }
 
 const unclassifiedCode = 1

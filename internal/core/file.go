@@ -20,6 +20,11 @@ func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) }
 // Time returns t in UTC.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
 
+// Add returns the time duration after t.
+func (t Timestamp) Add(duration time.Duration) Timestamp {
+	return t + Timestamp(duration.Milliseconds())
+}
+
 // Attributes are the properties of a file that its writer chooses.
 type Attributes struct {
 	ContentType string
@@ -43,7 +48,12 @@ type File struct {
 	// IsTemporary excludes the file from the logical bytes. The namespace sets it on hidden files that
 	// expire, such as multipart parts, whose bytes count once they become part of a file or an image.
 	IsTemporary bool
+	// LastRead is recorded only under a Policy with IsSinceRead, and to its GetReadResolution.
+	LastRead Timestamp
 }
+
+// GetLastUse returns the time of the file's write or of its last recorded read.
+func (f *File) GetLastUse() Timestamp { return max(f.Modified, f.LastRead) }
 
 // GetLogicalSize returns the file's share of the logical bytes.
 func (f *File) GetLogicalSize() int64 {
@@ -65,6 +75,8 @@ type Precondition struct {
 	NoneMatch []Fingerprint
 	// Ref, if nonzero, requires the file with this File.Ref.
 	Ref RefID
+	// MaxLastUse, if nonzero, rejects a file whose File.GetLastUse is later.
+	MaxLastUse Timestamp
 }
 
 // Check returns ErrPrecondition unless p holds for current, which is nil for an absent path.
@@ -77,6 +89,8 @@ func (p *Precondition) Check(current *File) error {
 		}
 	case hasRef && p.Ref != current.Ref:
 		return fmt.Errorf("%w: path was overwritten", ErrPrecondition)
+	case p.MaxLastUse != 0 && current.GetLastUse() > p.MaxLastUse:
+		return fmt.Errorf("%w: path was used at %s", ErrPrecondition, current.GetLastUse().Time())
 	case p.MustNotExist, slices.Contains(p.NoneMatch, current.Fingerprint),
 		len(p.Match) > 0 && !slices.Contains(p.Match, current.Fingerprint):
 		return fmt.Errorf("%w: path exists with SHA-256 %s", ErrPrecondition, current.Fingerprint)

@@ -212,6 +212,6 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 			require.Contains(t, f.requireCode(http.StatusBadRequest, test[0]), test[1])
 		}
 		require.Len(t, f.Nodes[0].Mirror.ListTokens(), 1)
-		require.Empty(t, f.Nodes[0].Mirror.ListRules())
+		require.Empty(t, f.Nodes[0].Mirror.ListPolicies())
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -33,10 +34,34 @@ func parseRulePrefix(r *http.Request) (core.Path, error) {
 	return core.ParsePrefix(r.URL.Query().Get("prefix"))
 }
 
-func parseRule(r *http.Request) (control.RetentionRule, error) {
+// parseFlag returns false for an absent parameter.
+func parseFlag(r *http.Request, name string) (bool, error) {
+	text := cmp.Or(r.URL.Query().Get(name), "false")
+	isSet, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, fmt.Errorf("%w: %s %.40q is not true or false", core.ErrInvalid, name, text)
+	}
+	return isSet, nil
+}
+
+func parseRule(r *http.Request) (core.Policy, error) {
 	prefix, prefixErr := parseRulePrefix(r)
 	maxAge, ageErr := parseDuration("max_age", r.URL.Query().Get("max_age"))
-	return control.RetentionRule{Prefix: prefix, MaxAge: maxAge}, cmp.Or(prefixErr, ageErr)
+	isSinceRead, sinceReadErr := parseFlag(r, "since_read")
+	isUntaggedOnly, untaggedErr := parseFlag(r, "untagged")
+	isFilesOnly, filesOnlyErr := parseFlag(r, "files_only")
+	if isUntaggedOnly && isFilesOnly {
+		return core.Policy{}, fmt.Errorf("%w: untagged and files_only exclude each other", core.ErrInvalid)
+	}
+	countText := cmp.Or(r.URL.Query().Get("keep_last"), "0")
+	keepLastCount, err := strconv.Atoi(countText)
+	if err != nil || keepLastCount < 0 || keepLastCount > core.MaxKeepLastCount {
+		return core.Policy{}, fmt.Errorf("%w: keep_last %.40q is not from 0 to %d", core.ErrInvalid, countText, core.MaxKeepLastCount)
+	}
+	return core.Policy{
+		Prefix: prefix, MaxAge: maxAge, IsSinceRead: isSinceRead, KeepLastCount: keepLastCount,
+		IsUntaggedOnly: isUntaggedOnly, CoversImages: !isFilesOnly,
+	}, cmp.Or(prefixErr, ageErr, sinceReadErr, untaggedErr, filesOnlyErr)
 }
 
 func (h *Handler) setRule(r *http.Request) (any, error) {
@@ -44,7 +69,7 @@ func (h *Handler) setRule(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, h.config.Control.SetRule(r.Context(), rule)
+	return nil, h.config.Control.UpdatePolicy(r.Context(), control.RetentionPart, rule)
 }
 
 func (h *Handler) deleteRule(r *http.Request) (any, error) {
@@ -52,14 +77,17 @@ func (h *Handler) deleteRule(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, h.config.Control.DeleteRule(r.Context(), prefix)
+	return nil, h.config.Control.UpdatePolicy(r.Context(), control.RetentionPart, core.Policy{Prefix: prefix})
 }
 
 func (h *Handler) listRules(r *http.Request) (any, error) {
 	err := h.config.Mirror.Refresh(r.Context())
 	list := schema.RuleList{Rules: []schema.Rule{}}
-	for _, rule := range h.config.Mirror.ListRules() {
-		list.Rules = append(list.Rules, schema.Rule{Prefix: string(rule.Prefix), MaxAge: model.Duration(rule.MaxAge).String()})
+	for _, rule := range h.config.Mirror.ListPolicies().Select((*core.Policy).HasRetention) {
+		list.Rules = append(list.Rules, schema.Rule{
+			Prefix: string(rule.Prefix), MaxAge: model.Duration(rule.MaxAge).String(), SinceRead: rule.IsSinceRead,
+			KeepLast: rule.KeepLastCount, Untagged: rule.IsUntaggedOnly, FilesOnly: !rule.CoversImages,
+		})
 	}
 	return list, err
 }
@@ -73,7 +101,7 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 		return nil, err
 	}
 	preview, now := schema.RulePreview{Examples: []string{}}, core.NewTimestamp(time.Now())
-	for files, err := range retention.Rules(h.config.Mirror.ListRules()).ScanFiles(r.Context(), h.config.Volume, rule, "", "") {
+	for files, err := range retention.Rules(h.config.Mirror.ListPolicies()).ScanFiles(r.Context(), h.config.Volume, rule, "", "") {
 		if err != nil {
 			return nil, err
 		}

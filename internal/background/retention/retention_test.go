@@ -42,7 +42,7 @@ func TestLongestPrefixAppliesAcrossShards(t *testing.T) {
 			savePaths(t, member, prefix, 20)
 		}
 		for prefix, maxAge := range map[core.Path]time.Duration{"ci/": time.Minute, "ci/release/": 2 * time.Minute, "z/": 2 * time.Minute} {
-			require.NoError(t, member.Control.SetRule(t.Context(), control.RetentionRule{Prefix: prefix, MaxAge: maxAge}))
+			require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{Prefix: prefix, MaxAge: maxAge}))
 		}
 		time.Sleep(55 * time.Second)
 		require.Greater(t, len(member.Router.Map().List(shard.Namespace)), 4)
@@ -50,7 +50,7 @@ func TestLongestPrefixAppliesAcrossShards(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.Equal(t, 20, countPaths(t, member, "ci/"))
 		require.Equal(t, 20, countPaths(t, member, "ci/release/"))
-		require.NoError(t, member.Control.DeleteRule(t.Context(), "z/"))
+		require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{Prefix: "z/"}))
 		time.Sleep(90 * time.Second)
 		require.Zero(t, countPaths(t, member, "ci/"))
 		require.Equal(t, 40, countPaths(t, member, ""))
@@ -62,7 +62,7 @@ func TestPathOverwrittenBetweenScanAndDeleteStays(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
 		savePaths(t, member, "", 900)
 		time.Sleep(time.Minute)
-		require.NoError(t, member.Control.SetRule(t.Context(), control.RetentionRule{MaxAge: time.Minute}))
+		require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{MaxAge: time.Minute}))
 		// All paths are on one page, whose paced deletion takes most of a second.
 		for start := time.Now(); countPaths(t, member, "000") > 0; time.Sleep(10 * time.Millisecond) {
 			require.Less(t, time.Since(start), time.Minute)
@@ -88,7 +88,7 @@ func TestOneClockAheadExpiresNothing(t *testing.T) {
 				}
 			}).Nodes[1]
 			savePaths(t, member, "", 5)
-			require.NoError(t, member.Control.SetRule(t.Context(), control.RetentionRule{MaxAge: time.Hour}))
+			require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{MaxAge: time.Hour}))
 			time.Sleep(2 * time.Minute)
 			require.Equal(t, 5, countPaths(t, member, ""))
 		})

@@ -57,7 +57,7 @@ type task struct {
 
 func (t *task) applyDueRules(ctx context.Context) error {
 	descriptor := t.leader.GetStatus().Descriptor
-	if rules := t.mirror.ListRules(); !slices.Equal(rules, t.rules) || descriptor.End != t.end {
+	if rules := Rules(t.mirror.ListPolicies()); !slices.Equal(rules, t.rules) || descriptor.End != t.end {
 		t.rules, t.end, t.dueTimes = rules, descriptor.End, make([]core.Timestamp, len(rules))
 	}
 	for index, rule := range t.rules {
@@ -74,7 +74,7 @@ func (t *task) applyDueRules(ctx context.Context) error {
 
 // applyRule deletes the files that have expired by now, and returns when the next scan is due. A
 // listing excludes its starting point, so the path at a shard boundary belongs to the left shard.
-func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule control.RetentionRule, now core.Timestamp) (core.Timestamp, error) {
+func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule core.Policy, now core.Timestamp) (core.Timestamp, error) {
 	due := ComputeExpiry(rule, &core.File{Modified: now})
 	for files, err := range t.rules.ScanFiles(ctx, t.files, rule, core.Path(descriptor.Start), core.Path(descriptor.End)) {
 		var expired []core.File
@@ -101,7 +101,7 @@ func (t *task) deleteFiles(ctx context.Context, files []core.File) error {
 	if err := t.mirror.Refresh(ctx); err != nil {
 		return err
 	}
-	if !slices.Equal(t.mirror.ListRules(), t.rules) {
+	if !slices.Equal(Rules(t.mirror.ListPolicies()), t.rules) {
 		return errRulesChanged
 	}
 	deletes, ctx := errgroup.WithContext(ctx)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/urfave/cli/v3"
@@ -20,6 +22,10 @@ func newRetentionCommand() *cli.Command {
 			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d", ArgsUsage: "PREFIX AGE",
 			Description: "Only the rule with the longest matching prefix applies to a path.",
 			Flags: []cli.Flag{
+				&cli.BoolFlag{Name: "since-read", Usage: "measure the age from the last read or write"},
+				&cli.IntFlag{Name: "keep-last", Usage: "keep the newest `N` directories under PREFIX, and tags of each repository"},
+				&cli.BoolFlag{Name: "untagged", Usage: "delete only images without a tag"},
+				&cli.BoolFlag{Name: "files-only", Usage: "delete no images"},
 				&cli.BoolFlag{Name: "dry-run", Usage: "show what the rule would delete now, and set nothing"},
 				&cli.BoolFlag{Name: "all-paths", Usage: "accept an empty PREFIX, which matches every path"},
 				newJSONFlag(),
@@ -27,9 +33,9 @@ func newRetentionCommand() *cli.Command {
 			Before: requireArguments, Action: setRetentionRule,
 		},
 		newListingCommand("list the rules", "/v1/retention", func(w io.Writer, list *schema.RuleList) {
-			fmt.Fprintln(w, "PREFIX\tAGE")
+			fmt.Fprintln(w, "PREFIX\tAGE\tOPTIONS")
 			for _, rule := range list.Rules {
-				fmt.Fprintf(w, "%q\t%s\n", rule.Prefix, rule.MaxAge)
+				fmt.Fprintf(w, "%q\t%s\t%s\n", rule.Prefix, rule.MaxAge, formatRuleOptions(rule))
 			}
 		}),
 		{
@@ -41,11 +47,36 @@ func newRetentionCommand() *cli.Command {
 	}}
 }
 
+// formatRuleOptions returns the flags of "retention set" that give rule.
+func formatRuleOptions(rule schema.Rule) string {
+	var options []string
+	if rule.SinceRead {
+		options = append(options, "--since-read")
+	}
+	if rule.KeepLast > 0 {
+		options = append(options, "--keep-last", strconv.Itoa(rule.KeepLast))
+	}
+	if rule.Untagged {
+		options = append(options, "--untagged")
+	}
+	if rule.FilesOnly {
+		options = append(options, "--files-only")
+	}
+	return strings.Join(options, " ")
+}
+
 func setRetentionRule(ctx context.Context, command *cli.Command) error {
 	if command.Args().First() == "" && !command.Bool("all-paths") { // An unset shell variable must not expire the volume.
 		return errors.New("PREFIX is empty; add --all-paths for a rule that matches every path")
 	}
-	query := url.Values{"prefix": {command.Args().Get(0)}, "max_age": {command.Args().Get(1)}}.Encode()
+	query := url.Values{
+		"prefix":     {command.Args().Get(0)},
+		"max_age":    {command.Args().Get(1)},
+		"since_read": {strconv.FormatBool(command.Bool("since-read"))},
+		"keep_last":  {strconv.Itoa(command.Int("keep-last"))},
+		"untagged":   {strconv.FormatBool(command.Bool("untagged"))},
+		"files_only": {strconv.FormatBool(command.Bool("files-only"))},
+	}.Encode()
 	if !command.Bool("dry-run") {
 		return callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)
 	}

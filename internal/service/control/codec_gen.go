@@ -159,6 +159,34 @@ func (z *Identity) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PolicyParts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PolicyParts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PolicyParts(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PolicyParts) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ReplicaReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -442,63 +470,6 @@ func (z *Report) Msgsize() (s int) {
 		s += z.Replicas[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *RetentionRule) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Prefix.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Prefix")
-		return
-	}
-	o = msgp.AppendDuration(o, z.MaxAge)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RetentionRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Prefix.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Prefix")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MaxAge, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MaxAge")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RetentionRule) Msgsize() (s int) {
-	s = 1 + z.Prefix.Msgsize() + msgp.DurationSize
 	return
 }
 
@@ -1122,6 +1093,67 @@ func (z *nodeList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *policyUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Parts))
+	o, err = z.Values.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Values")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *policyUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			z.Parts = PolicyParts(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Values.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Values")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *policyUpdate) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Values.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -1156,17 +1188,14 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Rule == nil {
+	if z.Policy == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Rule.Prefix.MarshalMsg(o)
+		o, err = z.Policy.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Rule", "Prefix")
+			err = msgp.WrapError(err, "Policy")
 			return
 		}
-		o = msgp.AppendDuration(o, z.Rule.MaxAge)
 	}
 	o = msgp.AppendBool(o, z.IsSet)
 	return
@@ -1271,41 +1300,15 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Rule = nil
+			z.Policy = nil
 		} else {
-			if z.Rule == nil {
-				z.Rule = new(RetentionRule)
+			if z.Policy == nil {
+				z.Policy = new(core.Policy)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Policy.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Rule")
+				err = msgp.WrapError(err, "Policy")
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Rule.Prefix.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "Prefix")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rule.MaxAge, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "MaxAge")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1350,10 +1353,10 @@ func (z *record) Msgsize() (s int) {
 	} else {
 		s += z.Token.Msgsize()
 	}
-	if z.Rule == nil {
+	if z.Policy == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Rule.Prefix.Msgsize() + msgp.DurationSize
+		s += z.Policy.Msgsize()
 	}
 	s += msgp.BoolSize
 	return

@@ -41,16 +41,6 @@ func (s *Service) RevokeToken(ctx context.Context, id string) error {
 	return submitCommand(ctx, s, deleteCommand, &record{Name: tokenPrefix + id})
 }
 
-// SetRule creates or replaces the retention rule for rule.Prefix.
-func (s *Service) SetRule(ctx context.Context, rule RetentionRule) error {
-	return submitCommand(ctx, s, putCommand, &record{Name: rulePrefix + string(rule.Prefix), Rule: &rule})
-}
-
-// DeleteRule deletes the retention rule for prefix, or returns core.ErrNotFound.
-func (s *Service) DeleteRule(ctx context.Context, prefix core.Path) error {
-	return submitCommand(ctx, s, deleteCommand, &record{Name: rulePrefix + string(prefix)})
-}
-
 // SetRole changes the role of a member. The role core.Removed is final, and core.Draining fails with
 // core.ErrPrecondition if fewer than two usable hosts would remain.
 func (s *Service) SetRole(ctx context.Context, node core.NodeID, role core.Role) error {

@@ -1,5 +1,5 @@
 // Package control keeps the cluster's configuration: members, the directory of shards, tokens,
-// retention rules and the reclamation setting.
+// prefix policies and the reclamation setting.
 //
 // One shard that never splits orders all changes and stamps each record with a version. Every node
 // keeps a durable Mirror of all records and answers lookups from it, so reads and saves continue

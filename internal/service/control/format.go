@@ -12,7 +12,7 @@ import (
 
 // This file declares everything that the package stores or sends.
 
-//msgp:vartuple record DirectoryEntry RetentionRule cursor changes memberList nodeList roleChange
+//msgp:vartuple record DirectoryEntry policyUpdate cursor changes memberList nodeList roleChange
 //msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
 //msgp:vartuple subtreeUpdate subtreeRequest addressHint
 
@@ -35,7 +35,7 @@ type record struct {
 	Departure departure
 	Shard     *DirectoryEntry
 	Token     *auth.Token
-	Rule      *RetentionRule
+	Policy    *core.Policy
 	// IsSet is the value of a boolean setting.
 	IsSet bool
 }
@@ -49,10 +49,12 @@ type DirectoryEntry struct {
 	IsBusy bool
 }
 
-// RetentionRule expires the files under Prefix that were written more than MaxAge ago.
-type RetentionRule struct {
-	Prefix core.Path
-	MaxAge time.Duration
+// PolicyParts is a set of the parts of a core.Policy.
+type PolicyParts uint8
+
+type policyUpdate struct {
+	Parts  PolicyParts
+	Values core.Policy
 }
 
 // cursor is a position in the history of the control state.

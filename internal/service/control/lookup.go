@@ -77,9 +77,6 @@ func (m *Mirror) ListTokens() []auth.Token {
 	return collectValues(m.view.Load(), func(r *record) *auth.Token { return r.Token })
 }
 
-// ListRules returns the retention rules in prefix order.
-func (m *Mirror) ListRules() []RetentionRule { return slices.Clone(m.view.Load().rules) }
-
 // Changed returns a channel that is closed when any record next changes.
 func (m *Mirror) Changed() <-chan struct{} { return m.view.Load().replaced }
 

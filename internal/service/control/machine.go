@@ -43,6 +43,7 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, initializeCommand, applyInitialize)
 	handleCommand(machine, putCommand, applyPut)
 	handleCommand(machine, deleteCommand, applyDelete)
+	handleCommand(machine, updatePolicyCommand, applyUpdatePolicy)
 	changesQuery.Handle(machine, func(_ context.Context, reader *shard.Reader, _ shard.Key, since *cursor) (changes, error) {
 		return readChanges(reader, *since), nil
 	})

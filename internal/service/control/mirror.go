@@ -57,7 +57,8 @@ type view struct {
 	history []*record
 	// members is in ID order, and presentMembers omits the removed ones.
 	members, presentMembers []core.Member
-	rules                   []RetentionRule
+	policies                core.Policies
+	policyVersion           core.PolicyVersion
 	// replaced is closed when any record changes, and membersChanged when a member does.
 	replaced       chan struct{}
 	membersChanged chan struct{}
@@ -138,7 +139,10 @@ func (m *Mirror) applyRecords(ctx context.Context, position cursor, records []re
 func (m *Mirror) publishView(position cursor, records []record) {
 	previous := m.view.Load()
 	isReset := position.Lineage != previous.cursor.Lineage
-	hasMemberChange, hasRuleChange := isReset, isReset
+	hasMemberChange, policyVersion := isReset, previous.policyVersion
+	if isReset {
+		policyVersion = core.PolicyVersion{Lineage: position.Lineage}
+	}
 	history := make([]*record, 0, len(previous.history)+len(records))
 	if !isReset {
 		history = append(history, previous.history...)
@@ -152,7 +156,10 @@ func (m *Mirror) publishView(position cursor, records []record) {
 			}
 		}
 		history = append(history, &next)
-		hasMemberChange, hasRuleChange = hasMemberChange || next.Member != nil, hasRuleChange || strings.HasPrefix(next.Name, rulePrefix)
+		hasMemberChange = hasMemberChange || next.Member != nil
+		if strings.HasPrefix(next.Name, policyPrefix) {
+			policyVersion.Sequence = next.Version
+		}
 	}
 	if isReset {
 		for _, old := range previous.history {
@@ -165,9 +172,9 @@ func (m *Mirror) publishView(position cursor, records []record) {
 
 	next := new(*previous)
 	next.cursor, next.history, next.replaced = position, slices.DeleteFunc(history, func(r *record) bool { return r == nil }), make(chan struct{})
-	if hasRuleChange {
-		next.rules = collectValues(next, func(r *record) *RetentionRule { return r.Rule })
-		slices.SortFunc(next.rules, func(a, b RetentionRule) int { return cmp.Compare(a.Prefix, b.Prefix) })
+	if policyVersion != previous.policyVersion {
+		next.policies, next.policyVersion = collectValues(next, func(r *record) *core.Policy { return r.Policy }), policyVersion
+		slices.SortFunc(next.policies, func(a, b core.Policy) int { return cmp.Compare(a.Prefix, b.Prefix) })
 	}
 	if hasMemberChange {
 		next.members, next.membersChanged = collectValues(next, func(r *record) *core.Member { return r.Member }), make(chan struct{})

@@ -25,7 +25,7 @@ func openTestMirror(t testing.TB, disk vfs.FS) *Mirror {
 }
 
 func makeRuleRecord(version uint64, prefix string) record {
-	return record{Name: rulePrefix + prefix, Version: version, Rule: &RetentionRule{Prefix: core.Path(prefix), MaxAge: time.Duration(version)}}
+	return record{Name: policyPrefix + prefix, Version: version, Policy: &core.Policy{Prefix: core.Path(prefix), MaxAge: time.Duration(version)}}
 }
 
 func writeRecords(t testing.TB, mirror *Mirror, lineage uint64, records ...record) {
@@ -56,8 +56,8 @@ func TestMirrorSyncsInPagesAndThenIncrementally(t *testing.T) {
 	writeRecords(t, source, 0, record{Name: records[7].Name, Version: 3001}, makeRuleRecord(3002, "new"))
 	_, recordCount := syncMirror(t, target, source)
 	require.Equal(t, 2, recordCount)
-	require.Equal(t, source.ListRules(), target.ListRules())
-	require.NotContains(t, target.ListRules(), *records[7].Rule)
+	require.Equal(t, source.ListPolicies(), target.ListPolicies())
+	require.NotContains(t, target.ListPolicies(), *records[7].Policy)
 }
 
 func TestMirrorFollowsAForcedRecoveryThatReusesVersions(t *testing.T) {
@@ -65,13 +65,13 @@ func TestMirrorFollowsAForcedRecoveryThatReusesVersions(t *testing.T) {
 	recovered, ahead := openTestMirror(t, vfs.NewMem()), openTestMirror(t, disk)
 	writeRecords(t, ahead, 0, makeRuleRecord(1, "common"), makeRuleRecord(5, "lost"))
 	writeRecords(t, recovered, 1, makeRuleRecord(1, "common"), makeRuleRecord(2, "later"))
-	expected := recovered.ListRules()
+	expected := recovered.ListPolicies()
 	syncMirror(t, recovered, ahead)
 	syncMirror(t, ahead, recovered)
 	writeRecords(t, ahead, 0, makeRuleRecord(6, "delayed"))
 	for _, mirror := range []*Mirror{recovered, ahead, openTestMirror(t, disk.CrashClone(vfs.CrashCloneCfg{}))} {
-		require.Equal(t, expected, mirror.ListRules())
-		require.Nil(t, mirror.getRecord(rulePrefix+"lost").Rule)
+		require.Equal(t, expected, mirror.ListPolicies())
+		require.Nil(t, mirror.getRecord(policyPrefix+"lost").Policy)
 	}
 }
 

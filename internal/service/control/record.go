@@ -19,7 +19,7 @@ const (
 	memberPrefix         = "member/"
 	shardPrefix          = "shard/"
 	tokenPrefix          = "token/"
-	rulePrefix           = "rule/"
+	policyPrefix         = "rule/"
 	initializedName      = "setting/initialized"
 	reclaimSuspendedName = "setting/reclaim-suspended"
 )

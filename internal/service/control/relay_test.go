@@ -116,9 +116,9 @@ func TestRelaysCarryChangesInBothDirections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startTree(t, 16)
 		leaf := f.Nodes[f.followers[14]]
-		require.NoError(t, f.Nodes[f.leader].Control.SetRule(t.Context(), control.RetentionRule{Prefix: "logs/", MaxAge: time.Hour}))
+		require.NoError(t, f.Nodes[f.leader].Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{Prefix: "logs/", MaxAge: time.Hour}))
 		time.Sleep(100 * time.Millisecond)
-		require.Len(t, leaf.Mirror.ListRules(), 1)
+		require.Len(t, leaf.Mirror.ListPolicies(), 1)
 
 		f.Network.SetFaults(rpctest.Faults{MaxDelay: 200 * time.Millisecond, DuplicationRate: 0.3})
 		for _, index := range f.followers[:6] {

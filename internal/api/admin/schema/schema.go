@@ -121,8 +121,12 @@ type TokenList struct {
 
 // Rule is a retention rule. MaxAge is a duration such as "12h" or "30d".
 type Rule struct {
-	Prefix string `json:"prefix"`
-	MaxAge string `json:"max_age"`
+	Prefix    string `json:"prefix"`
+	MaxAge    string `json:"max_age"`
+	SinceRead bool   `json:"since_read,omitempty"`
+	KeepLast  int    `json:"keep_last,omitempty"`
+	Untagged  bool   `json:"untagged,omitempty"`
+	FilesOnly bool   `json:"files_only,omitempty"`
 }
 
 // RuleList is the response to GET /v1/retention.

@@ -1,0 +1,40 @@
+package core
+
+import "strings"
+
+// RegistryPrefix starts the hidden paths of the registry. Those of one repository continue with
+// "NAME:", and no name contains a colon.
+const RegistryPrefix = HiddenPrefix + "oci/1/"
+
+// SplitRepository returns the parts of the path RegistryPrefix + "NAME:REST".
+func (p Path) SplitRepository() (name, rest string, isInRepository bool) {
+	suffix, isInRegistry := strings.CutPrefix(string(p), string(RegistryPrefix))
+	if !isInRegistry {
+		return "", "", false
+	}
+	name, rest, hasName := strings.Cut(suffix, ":")
+	return name, rest, hasName && name != ""
+}
+
+// GetPolicyPath returns the path by which prefixes cover p: p itself, or "NAME/" for the hidden paths of
+// a repository. No prefix covers any other hidden path.
+func (p Path) GetPolicyPath() (_ Path, isCovered bool) {
+	if !p.IsHidden() {
+		return p, true
+	}
+	name, _, isInRepository := p.SplitRepository()
+	return Path(name + "/"), isInRepository
+}
+
+// GetImageReference returns "NAME:TAG" for the path of a tag, "NAME@DIGEST" for that of a manifest, and
+// otherwise "".
+func (p Path) GetImageReference() string {
+	name, rest, isInRepository := p.SplitRepository()
+	if tag, isTag := strings.CutPrefix(rest, "tags/"); isInRepository && isTag {
+		return name + ":" + tag
+	}
+	if digest, isManifest := strings.CutPrefix(rest, "manifests/"); isInRepository && isManifest {
+		return name + "@" + digest
+	}
+	return ""
+}
