@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 )
 
 //msgp:vartuple Location Content
@@ -44,16 +45,26 @@ type MD5 [16]byte
 // IsZero reports whether m is the zero value.
 func (m MD5) IsZero() bool { return m == MD5{} }
 
-// Location names one replica: a blob on a node.
+// Location names one replica or fragment: a blob on a node.
 type Location struct {
 	Node NodeID
 	Blob BlobID
 }
 
-// Content describes a distinct byte sequence and its replicas, the canonical copy first.
+// Content describes a distinct byte sequence and where it is stored: in replicas, the canonical copy
+// first, in the fragments of an encoding, or in both.
 type Content struct {
 	Fingerprint Fingerprint
 	Size        int64
 	Replicas    []Location
 	MD5         MD5
+	Encoding    *Encoding
+}
+
+// ListLocations returns the replicas of c, followed by its fragments. The caller must not modify them.
+func (c Content) ListLocations() []Location {
+	if c.Encoding == nil {
+		return c.Replicas
+	}
+	return slices.Concat(c.Replicas, c.Encoding.Fragments)
 }

@@ -16,6 +16,8 @@ type (
 	NodeID uint64
 	// BlobID identifies one stored copy of some content. It is never reused.
 	BlobID [16]byte
+	// EncodingID identifies one run of the encoder. Fragments of two runs cannot be combined.
+	EncodingID [16]byte
 	// RefID identifies one attempt to link a path to some content.
 	RefID [16]byte
 	// CommandID identifies a shard command across its retries.
@@ -35,10 +37,11 @@ func NewShortID[ID ~uint64]() ID {
 	return ID(max(binary.BigEndian.Uint64(random[:])>>1, 1))
 }
 
-func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
-func (id NodeID) String() string    { return fmt.Sprintf("%016x", uint64(id)) }
-func (id BlobID) String() string    { return hex.EncodeToString(id[:]) }
-func (id RefID) String() string     { return hex.EncodeToString(id[:]) }
+func (id ClusterID) String() string  { return fmt.Sprintf("%016x", uint64(id)) }
+func (id NodeID) String() string     { return fmt.Sprintf("%016x", uint64(id)) }
+func (id BlobID) String() string     { return hex.EncodeToString(id[:]) }
+func (id EncodingID) String() string { return hex.EncodeToString(id[:]) }
+func (id RefID) String() string      { return hex.EncodeToString(id[:]) }
 
 // ParseNodeID is the inverse of NodeID.String.
 func ParseNodeID(text string) (NodeID, error) {
