@@ -46,3 +46,18 @@ That needs an order between two addresses of one node, which [incarnations](inca
 The first version let such a hint hide the recorded address until the node reached a control leader.
 If the hint was a stale address of that leader, it never did: 2 of 2,500 simulation seeds. A changed
 record now drops the hint, and a node without a leader tries both addresses.
+
+## The only voter
+
+An image of the first node from before the second joined names one voter for every shard. Restored without a
+current `--join` address, it elected itself and admitted empty nodes, which made a second cluster with the same ID
+(`TestOldDiskOfTheFirstNodeFormsNoSecondCluster`). Nothing on that disk tells it from a plain restart.
+
+| The only voter leads | Counterexample |
+|---|---|
+| At once | Its entries conflict with the real leader's in the same term. |
+| After a sync with any peer, or at once if it knows of none | Our first fix. The image knows of no peer, and an empty node that it has just admitted counts as one. |
+| After a repeated `init` | Provisioning scripts repeat `init` at every start. |
+| After a report from every member, by a list from a control leader, or after a command for this purpose | None. We chose this. |
+
+The cost is one command if the first node restarts before the second joins.

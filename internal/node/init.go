@@ -12,6 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/control"
 )
 
 var (
@@ -62,6 +63,10 @@ func (n *Node) Init(ctx context.Context, root auth.Token) error {
 	defer cancel()
 	if err := n.createCluster(ctx); err != nil {
 		return err
+	}
+	if n.Control.IsWaitingAsOnlyVoter() && !n.Shards.AreOnlyVotersConfirmed() {
+		return fmt.Errorf("%w: node %s has created a cluster and restarted as its only voter; %s",
+			core.ErrPrecondition, n.ID(), control.OnlyVoterAction)
 	}
 	if err := n.Control.WaitForMembership(ctx); err != nil {
 		return err

@@ -67,6 +67,7 @@ func Open(config Config) (*Node, error) {
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
+	confirmOnlyVoterMethod.Handle(n.Endpoint, n.serveConfirmOnlyVoter)
 	checkLossMethod.Handle(n.Endpoint, n.serveCheckLoss)
 	refreshMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveRefresh))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
@@ -142,7 +143,7 @@ func (n *Node) openServices() (err error) {
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
-	c.Shard.IsAwaitingPeers = n.Control.IsAwaitingPeers
+	c.Shard.HasCurrentMembers = n.Control.HasLeader
 	c.Shard.Machines = n.buildMachines()
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
 	if n.Shards, err = shard.Open(c.Shard); err != nil {

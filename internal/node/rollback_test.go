@@ -89,16 +89,51 @@ func TestOldDiskOfTheFirstNodeElectsNoSecondLeader(t *testing.T) {
 	}
 }
 
-func TestRestartedFirstNodeAdmitsTheOthers(t *testing.T) {
+func clearJoinAddresses(config *node.Config) { config.JoinAddresses = nil }
+
+// The image knows of no peer, and only empty nodes reach it.
+func TestOldDiskOfTheFirstNodeFormsNoSecondCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.StartEmpty(t, 1)
 		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken))
-		cluster.StopNode(0)
-		require.NoError(t, cluster.StartNode(0, func(config *node.Config) { config.JoinAddresses = nil }))
-		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken), "a node without peers")
+		oldDisk := cluster.CopyDisk(0)
+		cluster.AddNode()
+		cluster.AddNode()
+		cluster.WaitUntilReady()
+		saveFiles(t, cluster.Nodes[1], "a")
 
 		cluster.StopNode(0)
-		require.NoError(t, cluster.StartNode(0))
+		cluster.Disks[0] = oldDisk
+		blockRoutes(cluster, 0, 1, 2)
+		require.NoError(t, cluster.StartNode(0, clearJoinAddresses))
+		for range 2 {
+			empty := cluster.AddDisk(vfs.NewCrashableMem())
+			blockRoutes(cluster, empty, 1, 2)
+			require.NoError(t, cluster.StartNode(empty))
+		}
+		time.Sleep(20 * time.Second)
+		require.ErrorContains(t, cluster.Nodes[0].CheckReady(t.Context()), "recover confirm-only-voter")
+		requireUnavailable(t, cluster.Nodes[3], "absent")
+
+		cluster.Network.Heal()
+		cluster.WaitUntilReady()
+		requireFiles(t, cluster.Nodes[0], "a")
+		requireFiles(t, cluster.Nodes[3], "a")
+	})
+}
+
+func TestRestartedFirstNodeContinuesAfterConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.StartEmpty(t, 1)
+		operator := cluster.Network.NewTransport("operator:1")
+		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken))
+		require.ErrorIs(t, node.CallConfirmOnlyVoter(t.Context(), operator, cluster.Addresses[0]), core.ErrPrecondition)
+
+		cluster.StopNode(0)
+		require.NoError(t, cluster.StartNode(0, clearJoinAddresses))
+		require.ErrorContains(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken), "recover confirm-only-voter")
+		require.NoError(t, node.CallConfirmOnlyVoter(t.Context(), operator, cluster.Addresses[0]))
+		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken))
 		cluster.AddNode()
 		cluster.AddNode()
 		cluster.WaitUntilReady()

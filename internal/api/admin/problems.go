@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -66,6 +67,10 @@ func (b *statusBuilder) diagnoseShards() {
 		}
 		b.addProblem("shards_waiting", "shard recovery waits for "+english.OxfordWordSeries(names, "and"),
 			fmt.Sprintf("start what is down; only if the disks are gone for good, run `dedupvol recover declare-lost %s`", strings.Join(ids, " ")))
+	}
+	if len(b.onlyVoterHosts) > 0 {
+		message := formatHosts(b.onlyVoterHosts) + " has restarted as the only voter of a shard, and cannot rule out others"
+		b.addProblem("only_voter_waiting", message, "start what is down; "+control.OnlyVoterAction)
 	}
 	if b.degradedCount > 0 {
 		b.addProblem("shards_degraded", fmt.Sprintf("a voter is down or catching up in %s", english.Plural(b.degradedCount, "shard", "")),

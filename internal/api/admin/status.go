@@ -54,6 +54,7 @@ type statusBuilder struct {
 	// replicas holds the current reports about each shard.
 	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
 
+	onlyVoterHosts []string
 	leaderless     []shard.Descriptor
 	degradedCount  int
 	misplacedCount int
@@ -194,6 +195,9 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor) {
 		described.Voters = append(described.Voters, replica.Node.String())
 		isDegraded = isDegraded || !isAlive(node) || report.IsRecovering
 		awaited = append(awaited, report.AwaitedNodes...)
+		if report.IsRecovering && descriptor.HasOnlyVoter(replica.Node) {
+			b.onlyVoterHosts = append(b.onlyVoterHosts, node.Host)
+		}
 		if !isAlive(node) {
 			silentVoters = append(silentVoters, replica.Node)
 		}

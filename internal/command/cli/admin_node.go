@@ -87,7 +87,7 @@ func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
 }
 
 func newRecoverCommand() *cli.Command {
-	return &cli.Command{Name: "recover", Usage: "continue after the permanent loss of a quorum", Commands: []*cli.Command{
+	return &cli.Command{Name: "recover", Usage: "continue after the permanent loss of a quorum", Commands: append([]*cli.Command{
 		{
 			Name: "declare-lost", Usage: "declare that the disks of nodes are gone for good", ArgsUsage: "NODE...", Action: declareNodesLost,
 			Description: "Shards without a quorum continue on their survivors, and may lose their latest changes.\n" + nodeArgumentHelp,
@@ -98,7 +98,7 @@ func newRecoverCommand() *cli.Command {
 				return callAPI(ctx, command, http.MethodPost, "/v1/reclamation/resume", nil, nil)
 			},
 		},
-	}}
+	}, newPeerRecoverCommands()...)}
 }
 
 func declareNodesLost(ctx context.Context, command *cli.Command) error {

@@ -25,6 +25,14 @@ func newPeerTokenCommands() []*cli.Command {
 	return []*cli.Command{newPeerCommand("recover", "create and print a token with all grants, using the cluster secret", recoverToken)}
 }
 
+func newPeerRecoverCommands() []*cli.Command {
+	const usage = "let a node that restarted as the only voter continue; never for a restored or cloned disk"
+	confirm := func(ctx context.Context, command *cli.Command, peers rpc.Transport) error {
+		return node.CallConfirmOnlyVoter(ctx, peers, command.String("peer"))
+	}
+	return []*cli.Command{newPeerCommand("confirm-only-voter", usage, confirm)}
+}
+
 // newPeerCommand returns a command that calls a node's peer port with the cluster secret.
 func newPeerCommand(name, usage string, action func(context.Context, *cli.Command, rpc.Transport) error) *cli.Command {
 	return &cli.Command{

@@ -9,4 +9,6 @@ func newServerCommands() []*cli.Command { return nil }
 
 func newPeerTokenCommands() []*cli.Command { return nil }
 
+func newPeerRecoverCommands() []*cli.Command { return nil }
+
 func growDescriptorTable() {}

@@ -83,6 +83,9 @@ func (s *Service) chooseRelay(bypassEnd time.Time) core.NodeID {
 
 func (s *Service) findLeader(ctx context.Context) (core.NodeID, error) {
 	leader, err := leaderQuery.Call(ctx, s.config.Router, shard.Header{}, &codec.Empty{})
+	if err != nil && s.IsWaitingAsOnlyVoter() {
+		return 0, errOnlyVoter
+	}
 	return leader.Node, err
 }
 

@@ -20,6 +20,10 @@ import (
 // DefaultDeadTimeout is the default of Config.DeadTimeout.
 const DefaultDeadTimeout = 3 * time.Minute
 
+// OnlyVoterAction tells the operator how to end the wait that IsWaitingAsOnlyVoter reports.
+const OnlyVoterAction = "if its disk was restored or cloned, restart it with a current member in `--join`; " +
+	"otherwise run `dedupvol recover confirm-only-voter` on it"
+
 const (
 	defaultHeartbeatFanout = 8
 	maxSuspectTimeout      = 5 * time.Second
@@ -33,6 +37,8 @@ var (
 	identifyMethod = rpc.NewMethod[codec.Empty, Identity]("control.identify")
 
 	errNotJoined = fmt.Errorf("%w: the node has not joined a cluster; check --join, or run `dedupvol init` to create one", core.ErrUnavailable)
+	errOnlyVoter = fmt.Errorf("%w: the node has restarted as the only voter of the control shard; %s",
+		core.ErrUnavailable, OnlyVoterAction)
 )
 
 // Config configures a Service.
@@ -133,6 +139,8 @@ func (s *Service) CheckMembership() error {
 	switch syncedAt := s.syncedAt.Load(); {
 	case s.endpoint.Cluster() == 0:
 		return errNotJoined
+	case s.IsWaitingAsOnlyVoter():
+		return errOnlyVoter
 	case syncedAt == nil || time.Since(*syncedAt) > isolationTimeout:
 		return fmt.Errorf("%w: the node reaches no other member", core.ErrUnavailable)
 	case needsRegistration(recorded, s.config.Self) || (recorded.Liveness != core.Alive && !isControlDown):
@@ -152,6 +160,13 @@ func (s *Service) WaitForMembership(ctx context.Context) error {
 
 // HasLeader reports whether the last heartbeat reached a control leader, directly or through relays.
 func (s *Service) HasLeader() bool { return s.leader.Load().node != 0 }
+
+// IsWaitingAsOnlyVoter reports whether the control shard has no leader although this node is its only
+// voter. The node cannot tell a restart from the restore of an image that predates the other voters.
+func (s *Service) IsWaitingAsOnlyVoter() bool {
+	known, _ := s.mirror.shards.Lookup(shard.Control, "")
+	return !s.HasLeader() && known.HasOnlyVoter(s.config.Self.ID)
+}
 
 // IsReclaimSuspended reports whether nothing may be reclaimed. That holds after a forced recovery,
 // and after every start until the node has had the chance to learn of one.

@@ -96,11 +96,6 @@ func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
 	}
 }
 
-// IsAwaitingPeers reports whether the node knows the address of a peer, and has not yet synced with any.
-func (s *Service) IsAwaitingPeers() bool {
-	return s.syncedAt.Load() == nil && len(s.SamplePeerAddresses()) > 0
-}
-
 // SamplePeerAddresses returns a few of the join addresses and of the other members' addresses, and
 // that of the last peer that called.
 func (s *Service) SamplePeerAddresses() []string {

@@ -38,6 +38,7 @@ func (s *Store) Bootstrap(ctx context.Context, batch *pebble.Batch, splitKeys ma
 	if err := tx.commit(pebble.Sync); err != nil {
 		return err
 	}
+	s.ConfirmOnlyVoters()
 	for _, initial := range created {
 		r, err := s.startReplica(initial, recovery{phase: recovered})
 		if err != nil {

@@ -139,7 +139,8 @@ func (c *testCluster) startNode(node core.NodeID) {
 	})
 	require.NoError(c, err)
 	c.stores[node], err = Open(Config{
-		DB: db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
+		HasCurrentMembers: func() bool { return true },
+		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
 		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
 		Clock: func() time.Time {

@@ -27,6 +27,7 @@ const generationGap = 1 << 16
 // no node returns any, because the surviving logs may contain splits.
 func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID, parents ...Descriptor) ([]Descriptor, error) {
 	s.addLostNodes(lost)
+	s.ConfirmOnlyVoters()
 	var restarted []Descriptor
 	var failures []error
 	for _, r := range s.listReplicas() {

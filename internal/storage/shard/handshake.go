@@ -25,6 +25,8 @@ type survey struct {
 	// lost lists the nodes that the operator has declared lost. Nothing else proves that a disk is
 	// gone: another node at its address does not, because addresses are swapped and reused.
 	lost []core.NodeID
+	// mayLackVoters means that descriptor has one voter, and that a newer one was not ruled out.
+	mayLackVoters bool
 }
 
 // bounds is what a survey proves about the past of one replica.
@@ -141,8 +143,12 @@ func (r *replica) startHandshake() {
 	for _, sender := range r.peers {
 		senders = append(senders, sender.node)
 	}
+	self := r.state.Self
 	r.store.group.Go(func() {
 		collected := r.store.collectReports(r.ctx, descriptor, senders)
+		if collected.descriptor.isOnlyVoter(self) {
+			collected = r.store.searchOtherVoters(r.ctx, collected)
+		}
 		r.postFunction(func() { r.finishHandshake(collected) })
 	})
 }
@@ -151,7 +157,7 @@ func (r *replica) finishHandshake(collected *survey) {
 	r.recovery.isProbing = false
 	computed := collected.computeBounds(r.state.Self)
 	switch {
-	case !computed.isProven || collected.descriptor.ID != r.id || r.needsPeerDirectory(&collected.descriptor):
+	case !computed.isProven || collected.descriptor.ID != r.id || collected.mayLackVoters:
 		if r.recovery.phase == awaitingReports {
 			r.recovery.awaited = computed.awaited
 		}
@@ -168,27 +174,4 @@ func (r *replica) finishHandshake(collected *survey) {
 	}
 	r.advanceRecovery()
 	r.publishView()
-}
-
-func (d *Descriptor) isOnlyVoter(id ReplicaID) bool {
-	member, isMember := d.findReplicaByID(id)
-	return isMember && !member.IsLearner && d.CountVoters() == 1
-}
-
-// needsPeerDirectory reports whether descriptor names no other voter that could reveal a newer one,
-// and no peer has had the chance to. The only survivor of a forced recovery may have no peer left.
-func (r *replica) needsPeerDirectory(descriptor *Descriptor) bool {
-	isAwaitingPeers := r.store.config.IsAwaitingPeers
-	isFirstVoter := descriptor.isOnlyVoter(r.state.Self) && descriptor.Generation < generationGap
-	return isFirstVoter && isAwaitingPeers != nil && isAwaitingPeers() && len(r.store.listLostNodes()) == 0
-}
-
-// hasOutdatedProof reports whether the handshake needed no report, by a descriptor that was stale.
-func (r *replica) hasOutdatedProof() bool {
-	proven := &r.recovery.descriptor
-	if r.recovery.phase != catchingUp || !proven.isOnlyVoter(r.state.Self) {
-		return false
-	}
-	newest, _ := r.store.shards.Lookup(proven.Kind, proven.Start)
-	return newest.Generation > proven.Generation
 }

@@ -39,9 +39,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnFatal is called after a storage error has stopped the Store.
 	OnFatal func(error)
-	// IsAwaitingPeers, if set, reports whether the node knows of peers, and the Router's Map has had
-	// the directory of none of them since the start.
-	IsAwaitingPeers func() bool
+	// HasCurrentMembers reports whether Members has been brought up to date since the start.
+	HasCurrentMembers func() bool
 
 	// TickInterval is the heartbeat interval (100 ms). An election starts after 6 to 12 ticks.
 	TickInterval time.Duration
@@ -66,6 +65,8 @@ type Store struct {
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
+	// areOnlyVotersConfirmed is set by the operator. See only_voter.go.
+	areOnlyVotersConfirmed atomic.Bool
 	// activated signals that a replica has started, or is no longer idle.
 	activated chan struct{}
 

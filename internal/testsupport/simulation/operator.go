@@ -27,7 +27,7 @@ import (
 const commandTimeout = 30 * time.Second
 
 var (
-	commandPattern = regexp.MustCompile("`dedupvol (fsck|node remove|recover declare-lost|recover resume)([^`]*)`")
+	commandPattern = regexp.MustCompile("`dedupvol (fsck|node remove|recover [a-z-]+)([^`]*)`")
 	pathPattern    = regexp.MustCompile(`path "([^"]+)"`)
 )
 
@@ -85,6 +85,8 @@ func (s *simulation) followAdvice(command string, lost []core.NodeID) (err error
 		err = s.removeNode(lost[0])
 	case command == "recover declare-lost" && len(lost) > 0:
 		err = s.declareLost(lost)
+	case command == "recover confirm-only-voter" && s.mayHaveLostData:
+		err = s.confirmOnlyVoter()
 	case command == "recover resume":
 		err = s.resumeReclamation()
 	default:
@@ -110,6 +112,17 @@ func (s *simulation) declareLost(lost []core.NodeID) error {
 			if !slices.Contains(lost, id) {
 				return s.declareLost(append(lost, id))
 			}
+		}
+	}
+	return err
+}
+
+// confirmOnlyVoter confirms the survivor of a forced recovery that restarted before it had other voters.
+func (s *simulation) confirmOnlyVoter() (err error) {
+	for _, i := range s.instances {
+		err = i.callNode(func(_ context.Context, n *node.Node) error { return n.ConfirmOnlyVoter() })
+		if err == nil {
+			break
 		}
 	}
 	return err
