@@ -28,3 +28,15 @@ the watermark has passed the node's last known seal, and retires the node only t
 
 A drain used to skip entries without refs and wait for their reclamation. They can be linked at any
 moment, so they now move, after all others.
+
+## A duplicate that counts on a lost node
+
+A duplicate lists no blob, so the index cannot refuse it. A node that was only paused when the operator declared it
+lost could confirm its copy to a coordinator that had been cut off too (`TestStaleCoordinatorDoesNotCountOnALostNode`).
+
+| Option | Verdict |
+|---|---|
+| Raise the namespace floors after the declaration | Fences only cached lookups. |
+| Every message carries the number of losses | A forced recovery can lower it, which would stop all saves. |
+| Each namespace shard stores the retired nodes | Exact, but a row read in every `Link` on every replica. |
+| `Link` names the confirming nodes, and its leader compares them with its own members | Kept. `declare-lost` reaches every node that is alive, which a leader with a quorum is. |

@@ -14,6 +14,7 @@ import (
 func (n *Node) buildMachines() []*shard.Machine {
 	return []*shard.Machine{
 		namespace.NewMachine(namespace.MachineConfig{
+			Members:             n.Mirror,
 			DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
 			DeliverReleases:     n.Maintenance.DeliverReleases,
 		}),

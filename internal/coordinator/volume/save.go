@@ -68,8 +68,10 @@ type save struct {
 	next      step
 	runCounts [stepCount]uint8
 	// entry is the last answer of the index or, after stepSeal, the sealed blobs and their epoch.
-	entry  index.Entry
-	result SaveResult
+	entry index.Entry
+	// confirmed lists the blobs of entry that stepProbe or stepRepair has found present.
+	confirmed []core.Location
+	result    SaveResult
 }
 
 func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, size int64) *save {

@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 // The steps in this file write the link.
@@ -17,7 +18,7 @@ func (s *save) linkStored(ctx context.Context) (step, error) {
 	s.completeMD5()
 	s.entries.Add(s.claim.Fingerprint, s.entry)
 	s.result.Deduplicated = s.entry.Size > 0 && s.runCounts[stepSeal] == 0
-	err := s.sendLink(ctx, core.NewID[core.RefID](), nil)
+	err := s.sendLink(ctx, core.NewID[core.RefID](), namespace.Evidence{Blobs: s.confirmed})
 	switch {
 	case !errors.Is(err, core.ErrFenced):
 		return linked, err
@@ -46,7 +47,7 @@ func (s *save) linkSealed(ctx context.Context) (step, error) {
 	var commitErr error
 	var commit sync.WaitGroup
 	commit.Go(func() { outcome, commitErr = s.index.Commit(ctx, acquisition) })
-	err := s.sendLink(ctx, ref.ID, s.entry.Replicas)
+	err := s.sendLink(ctx, ref.ID, namespace.Evidence{Blobs: s.entry.Replicas, IsSealed: true})
 	commit.Wait()
 
 	switch {
@@ -76,13 +77,13 @@ func (s *save) completeMD5() {
 
 // sendLink carries the epoch of s.entry and never the current one, which would vouch for an entry or
 // for blobs that may be gone. core.ErrFenced means that the link never applies.
-func (s *save) sendLink(ctx context.Context, ref core.RefID, blobs []core.Location) (err error) {
+func (s *save) sendLink(ctx context.Context, ref core.RefID, evidence namespace.Evidence) (err error) {
 	file := core.File{Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: ref, Attributes: s.target.Attributes}
 	if !s.target.omitsMD5 {
 		file.MD5 = s.entry.MD5
 	}
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
-	s.result.File, err = s.namespace.Link(ctx, header, file, blobs, s.target.Precondition)
+	s.result.File, err = s.namespace.Link(ctx, header, file, evidence, s.target.Precondition)
 	if err == nil && s.result.File.Fingerprint != file.Fingerprint {
 		return errKeyReused
 	}

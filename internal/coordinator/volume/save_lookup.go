@@ -83,6 +83,7 @@ func (s *save) probeReplicas(ctx context.Context) (present []core.Location) {
 func (s *save) confirmReplicas(ctx context.Context) (step, error) {
 	present := s.probeReplicas(ctx)
 	if len(present) >= index.MinReplicaCount {
+		s.confirmed = present
 		return stepLink, nil
 	}
 	switch current, err := s.refreshEntry(ctx, s.claim.Fingerprint); {
@@ -104,7 +105,7 @@ func (s *save) awaitRepair(ctx context.Context) (step, error) {
 	coverage.Mark("link waited for a repair")
 	replicas, err := s.index.AwaitRepair(ctx, s.claim.Fingerprint)
 	if err == nil {
-		s.entry.Replicas = replicas
+		s.entry.Replicas, s.confirmed = replicas, replicas
 		if s.runCounts[stepRepair] == 1 && !s.config.Watermark.IsRecent(s.entry.LinkEpoch) { // the copy took long
 			return stepRenew, nil
 		}

@@ -16,16 +16,18 @@ type Client struct{ router *shard.Router }
 // NewClient returns a client that calls through router.
 func NewClient(router *shard.Router) Client { return Client{router: router} }
 
-// Link points the path header.Key at file. header.Epoch is the lowest epoch of blobs, the blobs that
+// Link points the path header.Key at file. header.Epoch is the lowest epoch of the blobs that
 // the save has sealed, or without any the LinkEpoch of the content's index entry. If header repeats an
 // earlier command, the result has the Ref and content of that command.
 func (c Client) Link(
-	ctx context.Context, header shard.Header, file core.File, blobs []core.Location, precondition core.Precondition,
+	ctx context.Context, header shard.Header, file core.File, evidence Evidence, precondition core.Precondition,
 ) (core.File, error) {
 	file.Path = ""
 	// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
 	file.IsTemporary = isTemporary(core.Path(header.Key), &file.Attributes)
-	linked, err := linkCommand.Call(ctx, c.router, header, &linkRequest{File: file, Precondition: precondition, Blobs: blobs})
+	request := &linkRequest{File: file, Precondition: precondition}
+	request.setEvidence(evidence)
+	linked, err := linkCommand.Call(ctx, c.router, header, request)
 	return core.File{
 		Path: core.Path(header.Key), Attributes: file.Attributes, IsTemporary: file.IsTemporary,
 		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,

@@ -55,6 +55,8 @@ type linkRequest struct {
 	Precondition core.Precondition
 	// Blobs lists the blobs that the save has sealed, if any.
 	Blobs []core.Location
+	// Confirmers lists the nodes that have sealed or confirmed the content for this save.
+	Confirmers []core.NodeID
 }
 
 // Acquisition is what the index must learn of a link.

@@ -9,8 +9,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// MachineConfig holds the deliveries of the namespace's outboxes to the index.
+// MachineConfig holds the dependencies of the namespace's leaders.
 type MachineConfig struct {
+	Members             core.Membership
 	DeliverAcquisitions shard.Delivery[Acquisition]
 	DeliverReleases     shard.Delivery[core.Fingerprint]
 }
@@ -31,6 +32,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	}
 	linkCommand.Handle(machine, applyLink)
 	linkCommand.WaitForOutbox(machine)
+	linkCommand.CheckSuccess(machine, config.checkConfirmers)
 	unlinkCommand.Handle(machine, applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)
 	markTemporaryCommand.Handle(machine, applyMarkTemporary)

@@ -35,7 +35,7 @@ func TestLogicalBytesExcludeTemporaryLinksOfBothFormats(t *testing.T) {
 		client := namespace.NewClient(cluster.Nodes[0].Router)
 		expiring := core.Attributes{Expires: core.NewTimestamp(time.Now().Add(time.Hour))}
 		linkFile := func(path core.Path, file core.File) {
-			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(path)}, file, nil, core.Precondition{})
+			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(path)}, file, namespace.Evidence{}, core.Precondition{})
 			require.NoError(t, err)
 		}
 		unlinkFile := func(path core.Path) {

@@ -35,6 +35,8 @@ type handler struct {
 	isStale bool
 	// waitsForOutbox delays the command while the outbox is full.
 	waitsForOutbox bool
+	// checkSuccess, if not nil, can replace the leader's answer to a command that has succeeded.
+	checkSuccess func(payload []byte) error
 }
 
 // The codes of the operations that every shard has. A machine's own codes are lower.
@@ -57,6 +59,15 @@ func (m *Machine) registerHandler(kind Kind, code uint8, added handler) {
 		panic(fmt.Sprintf("shard: cannot register %s operation %d with the %s machine", kind, code, m.Kind))
 	}
 	m.handlers[code] = added
+}
+
+func (m *Machine) checkSuccesses(commands []operation, results []result) {
+	for index, answer := range results {
+		check := m.handlers[commands[index].Code].checkSuccess
+		if check != nil && !answer.IsMisrouted && answer.Failure.Err() == nil {
+			results[index].Failure = core.NewFailure(check(commands[index].Payload))
+		}
+	}
 }
 
 func (m *Machine) registerBuiltins() {

@@ -117,6 +117,18 @@ func (c Command[Request, Response]) Handle(machine *Machine, apply func(*Transac
 	}})
 }
 
+// CheckSuccess registers check, which runs only on the leader, after the command has succeeded. Its error
+// replaces the answer, but not the recorded result. It may therefore depend on state outside the shard.
+func (c Command[Request, Response]) CheckSuccess(machine *Machine, check func(*Request) error) {
+	machine.handlers[c.code].checkSuccess = func(payload []byte) error {
+		var request Request
+		if err := codec.Decode(payload, codec.AsMessage(&request)); err != nil {
+			return err
+		}
+		return check(&request)
+	}
+}
+
 // ApplyWithin applies the command as part of the one that tx runs, with the same epoch. It shares its
 // recorded result with the calls that have id and that epoch, so only the first of them applies.
 func (c Command[Request, Response]) ApplyWithin(tx *Transaction, key Key, id core.CommandID, request *Request) {

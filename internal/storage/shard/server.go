@@ -54,6 +54,7 @@ func (r *replica) executeOperations(ctx context.Context, operations []operation)
 			r.waitForOutboxCapacity(ctx)
 		}
 		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
+			r.machine.checkSuccesses(operations, submitted.results)
 			return submitted.results, nil
 		}
 		return nil, nil
