@@ -185,8 +185,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -202,6 +202,14 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Blobs[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Confirmers)))
+	for za0002 := range z.Confirmers {
+		o, err = z.Confirmers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmers", za0002)
 			return
 		}
 	}
@@ -254,6 +262,27 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmers")
+			return
+		}
+		if cap(z.Confirmers) >= int(zb0003) {
+			z.Confirmers = (z.Confirmers)[:zb0003]
+		} else {
+			z.Confirmers = make([]core.NodeID, zb0003)
+		}
+		for za0002 := range z.Confirmers {
+			bts, err = z.Confirmers[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confirmers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -271,6 +300,10 @@ func (z *linkRequest) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + z.Precondition.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Confirmers {
+		s += z.Confirmers[za0002].Msgsize()
 	}
 	return
 }
