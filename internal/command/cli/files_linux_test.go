@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -82,6 +84,31 @@ func TestFileCommands(t *testing.T) {
 		requireFailure(t, "rm -r ", "PATH")
 	})
 
+	t.Run("content type", func(t *testing.T) {
+		tree := fstest.MapFS{"small.json": {Data: []byte("{}")}, "large.png": {Data: make([]byte, 1<<20)}, "plain": {}}
+		require.NoError(t, os.CopyFS("typed", tree))
+		for _, line := range []string{
+			"put -r typed t", "put - t/piped.pdf", "put typed/small.json t/renamed", "put --content-type a/b - t/explicit.pdf",
+		} {
+			requireSuccess(t, line)
+		}
+		for name, expected := range map[string]string{
+			"small.json": "application/json", "large.png": "image/png", "plain": "application/octet-stream",
+			"piped.pdf": "application/pdf", "renamed": "application/json", "explicit.pdf": "a/b",
+		} {
+			require.Contains(t, requireSuccess(t, "stat t/"+name), expected, name)
+		}
+	})
+
+	t.Run("file and directory of one name", func(t *testing.T) {
+		for _, path := range []string{"a", "a.txt", "a/f"} {
+			requireSuccess(t, "put - mixed/"+path)
+		}
+		requireFailure(t, "get -r mixed mixed", `both "mixed/a" and "mixed/a/f" are stored`)
+		require.NoError(t, os.MkdirAll("occupied/a", 0o777))
+		requireFailure(t, "get mixed/a occupied", "a local directory has this name")
+	})
+
 	t.Run("control characters", func(t *testing.T) {
 		requireSuccess(t, "put - c\x1b[2J")
 		require.Contains(t, requireSuccess(t, "ls c"), `"c\x1b[2J"`)
@@ -144,4 +171,25 @@ func TestFailedGetKeepsExistingFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "old", string(data))
 	requireEntryCount(t, ".", 1)
+}
+
+func TestPutNamesFileThatChanges(t *testing.T) {
+	cluster, urls := nativetest.Start(t)
+	t.Chdir(t.TempDir())
+	t.Setenv(tokenVariable, cluster.RootToken.FormatBearer())
+	node, err := url.Parse(urls[0])
+	require.NoError(t, err)
+	const size = 2 << 20
+	for _, replacement := range [][]byte{bytes.Repeat([]byte("x"), size), []byte("truncated")} {
+		require.NoError(t, os.WriteFile("log", make([]byte, size), 0o600))
+		// The first request follows the hashing, and precedes the upload.
+		replaceFile := sync.OnceValue(func() error { return os.WriteFile("log", replacement, 0o600) })
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+			_ = replaceFile()
+			request.SetURL(node)
+		}})
+		t.Cleanup(proxy.Close)
+		requireFailure(t, "--endpoints "+proxy.URL+" put log log", `"log" changed while it was being saved`)
+		require.NoError(t, replaceFile())
+	}
 }

@@ -114,6 +114,9 @@ func replaceAtomically(root *os.Root, name string, create func(temporary string)
 	}
 	if err != nil {
 		_ = root.Remove(temporary)
+		if existing, statErr := root.Lstat(name); statErr == nil && existing.IsDir() {
+			err = errors.New("a local directory has this name")
+		}
 		return fmt.Errorf("write %q: %w", filepath.Join(root.Name(), name), err)
 	}
 	return nil

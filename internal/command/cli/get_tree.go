@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -39,7 +41,8 @@ func getTree(ctx context.Context, command *cli.Command, worker transferWorker, p
 	defer root.Close()
 	tree := treeWriter{directories: directoryCache{root: root, entries: map[string]*cachedDirectory{}}, prefix: prefix, symlinks: map[string]string{}}
 	tree.largeFileSlots = semaphore.NewWeighted(int64(max(defaultParallelism, command.Int("parallel")/smallFileFactor)))
-	if err := runTransfers(ctx, command, worker, worker.progress.expectFiles(listTree(ctx, worker.remote, prefix)), tree.writeEntry); err != nil {
+	files := worker.progress.expectFiles(rejectNameConflicts(listTree(ctx, worker.remote, prefix)))
+	if err := runTransfers(ctx, command, worker, files, tree.writeEntry); err != nil {
 		return err
 	}
 	for name, target := range tree.symlinks {
@@ -48,6 +51,25 @@ func getTree(ctx context.Context, command *cli.Command, worker transferWorker, p
 		}
 	}
 	return nil
+}
+
+// rejectNameConflicts ends the sorted files with an error at a path whose directory is a file too.
+func rejectNameConflicts(files iter.Seq2[client.File, error]) iter.Seq2[client.File, error] {
+	return func(yield func(client.File, error) bool) {
+		var prefixes []string // the earlier paths with which the current one starts
+		for file, err := range files {
+			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return !strings.HasPrefix(file.Path, prefix) })
+			for _, prefix := range prefixes {
+				if strings.HasPrefix(file.Path, prefix+"/") {
+					err = fmt.Errorf("both %q and %q are stored, but a local name cannot be a file and a directory", prefix, file.Path)
+				}
+			}
+			if !yield(file, err) || err != nil {
+				return
+			}
+			prefixes = append(prefixes, file.Path)
+		}
+	}
 }
 
 type treeWriter struct {

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"maps"
+	"mime"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,7 +35,7 @@ func newPutCommand() *cli.Command {
 		Name: "put", Usage: "save a file or a directory tree", ArgsUsage: "LOCAL PATH",
 		Description: `LOCAL "-" is standard input. A PATH that ends in "/" gets the name of LOCAL appended.`,
 		Flags: append(newTransferFlags("save the contents of the directory LOCAL under PATH/", defaultParallelism),
-			&cli.StringFlag{Name: "content-type", Usage: "the media `TYPE` that reads return"},
+			&cli.StringFlag{Name: "content-type", Usage: "the media `TYPE` that reads return (default: by the extension)"},
 			&cli.StringMapFlag{Name: "metadata", Usage: "store `NAME=VALUE` with each file"},
 			&cli.BoolFlag{Name: "if-absent", Usage: "fail instead of overwriting a path"},
 		),
@@ -53,6 +56,7 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 			if strings.HasSuffix(path, "/") {
 				return fmt.Errorf("PATH %q needs a file name for standard input", path)
 			}
+			options.ContentType = chooseContentType(options, path, "")
 			return worker.putStream(ctx, command.Root().Reader, path, options)
 		}
 		switch info, err := os.Stat(local); {
@@ -129,7 +133,7 @@ func (w *transferWorker) putTreeEntry(ctx context.Context, file localFile, path 
 	}
 	data, err := os.ReadFile(file.name)
 	if err == nil {
-		w.batch.Put(path, data, options.ContentType, options.Metadata)
+		w.batch.Put(path, data, chooseContentType(options, path, file.name), options.Metadata)
 	}
 	return err
 }
@@ -140,7 +144,26 @@ func (w *transferWorker) putFile(ctx context.Context, name, path string, options
 		return err
 	}
 	defer file.Close()
-	return w.putStream(ctx, file, path, options)
+	initial, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	options.ContentType = chooseContentType(options, path, name)
+	err = w.putStream(ctx, file, path, options)
+	if errors.Is(err, client.ErrHashMismatch) || err != nil && hasShrunk(file, initial.Size()) {
+		return fmt.Errorf("%q changed while it was being saved: %w", name, err)
+	}
+	return err
+}
+
+func hasShrunk(file *os.File, initialSize int64) bool {
+	current, err := file.Stat()
+	return err == nil && current.Size() < initialSize
+}
+
+// chooseContentType prefers the type in options, then that of the extension of path, then that of localName.
+func chooseContentType(options client.WriteOptions, path, localName string) string {
+	return cmp.Or(options.ContentType, mime.TypeByExtension(filepath.Ext(path)), mime.TypeByExtension(filepath.Ext(localName)))
 }
 
 func (w *transferWorker) putStream(ctx context.Context, source io.Reader, path string, options client.WriteOptions) error {
