@@ -9,12 +9,16 @@ import (
 
 // listLeaderTasks returns the tasks that start on the leader of every shard.
 func (n *Node) listLeaderTasks() []shard.Task {
-	return []shard.Task{
+	tasks := []shard.Task{
 		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
 		retention.NewTask(n.Mirror, n.Volume),
 		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance.WaitForAudit),
 		n.completeRemovals,
 	}
+	if n.config.NewFrontEndTask != nil {
+		tasks = append(tasks, n.config.NewFrontEndTask(n))
+	}
+	return tasks
 }
 
 // measureUsage describes the blob store and the background work for the node's heartbeats.

@@ -29,6 +29,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnFatal is called after a storage error from which the node cannot continue. It must not return.
 	OnFatal func(error)
+	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.
+	NewFrontEndTask func(*Node) shard.Task
 
 	// Address is the advertised peer address, and Endpoint the advertised client URL.
 	Address       string

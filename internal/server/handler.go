@@ -39,7 +39,7 @@ func newHandler(
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
 	})
-	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger})
+	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger})
 	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
 	tasks.Go(func() error {
 		for core.Sleep(ctx, sweepEpochCount*local.Endpoint.Epochs().Interval()) {

@@ -14,8 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
@@ -72,6 +74,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.Node.OnFatal = func(err error) {
 		logger.Error("fatal storage error", "error", err)
 		os.Exit(1)
+	}
+	config.Node.NewFrontEndTask = func(local *node.Node) shard.Task {
+		return oci.NewRetentionTask(local.Volume, local.Mirror, logger)
 	}
 	local, err := openNode(config.Node)
 	if err != nil {

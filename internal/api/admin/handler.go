@@ -1,5 +1,5 @@
-// Package admin serves the administration routes under /v1/. All but GET /v1/endpoints require the
-// admin grant.
+// Package admin serves the administration routes under /v1/. Most require the admin grant; the
+// others answer within the prefixes of the request's token.
 package admin
 
 import (
@@ -51,6 +51,9 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	h := &Handler{config: config, mux: http.NewServeMux()}
 	h.addRoute("GET /v1/endpoints", 0, respondWithJSON(h.listEndpoints))
+	h.addRoute("GET /v1/token", 0, respondWithJSON(describeOwnToken))
+	h.addRoute("GET /v1/images", auth.Read, respondWithJSON(h.listImages))
+	h.addRoute("GET /v1/find", auth.Read, respondWithJSON(h.findContent))
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"GET /v1/status":              h.getStatus,
 		"GET /v1/traffic":             h.getTraffic,
@@ -103,9 +106,14 @@ func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handl
 			h.config.Logger.Info("administrative request", "request_id", w.Header().Get(api.RequestIDHeader),
 				"token", token.ID, "client", r.RemoteAddr, "route", pattern, "target", cmp.Or(id, r.URL.Query().Get("prefix")))
 		}
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), tokenKey{}, token)))
 	})
 }
+
+type tokenKey struct{}
+
+// getToken returns the token with which addRoute has authenticated r.
+func getToken(r *http.Request) *auth.Token { return r.Context().Value(tokenKey{}).(*auth.Token) }
 
 // respondWithJSON sends the value that serve returns, or 204 for nil.
 func respondWithJSON(serve func(*http.Request) (any, error)) http.HandlerFunc {

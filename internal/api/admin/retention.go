@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/background/retention"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -114,6 +116,19 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 			if len(preview.Examples) < maxPreviewExamples {
 				preview.Examples = append(preview.Examples, string(file.Path))
 			}
+		}
+	}
+	for reference, err := range oci.PreviewRetention(r.Context(), h.config.Volume, h.config.Mirror.ListPolicies(), &rule) {
+		if err != nil {
+			return nil, err
+		}
+		if strings.Contains(reference, "@") {
+			preview.ImageCount++
+		} else {
+			preview.TagCount++
+		}
+		if len(preview.ImageExamples) < maxPreviewExamples {
+			preview.ImageExamples = append(preview.ImageExamples, reference)
 		}
 	}
 	return preview, nil

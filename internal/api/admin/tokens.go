@@ -71,6 +71,8 @@ func describeToken(token auth.Token) schema.Token {
 	return described
 }
 
+func describeOwnToken(r *http.Request) (any, error) { return describeToken(*getToken(r)), nil }
+
 func (h *Handler) listTokens(r *http.Request) (any, error) {
 	err := h.config.Mirror.Refresh(r.Context())
 	list := schema.TokenList{Tokens: []schema.Token{}}

@@ -51,8 +51,12 @@ func (r repository) findBlob(ctx context.Context, blobDigest digest.Digest) (cor
 
 // renewLease keeps a blob for at least half of leaseLifetime. A client that was told that the blob
 // exists can then push its manifest, even if every other manifest is deleted first.
-func (r repository) renewLease(ctx context.Context, blobDigest digest.Digest, link core.File) error {
-	if link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
+//
+// Retention removes the leases that predate an expired manifest, so a shorter rule, if not nil, needs a
+// new lease each time. That one stays for the rule's MaxAge.
+func (r repository) renewLease(ctx context.Context, blobDigest digest.Digest, link core.File, rule *core.Policy) error {
+	hasShortRule := rule != nil && rule.MaxAge < leaseLifetime
+	if !hasShortRule && link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
 		return nil
 	}
 	err := r.linkContent(ctx, r.newLeaseTarget(blobDigest, unlessTombstone), link)
@@ -69,7 +73,7 @@ func (r repository) deleteBlob(ctx context.Context, blobDigest digest.Digest) er
 		return err
 	}
 	// The first pass refuses before anything has changed.
-	if err := r.visitReservedPins(ctx, blobDigest, func(core.File) error { return nil }); err != nil {
+	if err := r.checkNoPin(ctx, blobDigest); err != nil {
 		return err
 	}
 	if _, err := r.putPlaceholder(ctx, r.getLeasePath(blobDigest), core.Precondition{}); err != nil {
@@ -90,6 +94,11 @@ func (r repository) deleteBlob(ctx context.Context, blobDigest digest.Digest) er
 			return err
 		}
 	})
+}
+
+// checkNoPin returns errBlobInUse if a manifest references the blob.
+func (r repository) checkNoPin(ctx context.Context, blobDigest digest.Digest) error {
+	return r.visitReservedPins(ctx, blobDigest, func(core.File) error { return nil })
 }
 
 // visitReservedPins visits the placeholders of a blob's pins. A filled pin is errBlobInUse.

@@ -38,7 +38,8 @@ func startCluster(t *testing.T) testClient {
 }
 
 func (c testClient) withVolume(volume api.Volume) testClient {
-	c.handlers = []*Handler{NewHandler(Config{Volume: volume, Tokens: c.cluster.Nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler)})}
+	mirror := c.cluster.Nodes[0].Mirror
+	c.handlers = []*Handler{NewHandler(Config{Volume: volume, Tokens: mirror, Policies: mirror, Logger: slog.New(slog.DiscardHandler)})}
 	return c
 }
 

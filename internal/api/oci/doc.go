@@ -25,4 +25,5 @@
 //  3. Every owned path either expires, or has a live generation or an intent that names it.
 //  4. A tag or referrer entry is reported only while its manifest exists.
 //  5. A manifest is not deleted while a live generation has a parent entry for it.
+//  6. Retention never deletes a manifest that an acknowledged tag names.
 package oci

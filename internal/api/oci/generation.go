@@ -26,6 +26,8 @@ type generation struct {
 	repository
 	id       string
 	manifest *manifest
+	// isUntagged spares a delete the search for tags, which reads all of the repository's.
+	isUntagged bool
 }
 
 // loadGeneration returns the generation of a committed manifest or an intent, or core.ErrNotFound.
@@ -34,14 +36,15 @@ type generation struct {
 func (r repository) loadGeneration(
 	ctx context.Context, file core.File, memory *admission.Reservation,
 ) (generation, error) {
+	id := file.Attributes.Metadata[keyGeneration]
 	if file.Size == 0 || r.isLost(ctx, file) {
-		return generation{r, file.Attributes.Metadata[keyGeneration], &manifest{digest: getDigest(file)}}, nil
+		return generation{repository: r, id: id, manifest: &manifest{digest: getDigest(file)}}, nil
 	}
 	if err := memory.Grow(ctx, file.Size*api.DocumentMemoryFactor); err != nil {
 		return generation{}, err
 	}
 	m, err := r.readManifest(ctx, file)
-	return generation{r, file.Attributes.Metadata[keyGeneration], m}, err
+	return generation{repository: r, id: id, manifest: m}, err
 }
 
 // mapOwnedPaths maps each pin to the descriptors of its blob, and the parent and referrer entries to nil.
@@ -80,7 +83,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	g := generation{r, rand.Text(), m}
+	g := generation{repository: r, id: rand.Text(), manifest: m}
 
 	// Every path starts as an expiring placeholder, and all later writes are conditional on it. So
 	// once resolveIntent has deleted a path, no delayed write can recreate it without an expiry.
@@ -247,6 +250,8 @@ func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 		if err := g.deleteOwnedPaths(ctx); err != nil {
 			return err
 		}
+	}
+	if !isLive && !g.isUntagged {
 		if err := g.pruneTags(ctx, g.manifest.digest); err != nil {
 			return err
 		}
@@ -276,7 +281,8 @@ func (g generation) deleteOwnedPaths(ctx context.Context) error {
 	return nil
 }
 
-// fenceDeletes rewrites a manifest, which fails every delete that has read it so far, and confirms its bytes.
+// fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,
+// and restarts its age under a retention rule.
 func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	file, err := r.statManifest(ctx, manifestDigest)
 	if err != nil {

@@ -166,7 +166,12 @@ func TestManifestDeleteDuringPush(t *testing.T) {
 	runAtEachWrite(t, func(image testImage, writeIndex int) (*interruptedVolume, bool) {
 		deleteManifest := sync.OnceValue(image.deleteManifest)
 		paused, interrupted := image.withInterruption(writeIndex, func() error { deleteManifest(); return nil })
-		require.Equal(t, http.StatusCreated, paused.pushManifest())
+		statuses := [2]int{paused.pushManifest(), deleteManifest()}
+		if isDuringPush := interrupted.writeCount > writeIndex; isDuringPush {
+			require.Contains(t, [][2]int{{201, 404}, {503, 202}}, statuses)
+		} else {
+			require.Equal(t, [2]int{201, 202}, statuses)
+		}
 		isVisible := deleteManifest() == http.StatusNotFound
 		tags, _ := image.listTags("/v2/" + image.name + "/tags/list")
 		require.Equal(t, isVisible, len(tags) == 1)

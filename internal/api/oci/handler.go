@@ -22,9 +22,10 @@ const (
 
 // Config holds the dependencies of a Handler.
 type Config struct {
-	Volume api.Volume
-	Tokens auth.TokenSource
-	Logger *slog.Logger
+	Volume   api.Volume
+	Tokens   auth.TokenSource
+	Policies PolicySource
+	Logger   *slog.Logger
 }
 
 // Handler serves the URLs under /v2/. Its owner also calls Sweep periodically.
@@ -90,6 +91,10 @@ func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error 
 	if r.URL.Path == "/v2/" || r.URL.Path == "/v2" {
 		api.WriteJSON(w, http.StatusOK, struct{}{})
 		return nil
+	}
+	if r.URL.Path == "/v2/_catalog" && r.Method == http.MethodGet {
+		api.RecordOperation(w, "list_repositories")
+		return (&call{repository{volume: h.config.Volume}, h, w, r, token, ""}).serveCatalog(r.Context())
 	}
 	match := urlPattern.FindStringSubmatch(r.URL.Path)
 	if match == nil || match[2] == "tags" && match[3] != "list" {

@@ -34,7 +34,7 @@ func (c *call) needsUpload(ctx context.Context, file core.File) bool {
 func (r repository) confirmManifest(ctx context.Context, m *manifest, file core.File) error {
 	if r.volume.CheckContent(ctx, file.Fingerprint) != nil {
 		// The save of the intent replaces the replicas.
-		g := generation{r, file.Attributes.Metadata[keyGeneration], m}
+		g := generation{repository: r, id: file.Attributes.Metadata[keyGeneration], manifest: m}
 		if err := g.runWithIntent(ctx, func(core.File) error { return nil }); err != nil {
 			return err
 		}

@@ -148,7 +148,7 @@ func FuzzParseManifest(f *testing.F) {
 			require.ErrorIs(t, err, errManifestInvalid)
 			return
 		}
-		for path := range (generation{repository{name: "app"}, "ID", m}).mapOwnedPaths() {
+		for path := range (generation{repository: repository{name: "app"}, id: "ID", manifest: m}).mapOwnedPaths() {
 			require.Regexp(t, `^app:(blobs|parents|referrers)(/sha\d+:[0-9a-f]{64,128})+/(pin-)?ID$`, string(path[len(rootPrefix):]))
 		}
 	})

@@ -19,7 +19,7 @@ import (
 
 const (
 	// rootPrefix includes the version of the path layout.
-	rootPrefix    = core.HiddenPrefix + "oci/1/"
+	rootPrefix    = core.RegistryPrefix
 	maxNameLength = 255
 	// maxParallelism bounds the concurrent volume operations of one request.
 	maxParallelism = 16

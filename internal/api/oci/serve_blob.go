@@ -42,7 +42,8 @@ func (c *call) serveBlobHead(ctx context.Context) error {
 		err = fmt.Errorf("%w: the bytes of %s are lost", errBlobUnknown, blobDigest)
 	case err == nil && c.token.HasGrant(auth.Write):
 		// Pulls send HEAD too, and must succeed while the volume refuses writes.
-		if err := c.renewLease(ctx, blobDigest, link); err != nil {
+		rule := c.findRule(c.handler.config.Policies.ListPolicies())
+		if err := c.renewLease(ctx, blobDigest, link, rule); err != nil {
 			api.RecordError(c.response, err)
 		}
 	case errors.Is(err, errBlobUnknown) && !errors.Is(err, errBlobDeleted) && c.token.HasGrant(auth.Write|auth.Link):

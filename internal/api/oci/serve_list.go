@@ -19,19 +19,27 @@ import (
 // maxTagPageSize is the default and the largest number of tags in one response.
 const maxTagPageSize = 10_000
 
-func (c *call) serveTagList(ctx context.Context) error {
+// parsePage returns the parameters last and n. maxLimit is the default and the largest limit.
+func (c *call) parsePage(maxLimit int) (last string, limit int, err error) {
 	query := c.request.URL.Query()
-	last, err := core.ParsePrefix(query.Get("last"))
+	if _, err := core.ParsePrefix(query.Get("last")); err != nil {
+		return "", 0, err
+	}
+	limit = maxLimit
+	if text := query.Get("n"); text != "" {
+		if limit, err = strconv.Atoi(text); err != nil || limit < 0 {
+			return "", 0, fmt.Errorf("%w: parameter n is %.80q, expected a non-negative integer", core.ErrInvalid, text)
+		}
+	}
+	return query.Get("last"), min(limit, maxLimit), nil
+}
+
+func (c *call) serveTagList(ctx context.Context) error {
+	last, limit, err := c.parsePage(maxTagPageSize)
 	if err != nil {
 		return err
 	}
-	limit := maxTagPageSize
-	if text := query.Get("n"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil || limit < 0 {
-			return fmt.Errorf("%w: parameter n is %.80q, expected a non-negative integer", core.ErrInvalid, text)
-		}
-	}
-	tags, hasMore, err := c.listTags(ctx, string(last), min(limit, maxTagPageSize))
+	tags, hasMore, err := c.listTags(ctx, last, limit)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (c *call) serveManifestDelete(ctx context.Context) error {
 	if isDigest(c.reference) {
 		err = c.deleteManifest(ctx, file)
 	} else {
-		err = c.deleteIfCurrent(ctx, core.File{Path: c.joinPath("tags", c.reference)})
+		err = c.deleteTag(ctx, c.reference)
 	}
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err := c.ensureManifest(ctx, m); err != nil {
 		return err
 	}
-	if err := runParallel(tags, func(_ int, tag string) error { return c.putTag(ctx, tag, m.digest) }); err != nil {
+	if err := c.addTags(ctx, tags, m.digest); err != nil {
 		return err
 	}
 	c.response.Header()["OCI-Tag"] = tagParameters
@@ -127,12 +127,23 @@ func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
 	return parseManifest(content, declared, contentType)
 }
 
-// ensureManifest returns once m was committed by this request or observed during it.
+// renewManifest repeats the push of a stored manifest, or returns errManifestUnknown.
+func (r repository) renewManifest(ctx context.Context, m *manifest) error {
+	file, err := r.statManifest(ctx, m.digest)
+	if err != nil {
+		return err
+	}
+	if err := r.confirmManifest(ctx, m, file); err != nil {
+		return err
+	}
+	_, err = r.fenceDeletes(ctx, m.digest)
+	return err
+}
+
+// ensureManifest returns once m was committed or renewed during this request.
 func (c *call) ensureManifest(ctx context.Context, m *manifest) error {
 	for attemptCount := 0; attemptCount < maxPushAttempts; {
-		if file, err := c.statManifest(ctx, m.digest); err == nil {
-			return c.confirmManifest(ctx, m, file)
-		} else if !errors.Is(err, errManifestUnknown) {
+		if err := c.renewManifest(ctx, m); !errors.Is(err, errManifestUnknown) {
 			return err
 		}
 		// Another request's attempt may predate this request's blobs, so only an own result counts.

@@ -17,7 +17,45 @@ import (
 
 var tagPattern = regexp.MustCompile(`^[a-zA-Z0-9_][a-zA-Z0-9._-]{0,127}$`)
 
+// addTags points tags at a manifest. A retention pass that missed them read the manifest before they
+// were written. So its delete has either happened, and the push fails, or it is fenced here.
+func (r repository) addTags(ctx context.Context, tags []string, manifestDigest digest.Digest) error {
+	if len(tags) == 0 {
+		return nil
+	}
+	if err := runParallel(tags, func(_ int, tag string) error { return r.putTag(ctx, tag, manifestDigest) }); err != nil {
+		return err
+	}
+	if _, err := r.fenceDeletes(ctx, manifestDigest); err != nil {
+		return fmt.Errorf("%w: confirm manifest after writing its tags: %s", core.ErrOutcomeUnknown, err.Error())
+	}
+	return nil
+}
+
+// renewTaggedManifest restarts the age of the manifest that is about to lose tag to successor, if any.
+// Retention could otherwise delete an old image at once, during a pull or before a rollback.
+func (r repository) renewTaggedManifest(ctx context.Context, tag string, successor digest.Digest) error {
+	tagFile, err := r.volume.Stat(ctx, r.joinPath("tags", tag))
+	if err == nil && getDigest(tagFile) != successor {
+		_, err = r.fenceDeletes(ctx, getDigest(tagFile))
+	}
+	if errors.Is(err, core.ErrContentMissing) {
+		return nil
+	}
+	return api.IgnoreNotFound(err)
+}
+
+func (r repository) deleteTag(ctx context.Context, tag string) error {
+	if err := r.renewTaggedManifest(ctx, tag, ""); err != nil {
+		return err
+	}
+	return r.deleteIfCurrent(ctx, core.File{Path: r.joinPath("tags", tag)})
+}
+
 func (r repository) putTag(ctx context.Context, tag string, manifestDigest digest.Digest) error {
+	if err := r.renewTaggedManifest(ctx, tag, manifestDigest); err != nil {
+		return err
+	}
 	_, err := api.SaveMarker(ctx, r.volume, volume.Target{
 		Path:       r.joinPath("tags", tag),
 		Attributes: core.Attributes{Metadata: map[string]string{keyDigest: manifestDigest.String()}},

@@ -80,13 +80,25 @@ func setRetentionRule(ctx context.Context, command *cli.Command) error {
 	if !command.Bool("dry-run") {
 		return callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)
 	}
-	return printResponse(ctx, command, http.MethodGet, "/v1/retention/preview?"+query, nil, new(schema.RulePreview), func(w io.Writer, preview *schema.RulePreview) {
-		fmt.Fprintf(w, "The rule would now delete %s of %s in all.\n", english.Plural(int(preview.FileCount), "file", ""), formatSize(preview.LogicalBytes))
-		for _, path := range preview.Examples {
-			fmt.Fprintf(w, "  %q\n", path)
-		}
-		if remaining := preview.FileCount - int64(len(preview.Examples)); remaining > 0 {
-			fmt.Fprintf(w, "  and %d more\n", remaining)
-		}
-	})
+	return printResponse(ctx, command, http.MethodGet, "/v1/retention/preview?"+query, nil, new(schema.RulePreview), printPreview)
+}
+
+func printPreview(w io.Writer, preview *schema.RulePreview) {
+	files := english.Plural(int(preview.FileCount), "file", "")
+	fmt.Fprintf(w, "The rule would now delete %s of %s in all.\n", files, formatSize(preview.LogicalBytes))
+	printExamples(w, preview.Examples, preview.FileCount)
+	if count := preview.TagCount + preview.ImageCount; count > 0 {
+		tags := english.Plural(int(preview.TagCount), "tag", "")
+		fmt.Fprintf(w, "It would also delete %s and %s.\n", tags, english.Plural(int(preview.ImageCount), "image", ""))
+		printExamples(w, preview.ImageExamples, count)
+	}
+}
+
+func printExamples(w io.Writer, examples []string, totalCount int64) {
+	for _, example := range examples {
+		fmt.Fprintf(w, "  %q\n", example)
+	}
+	if remaining := totalCount - int64(len(examples)); remaining > 0 {
+		fmt.Fprintf(w, "  and %d more\n", remaining)
+	}
 }

@@ -45,6 +45,7 @@ func newRootCommand() *cli.Command {
 		Flags: newConnectionFlags(),
 		Commands: slices.Concat(
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
+			[]*cli.Command{newFindCommand(), newImageCommand()},
 			newAdminCommands(),
 			newServerCommands(),
 			[]*cli.Command{newBenchCommand(), newVersionCommand()},

@@ -87,3 +87,11 @@ func (t *Token) Authorize(grants Grant, path core.Path) error {
 	}
 	return nil
 }
+
+// IntersectPrefix returns the prefixes of the paths that are both under prefix and within the token's.
+func (t *Token) IntersectPrefix(prefix core.Path) []core.Path {
+	if len(t.Prefixes) == 0 || slices.ContainsFunc(t.Prefixes, prefix.HasPrefix) {
+		return []core.Path{prefix}
+	}
+	return slices.DeleteFunc(slices.Clone(t.Prefixes), func(own core.Path) bool { return !own.HasPrefix(prefix) })
+}

@@ -47,11 +47,22 @@ func ScanPartition[Value any, _ codec.Pointer[Value]](ctx context.Context, route
 	return scanShards[Value](ctx, router, kind, all.getSpan(table, partition))
 }
 
+// ScanKey is ScanTable for the rows that have the table and the key of after, and a higher ID.
+func ScanKey[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, after Row) iter.Seq2[[]Record[Value], error] {
+	bounds := span{append(after.appendKey(nil, kind), 0), append(after.appendBound(nil, kind), 1)}
+	return scanRange[Value](ctx, router, Descriptor{Kind: kind, Start: after.Key, End: after.Key + "\x00"}, bounds)
+}
+
 func scanShards[Value any](ctx context.Context, router *Router, kind Kind, bounds span) iter.Seq2[[]Record[Value], error] {
+	return scanRange[Value](ctx, router, Descriptor{Kind: kind}, bounds)
+}
+
+// scanRange reads bounds from each shard that overlaps keys.
+func scanRange[Value any](ctx context.Context, router *Router, keys Descriptor, bounds span) iter.Seq2[[]Record[Value], error] {
 	return func(yield func([]Record[Value], error) bool) {
-		header, scan := Header{}, scanRequest{Lower: bounds.lower, Upper: bounds.upper}
+		header, scan := Header{Key: keys.Start}, scanRequest{Lower: bounds.lower, Upper: bounds.upper}
 		for {
-			page, err := newScanQuery(kind).Call(ctx, router, header, &scan)
+			page, err := newScanQuery(keys.Kind).Call(ctx, router, header, &scan)
 			records := make([]Record[Value], len(page.Rows))
 			for index := 0; index < len(records) && err == nil; index++ {
 				records[index].Row = parseRow(page.Rows[index].Key)
@@ -65,7 +76,7 @@ func scanShards[Value any](ctx context.Context, router *Router, kind Kind, bound
 				return
 			case len(records) == scanPageSize:
 				scan.Lower = append(bytes.Clone(page.Rows[scanPageSize-1].Key), 0)
-			case page.End == "":
+			case page.End == "", keys.End != "" && page.End >= keys.End:
 				return
 			default:
 				header.Key, scan.Lower = page.End, bounds.lower

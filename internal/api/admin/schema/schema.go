@@ -139,4 +139,9 @@ type RulePreview struct {
 	FileCount    int64    `json:"file_count"`
 	LogicalBytes int64    `json:"logical_bytes"`
 	Examples     []string `json:"examples"`
+
+	TagCount   int64 `json:"tag_count"`
+	ImageCount int64 `json:"image_count"`
+	// ImageExamples holds tags as "NAME:TAG" and manifests as "NAME@DIGEST".
+	ImageExamples []string `json:"image_examples,omitempty"`
 }

@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+)
+
+const imagePageSize = 10_000
+
+func (h *Handler) listImages(r *http.Request) (any, error) {
+	prefix, prefixErr := core.ParsePrefix(r.URL.Query().Get("prefix"))
+	after, afterErr := core.ParsePrefix(r.URL.Query().Get("after"))
+	if err := cmp.Or(prefixErr, afterErr); err != nil {
+		return nil, err
+	}
+	query := oci.ImageQuery{Prefixes: getToken(r).IntersectPrefix(prefix), After: string(after), Limit: imagePageSize}
+	if len(query.Prefixes) == 0 {
+		return nil, getToken(r).Authorize(auth.Read, prefix)
+	}
+	return oci.ListImages(r.Context(), h.config.Volume, query)
+}

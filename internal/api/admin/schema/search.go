@@ -1,0 +1,72 @@
+package schema
+
+import (
+	"cmp"
+	"time"
+)
+
+// Image describes a manifest or an index.
+type Image struct {
+	Repository string `json:"repository"`
+	Digest     string `json:"digest"`
+	MediaType  string `json:"media_type"`
+	// Size counts the manifest, its config and its layers, but not the children of an index.
+	Size int64 `json:"size"`
+	// Modified is when the manifest was last pushed, listed by a new index, tagged or untagged by a client.
+	Modified time.Time `json:"modified"`
+	Tags     []Tag     `json:"tags"`
+	// Parents holds the digests of the indexes that list the manifest.
+	Parents []string `json:"parents,omitempty"`
+	// Subject is the digest of the stored manifest to which this one refers.
+	Subject string `json:"subject,omitempty"`
+}
+
+// Tag is a tag of an Image.
+type Tag struct {
+	Name     string    `json:"name"`
+	Modified time.Time `json:"modified"`
+}
+
+// ImageList is the response to GET /v1/images. Next is the parameter after of the next page, if there is one.
+type ImageList struct {
+	Images []Image `json:"images"`
+	Next   string  `json:"next"`
+}
+
+// The values of Match.Kind.
+const (
+	FileMatch  = "file"
+	ImageMatch = "image"
+	// BlobMatch is a blob of a repository in which no manifest references it.
+	BlobMatch = "blob"
+)
+
+// Match is a path, an image or a repository that holds a content.
+type Match struct {
+	Kind       string    `json:"kind"`
+	Path       string    `json:"path,omitempty"`
+	Repository string    `json:"repository,omitempty"`
+	Digest     string    `json:"digest,omitempty"`
+	Tags       []string  `json:"tags,omitempty"`
+	Modified   time.Time `json:"modified"`
+}
+
+// CompareMatches orders files by path, and then images by repository and digest.
+func CompareMatches(a, b Match) int {
+	return cmp.Or(cmp.Compare(a.Repository, b.Repository), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Digest, b.Digest))
+}
+
+// MatchList is the response to GET /v1/find. Next is the parameter after of the next page, if there is one.
+// A match can appear in several pages.
+type MatchList struct {
+	Matches []Match `json:"matches"`
+	Next    string  `json:"next"`
+}
+
+// ListTagNames returns the names of the image's tags.
+func (i *Image) ListTagNames() (names []string) {
+	for _, tag := range i.Tags {
+		names = append(names, tag.Name)
+	}
+	return names
+}

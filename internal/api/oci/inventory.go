@@ -1,0 +1,144 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+)
+
+// inventoryItemSize estimates the memory that an inventory needs for one path.
+const inventoryItemSize = 512
+
+// referrerTagPattern matches the tags by which clients attach content to a subject without the referrers
+// API: the specification's "sha256-HEX", and cosign's "sha256-HEX.sig", ".att" and ".sbom".
+var referrerTagPattern = regexp.MustCompile(`^sha256-([0-9a-f]{64})(\.[a-z]+)?$`)
+
+// inventory is the graph of a repository's manifests and tags. It is no snapshot, but each manifest was
+// read before all parent entries and tags.
+type inventory map[digest.Digest]*manifestNode
+
+// manifestNode is a manifest in an inventory. Its file has no attributes, and is zero if only a tag of
+// the manifest was listed.
+type manifestNode struct {
+	digest            digest.Digest
+	file              core.File
+	tags              []*tagNode
+	parents, children []*manifestNode
+	subject           *manifestNode
+	referrers         []*manifestNode
+	referrerTags      []*tagNode
+}
+
+// tagNode is a tag in an inventory. Its file has no attributes.
+type tagNode struct {
+	name     string
+	file     core.File
+	manifest *manifestNode
+	// subject is set if name matches referrerTagPattern, and the repository has that manifest.
+	subject *manifestNode
+}
+
+// loadInventory adds the inventory to memory.
+func (r repository) loadInventory(ctx context.Context, memory *admission.Reservation) (inventory, error) {
+	graph := inventory{}
+	var format1Indexes []core.File
+	// The listing's order is the required one: manifests, parents, referrers, tags.
+	for file, err := range walkFiles(ctx, r.volume, core.ListRequest{Prefix: r.joinPath(), After: r.joinPath("manifests")}) {
+		if err == nil {
+			err = memory.Grow(ctx, inventoryItemSize)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isPlaceholder(file) {
+			continue
+		}
+		graph.addFile(file)
+		if directory, _ := splitPath(file.Path); directory == "manifests" && needsUpgrade(file) {
+			format1Indexes = append(format1Indexes, file)
+		}
+	}
+	for _, file := range format1Indexes {
+		err := r.visitManifest(ctx, file, func(index *manifest) {
+			for _, child := range index.children {
+				graph[index.digest].addChild(graph[child.Digest])
+			}
+		})
+		if err != nil && !errors.Is(err, core.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return graph, nil
+}
+
+// visitManifest calls visit with the parsed manifest in file, which has only a digest if its bytes are lost.
+func (r repository) visitManifest(ctx context.Context, file core.File, visit func(*manifest)) error {
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	g, err := r.loadGeneration(ctx, file, &memory)
+	if err == nil {
+		visit(g.manifest)
+	}
+	return err
+}
+
+// splitPath returns the first two elements of a repository's path, such as "tags" and the tag.
+func splitPath(path core.Path) (directory, name string) {
+	_, rest, _ := path.SplitRepository()
+	directory, rest, _ = strings.Cut(rest, "/")
+	name, _, _ = strings.Cut(rest, "/")
+	return directory, name
+}
+
+func (graph inventory) addFile(file core.File) {
+	directory, name := splitPath(file.Path)
+	ownerDigest := getDigest(file)
+	file.Attributes = core.Attributes{}
+	if directory == "tags" && graph[ownerDigest] == nil {
+		// A tag that has moved to a new manifest during the listing must not be missing from it.
+		graph[ownerDigest] = &manifestNode{digest: ownerDigest}
+	}
+	switch owner := graph[ownerDigest]; {
+	case directory == "manifests":
+		graph[ownerDigest] = &manifestNode{digest: ownerDigest, file: file}
+	case owner == nil: // It was deleted, or pushed during the listing.
+	case directory == "parents":
+		owner.addChild(graph[digest.Digest(name)])
+	case directory == "referrers" && owner.subject == nil:
+		if owner.subject = graph[digest.Digest(name)]; owner.subject != nil {
+			owner.subject.referrers = append(owner.subject.referrers, owner)
+		}
+	case directory == "tags":
+		tag := &tagNode{name: name, file: file, manifest: owner}
+		owner.tags = append(owner.tags, tag)
+		if match := referrerTagPattern.FindStringSubmatch(name); match != nil {
+			tag.subject = graph[digest.NewDigestFromEncoded(digest.SHA256, match[1])]
+		}
+		if tag.subject != nil {
+			tag.subject.referrerTags = append(tag.subject.referrerTags, tag)
+		}
+	}
+}
+
+// addChild ignores a nil child, and one that n has already.
+func (n *manifestNode) addChild(child *manifestNode) {
+	if child != nil && !slices.Contains(n.children, child) {
+		n.children = append(n.children, child)
+		child.parents = append(child.parents, n)
+	}
+}
+
+// listNodes returns the manifests in the order of their digests.
+func (graph inventory) listNodes() []*manifestNode {
+	return slices.SortedFunc(maps.Values(graph), func(a, b *manifestNode) int {
+		return strings.Compare(string(a.digest), string(b.digest))
+	})
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+)
+
+func newFindCommand() *cli.Command {
+	return &cli.Command{
+		Name: "find", Usage: "list the paths and images that hold a content",
+		Description: "It searches the token's prefixes. --json prints one object per line.",
+		Flags: []cli.Flag{
+			&cli.StringFlag{Name: "sha256", Required: true, Usage: "the content's SHA-256, as `HEX` or sha256:HEX"},
+			newJSONFlag(),
+		},
+		Before: requireArguments, Action: withClient(runFind),
+	}
+}
+
+func runFind(ctx context.Context, command *cli.Command, remote *client.Client) error {
+	query := url.Values{"sha256": {strings.TrimPrefix(strings.ToLower(command.String("sha256")), "sha256:")}}
+	var matches []schema.Match
+	for {
+		var page schema.MatchList
+		if err := remote.CallJSON(ctx, http.MethodGet, "/v1/find?"+query.Encode(), nil, &page); err != nil {
+			return err
+		}
+		if matches = append(matches, page.Matches...); page.Next == "" {
+			break
+		}
+		query.Set("after", page.Next)
+	}
+	slices.SortFunc(matches, schema.CompareMatches)
+	matches = slices.CompactFunc(matches, func(a, b schema.Match) bool { return schema.CompareMatches(a, b) == 0 })
+	return printRecords(command, "", matches, printMatch)
+}
+
+func printMatch(w io.Writer, match schema.Match) {
+	name := quoteUnprintable(match.Path)
+	if match.Repository != "" {
+		name = match.Repository + "@" + match.Digest
+	}
+	for _, tag := range match.Tags {
+		name += " " + match.Repository + ":" + tag
+	}
+	fmt.Fprintf(w, "%s\t%s\t%s\n", match.Modified.Format(time.RFC3339), match.Kind, name)
+}
