@@ -22,6 +22,9 @@ var (
 	ErrPrecondition   = errors.New("precondition failed")
 	ErrForbidden      = errors.New("permission denied")
 	ErrHashMismatch   = errors.New("hash mismatch")
+	// ErrImmutable and ErrQuotaExceeded mean that the policy of a prefix refused a write.
+	ErrImmutable     = errors.New("immutable")
+	ErrQuotaExceeded = errors.New("quota exceeded")
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
@@ -32,7 +35,7 @@ var (
 var errorsByCode = map[string]error{
 	"not_found": ErrNotFound, "content_missing": ErrContentMissing, "precondition_failed": ErrPrecondition,
 	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
-	"key_expired": errKeyExpired,
+	"key_expired": errKeyExpired, "immutable": ErrImmutable, "quota_exceeded": ErrQuotaExceeded,
 }
 
 // codesByStatus classifies the responses to HEAD, which have no body.
@@ -97,7 +100,8 @@ func explainHandshakeError(err error) error {
 // isRefusal reports whether the attempt that failed with err definitely had no effect.
 func isRefusal(err error) bool {
 	if failure, ok := errors.AsType[*Error](err); ok {
-		return failure.Status < http.StatusInternalServerError || failure.Code == "no_space" || failure.Code == "unavailable"
+		return failure.Status < http.StatusInternalServerError || failure.Status == http.StatusInsufficientStorage ||
+			failure.Code == "unavailable"
 	}
 	networkError, ok := errors.AsType[*net.OpError](err)
 	return ok && networkError.Op == "dial" || !isRetryable(err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 // Volume is the part of *volume.Volume that front ends use. Every operation on one path is
@@ -38,6 +39,22 @@ type Volume interface {
 	Delete(ctx context.Context, request volume.DeleteRequest) error
 	// List returns one page, which is full unless it is the last.
 	List(ctx context.Context, request core.ListRequest) (core.Listing, error)
+	// RecordRead extends the life of a hidden file under a retention rule that counts reads, as Stat and Get
+	// do for a user's path. It returns core.ErrNotFound if the file was deleted first.
+	RecordRead(ctx context.Context, file core.File) error
+	Trash
+}
+
+// Trash is the part of Volume for deleted and overwritten links. A Link of the content restores one.
+type Trash interface {
+	// ListTrash returns the page at cursor and the cursor of the next. Only the page after the last is empty.
+	ListTrash(
+		ctx context.Context, prefix core.Path, cursor namespace.TrashCursor,
+	) ([]namespace.TrashedFile, namespace.TrashCursor, error)
+	// StatTrashed returns the trashed link of path that has ref or, for a zero ref, the last one.
+	StatTrashed(ctx context.Context, path core.Path, ref core.RefID) (core.File, error)
+	// PurgeTrashed removes the trashed link of path that has ref, if there is one.
+	PurgeTrashed(ctx context.Context, path core.Path, ref core.RefID) error
 }
 
 // FileSource is the part of Volume that reads one path.

@@ -38,3 +38,24 @@ func (p Path) GetImageReference() string {
 	}
 	return ""
 }
+
+// ParseImageReference is the inverse of Path.GetImageReference. It does not validate the parts.
+func ParseImageReference(reference string) (_ Path, isReference bool) {
+	index := strings.IndexAny(reference, ":@")
+	if index <= 0 {
+		return "", false
+	}
+	directory := ":tags/"
+	if reference[index] == '@' {
+		directory = ":manifests/"
+	}
+	return RegistryPrefix + Path(reference[:index]+directory+reference[index+1:]), true
+}
+
+// GetDisplayName returns the name by which users know p: the path or an image reference, or else "".
+func (p Path) GetDisplayName() string {
+	if p.IsHidden() {
+		return p.GetImageReference()
+	}
+	return string(p)
+}

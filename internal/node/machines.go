@@ -12,12 +12,15 @@ import (
 
 // buildMachines returns the state machine of each kind of shard, with the work of its leaders.
 func (n *Node) buildMachines() []*shard.Machine {
+	namespaceMachine := namespace.NewMachine(namespace.MachineConfig{
+		Members:             n.Mirror,
+		GetPolicies:         n.Mirror.GetVersionedPolicies,
+		DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
+		DeliverReleases:     n.Maintenance.DeliverReleases,
+	})
+	n.quotas.RegisterCollector(namespaceMachine)
 	return []*shard.Machine{
-		namespace.NewMachine(namespace.MachineConfig{
-			Members:             n.Mirror,
-			DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,
-			DeliverReleases:     n.Maintenance.DeliverReleases,
-		}),
+		namespaceMachine,
 		index.NewMachine(index.MachineConfig{
 			Tasks:      slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
 			Watermark:  n.watermark,

@@ -22,6 +22,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/quota"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -43,6 +44,7 @@ type Node struct {
 
 	config    Config
 	watermark *watermark.Tracker
+	quotas    *quota.Guard
 	db        *pebble.DB
 	group     *core.Group
 	// closers release the layers, and run in reverse order.
@@ -73,6 +75,8 @@ func Open(config Config) (*Node, error) {
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
 	n.startLoop(n.advanceEpochs)
+	n.startLoop(n.quotas.Run)
+	n.startLoop(n.Volume.SendQueuedReads)
 	n.startLoop(n.wakeOrphanedShards)
 	return n, nil
 }
@@ -131,6 +135,8 @@ func (n *Node) openServices() (err error) {
 	c.Volume.Router, c.Volume.Content, c.Volume.Members, c.Volume.Clock = n.Router, contents, n.Mirror, c.Clock
 	n.watermark = watermark.NewTracker(n.Router, n.computeWatermarkLag())
 	c.Volume.Watermark, c.Volume.IsReclaimSuspended = n.watermark, n.Control.IsReclaimSuspended
+	n.quotas = quota.NewGuard(n.Router, n.Mirror.ListPolicies)
+	c.Volume.ListPolicies, c.Volume.Quotas, c.Volume.Logger = n.Mirror.ListPolicies, n.quotas, c.Logger
 	n.Volume = volume.New(c.Volume)
 	n.Fsck = fsck.New(fsck.Config{Router: n.Router, Blobs: n.Blobs, Members: n.Mirror})
 	n.addCloser(n.Fsck.Close)

@@ -38,6 +38,7 @@ func newHandler(
 ) http.Handler {
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
+		RestoreImage: oci.RestoreImage,
 	})
 	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger})
 	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}

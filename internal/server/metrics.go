@@ -3,12 +3,17 @@
 package server
 
 import (
+	"context"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
+
+const usageTimeout = time.Second
 
 type metricWriter chan<- prometheus.Metric
 
@@ -26,6 +31,11 @@ func newCollector(local *node.Node, administration *admin.Handler) prometheus.Co
 		metrics.writeNode(local)
 		if status := administration.GetHeartbeatStatus(); status != nil {
 			metrics.writeCluster(status)
+			ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
+			defer cancel()
+			// A prefix on an unavailable shard is omitted.
+			usages, _ := administration.MeasurePolicies(ctx, local.Mirror.ListPolicies())
+			admin.WriteUsageMetrics(metrics, usages)
 		}
 	})
 }

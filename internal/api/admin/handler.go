@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -39,21 +40,28 @@ type Config struct {
 	Fsck       *fsck.Checker
 	Volume     api.Volume
 	Logger     *slog.Logger
+	// RestoreImage restores a trashed tag or manifest.
+	RestoreImage func(context.Context, api.Volume, core.File, core.Precondition) error
 }
 
 // Handler serves the administration routes.
 type Handler struct {
-	config Config
-	mux    *http.ServeMux
+	config    Config
+	namespace namespace.Client
+	mux       *http.ServeMux
 }
 
 // NewHandler returns a Handler.
 func NewHandler(config Config) *Handler {
-	h := &Handler{config: config, mux: http.NewServeMux()}
+	h := &Handler{config: config, namespace: namespace.NewClient(config.Router), mux: http.NewServeMux()}
 	h.addRoute("GET /v1/endpoints", 0, respondWithJSON(h.listEndpoints))
 	h.addRoute("GET /v1/token", 0, respondWithJSON(describeOwnToken))
 	h.addRoute("GET /v1/images", auth.Read, respondWithJSON(h.listImages))
 	h.addRoute("GET /v1/find", auth.Read, respondWithJSON(h.findContent))
+	h.addRoute("GET /v1/usage", auth.Read, respondWithJSON(h.getUsage))
+	h.addRoute("GET /v1/usage/metrics", auth.Read, http.HandlerFunc(h.serveUsageMetrics))
+	h.addRoute("GET /v1/trash", auth.Read, respondWithJSON(h.listTrash))
+	h.addRoute("POST /v1/trash/restore", auth.Write, respondWithJSON(h.restoreTrashed))
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"GET /v1/status":              h.getStatus,
 		"GET /v1/traffic":             h.getTraffic,
@@ -70,8 +78,15 @@ func NewHandler(config Config) *Handler {
 		"DELETE /v1/tokens/{id}":      h.revokeToken,
 		"GET /v1/retention":           h.listRules,
 		"PUT /v1/retention":           h.setRule,
-		"DELETE /v1/retention":        h.deleteRule,
+		"DELETE /v1/retention":        h.removeParts(control.RetentionPart),
 		"GET /v1/retention/preview":   h.previewRule,
+		"GET /v1/quotas":              h.listQuotas,
+		"PUT /v1/quotas":              h.setQuota,
+		"DELETE /v1/quotas":           h.removeParts(control.QuotaPart),
+		"GET /v1/protections":         h.listProtections,
+		"PUT /v1/protections":         h.setProtection,
+		"DELETE /v1/protections":      h.removeParts(control.ProtectionParts),
+		"DELETE /v1/trash":            h.purgeTrash,
 	} {
 		h.addRoute(pattern, auth.Admin, respondWithJSON(serve))
 	}

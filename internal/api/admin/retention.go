@@ -28,8 +28,8 @@ func parseDuration(name, text string) (time.Duration, error) {
 	return time.Duration(duration), nil
 }
 
-// parseRulePrefix requires the parameter, so that a misspelled one cannot select all paths.
-func parseRulePrefix(r *http.Request) (core.Path, error) {
+// parsePolicyPrefix requires the parameter, so that a misspelled one cannot select all paths.
+func parsePolicyPrefix(r *http.Request) (core.Path, error) {
 	if !r.URL.Query().Has("prefix") {
 		return "", fmt.Errorf("%w: the parameter prefix is missing", core.ErrInvalid)
 	}
@@ -47,7 +47,7 @@ func parseFlag(r *http.Request, name string) (bool, error) {
 }
 
 func parseRule(r *http.Request) (core.Policy, error) {
-	prefix, prefixErr := parseRulePrefix(r)
+	prefix, prefixErr := parsePolicyPrefix(r)
 	maxAge, ageErr := parseDuration("max_age", r.URL.Query().Get("max_age"))
 	isSinceRead, sinceReadErr := parseFlag(r, "since_read")
 	isUntaggedOnly, untaggedErr := parseFlag(r, "untagged")
@@ -71,21 +71,13 @@ func (h *Handler) setRule(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, h.config.Control.UpdatePolicy(r.Context(), control.RetentionPart, rule)
-}
-
-func (h *Handler) deleteRule(r *http.Request) (any, error) {
-	prefix, err := parseRulePrefix(r)
-	if err != nil {
-		return nil, err
-	}
-	return nil, h.config.Control.UpdatePolicy(r.Context(), control.RetentionPart, core.Policy{Prefix: prefix})
+	return nil, h.updatePolicy(r.Context(), control.RetentionPart, rule)
 }
 
 func (h *Handler) listRules(r *http.Request) (any, error) {
-	err := h.config.Mirror.Refresh(r.Context())
+	rules, err := h.listPolicies(r.Context(), (*core.Policy).HasRetention)
 	list := schema.RuleList{Rules: []schema.Rule{}}
-	for _, rule := range h.config.Mirror.ListPolicies().Select((*core.Policy).HasRetention) {
+	for _, rule := range rules {
 		list.Rules = append(list.Rules, schema.Rule{
 			Prefix: string(rule.Prefix), MaxAge: model.Duration(rule.MaxAge).String(), SinceRead: rule.IsSinceRead,
 			KeepLast: rule.KeepLastCount, Untagged: rule.IsUntaggedOnly, FilesOnly: !rule.CoversImages,
@@ -103,14 +95,13 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 		return nil, err
 	}
 	preview, now := schema.RulePreview{Examples: []string{}}, core.NewTimestamp(time.Now())
-	for files, err := range retention.Rules(h.config.Mirror.ListPolicies()).ScanFiles(r.Context(), h.config.Volume, rule, "", "") {
+	rule = h.config.Mirror.PreviewPolicy(control.RetentionPart, rule, now)
+	scan := retention.Scan{Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now}
+	for files, err := range scan.FindExpired(r.Context(), "", "") {
 		if err != nil {
 			return nil, err
 		}
 		for _, file := range files {
-			if retention.ComputeExpiry(rule, &file) > now {
-				continue
-			}
 			preview.FileCount++
 			preview.LogicalBytes += file.Size
 			if len(preview.Examples) < maxPreviewExamples {

@@ -44,8 +44,10 @@ var codesByClass = map[string]string{
 	"content_missing": "BLOB_UNKNOWN",
 	"forbidden":       "DENIED",
 	"hash_mismatch":   "DIGEST_INVALID",
+	"immutable":       "DENIED",
 	"incomplete_body": "SIZE_INVALID",
 	"overloaded":      "TOOMANYREQUESTS",
+	"quota_exceeded":  "DENIED",
 	"size_mismatch":   "SIZE_INVALID",
 	"too_large":       "SIZE_INVALID",
 	"unauthenticated": "UNAUTHORIZED",
@@ -57,7 +59,7 @@ func writeError(w http.ResponseWriter, err error) {
 	if cause, ok := errors.AsType[*protocolError](err); ok {
 		code = cause.code
 	}
-	if class.Status >= http.StatusInternalServerError {
+	if class.Status >= http.StatusInternalServerError && class.Code != "quota_exceeded" {
 		code = "UNAVAILABLE"
 	}
 	if class.Status == http.StatusUnauthorized {

@@ -93,8 +93,8 @@ func (r repository) linkContent(ctx context.Context, target volume.Target, sourc
 
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.
 func (r repository) deleteIfCurrent(ctx context.Context, file core.File) error {
-	err := r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
-	return ignoreConflict(err)
+	request := volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}, IsCleanup: isPlaceholder(file)}
+	return ignoreConflict(r.volume.Delete(ctx, request))
 }
 
 // isConflict reports whether err means that another request has changed or deleted a path.

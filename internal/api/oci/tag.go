@@ -78,7 +78,9 @@ func (r repository) resolveTag(ctx context.Context, tag string) (core.File, erro
 		}
 		// Either the tag has moved since it was read, or it outlived its manifest. A push writes
 		// its tag after its manifest, so the version that was read is obsolete in both cases.
-		if err := r.deleteIfCurrent(ctx, tagFile); err != nil {
+		if err := r.deleteIfCurrent(ctx, tagFile); errors.Is(err, core.ErrImmutable) {
+			break
+		} else if err != nil {
 			return core.File{}, err
 		}
 	}

@@ -145,7 +145,7 @@ func (c *call) publishObject(committed upload, precondition core.Precondition) e
 		return volume.Target{Path: c.path, Attributes: whole.Attributes, Precondition: precondition, Idempotency: idempotency}, nil
 	})
 	switch {
-	case errors.Is(err, core.ErrPrecondition):
+	case errors.Is(err, core.ErrPrecondition), errors.Is(err, core.ErrImmutable), errors.Is(err, core.ErrQuotaExceeded):
 		// Reopen the upload, so that the client can abort it or complete it again.
 		state := cloneAttributes(committed.Attributes)
 		state.Expires = uploadExpires

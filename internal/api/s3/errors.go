@@ -56,6 +56,7 @@ var (
 var codesByClass = map[string]errorCode{
 	"forbidden":             accessDenied,
 	"hash_mismatch":         contentHashMismatch,
+	"immutable":             {http.StatusConflict, "ObjectImmutable"},
 	"incomplete_body":       incompleteBody,
 	"invalid_argument":      invalidArgument,
 	"invalid_path":          {http.StatusBadRequest, "InvalidURI"},
@@ -64,6 +65,7 @@ var codesByClass = map[string]errorCode{
 	"outcome_unknown":       serviceUnavailable,
 	"overloaded":            {http.StatusServiceUnavailable, "SlowDown"},
 	"precondition_failed":   preconditionFailed,
+	"quota_exceeded":        {http.StatusInsufficientStorage, "QuotaExceeded"},
 	"range_not_satisfiable": {http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
 	"size_mismatch":         incompleteBody,
 	"too_large":             entityTooLarge,

@@ -83,8 +83,10 @@ func (a *audit) checkLinks(ctx context.Context) error {
 			return err
 		}
 		for _, record := range records {
-			a.report.LinkCount++
-			a.report.LogicalBytes += record.Value.GetLogicalSize()
+			if !namespace.IsTrashed(record.Row) {
+				a.report.LinkCount++
+				a.report.LogicalBytes += record.Value.GetLogicalSize()
+			}
 		}
 		dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, records)
 		if err != nil {

@@ -77,11 +77,11 @@ func FindDanglingRefs(ctx context.Context, router *shard.Router, links []shard.R
 
 // selectAcquiredRefs returns those of refs that a link names and whose acquisition is not queued.
 func selectAcquiredRefs(ctx context.Context, router *shard.Router, refs []index.Ref) (acquired []index.Ref, _ error) {
-	paths := make([]core.Path, len(refs))
+	paths, ids := make([]core.Path, len(refs)), make([]core.RefID, len(refs))
 	for position, ref := range refs {
-		paths[position] = ref.Path
+		paths[position], ids[position] = ref.Path, ref.ID
 	}
-	resolutions, err := namespace.NewClient(router).ResolveAll(ctx, paths)
+	resolutions, err := namespace.NewClient(router).ResolveRefs(ctx, paths, ids)
 	for position, resolution := range resolutions {
 		if resolution.File.Ref == refs[position].ID && resolution.Acquisition == nil {
 			acquired = append(acquired, refs[position])

@@ -12,6 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -29,7 +30,7 @@ const (
 var errRulesChanged = errors.New("the retention rules changed during a scan")
 
 // NewTask returns the Task that applies the rules in mirror to the namespace shard that it leads.
-func NewTask(mirror *control.Mirror, files Volume) shard.Task {
+func NewTask(mirror *control.Mirror, files *volume.Volume) shard.Task {
 	return func(ctx context.Context, leader *shard.Leader) {
 		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 			return
@@ -45,22 +46,25 @@ func NewTask(mirror *control.Mirror, files Volume) shard.Task {
 
 type task struct {
 	mirror  *control.Mirror
-	files   Volume
+	files   *volume.Volume
 	leader  *shard.Leader
 	limiter *rate.Limiter
 
 	// dueTimes holds the time of the next scan for each of rules, while the shard ends at end.
 	dueTimes []core.Timestamp
-	rules    Rules
+	rules    core.Policies
 	end      shard.Key
 }
 
 func (t *task) applyDueRules(ctx context.Context) error {
 	descriptor := t.leader.GetStatus().Descriptor
-	if rules := Rules(t.mirror.ListPolicies()); !slices.Equal(rules, t.rules) || descriptor.End != t.end {
+	if rules := t.mirror.ListPolicies(); !slices.Equal(rules, t.rules) || descriptor.End != t.end {
 		t.rules, t.end, t.dueTimes = rules, descriptor.End, make([]core.Timestamp, len(rules))
 	}
 	for index, rule := range t.rules {
+		if !rule.HasRetention() {
+			continue
+		}
 		now, err := t.leader.ReadQuorumTime(ctx)
 		if err == nil && now >= t.dueTimes[index] {
 			t.dueTimes[index], err = t.applyRule(ctx, &descriptor, rule, now)
@@ -75,16 +79,8 @@ func (t *task) applyDueRules(ctx context.Context) error {
 // applyRule deletes the files that have expired by now, and returns when the next scan is due. A
 // listing excludes its starting point, so the path at a shard boundary belongs to the left shard.
 func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule core.Policy, now core.Timestamp) (core.Timestamp, error) {
-	due := ComputeExpiry(rule, &core.File{Modified: now})
-	for files, err := range t.rules.ScanFiles(ctx, t.files, rule, core.Path(descriptor.Start), core.Path(descriptor.End)) {
-		var expired []core.File
-		for _, file := range files {
-			if expiry := ComputeExpiry(rule, &file); expiry <= now {
-				expired = append(expired, file)
-			} else {
-				due = min(due, expiry)
-			}
-		}
+	scan := &Scan{Namespace: namespace.NewClient(t.leader.Router()), Policies: t.rules, Rule: rule, Now: now}
+	for expired, err := range scan.FindExpired(ctx, core.Path(descriptor.Start), core.Path(descriptor.End)) {
 		if len(expired) > 0 {
 			err = t.deleteFiles(ctx, expired)
 		}
@@ -92,7 +88,7 @@ func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule
 			return 0, err
 		}
 	}
-	return max(due, core.NewTimestamp(now.Time().Add(min(rule.MaxAge/scansPerMaxAge, maxScanSpacing)))), nil
+	return max(scan.nextExpiry, now.Add(min(rule.MaxAge/scansPerMaxAge, maxScanSpacing))), nil
 }
 
 // deleteFiles first confirms the rules with the control shard, so that a node with a stale mirror
@@ -101,7 +97,7 @@ func (t *task) deleteFiles(ctx context.Context, files []core.File) error {
 	if err := t.mirror.Refresh(ctx); err != nil {
 		return err
 	}
-	if !slices.Equal(Rules(t.mirror.ListPolicies()), t.rules) {
+	if !slices.Equal(t.mirror.ListPolicies(), t.rules) {
 		return errRulesChanged
 	}
 	deletes, ctx := errgroup.WithContext(ctx)
@@ -110,10 +106,11 @@ func (t *task) deleteFiles(ctx context.Context, files []core.File) error {
 		deletes.Go(func() error {
 			err := t.limiter.Wait(ctx)
 			if err == nil {
-				err = t.files.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
+				isUnused := core.Precondition{Ref: file.Ref, MaxLastUse: file.GetLastUse()}
+				err = t.files.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: isUnused})
 			}
-			if errors.Is(err, core.ErrPrecondition) {
-				return nil // the path was overwritten or deleted
+			if errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrImmutable) {
+				return nil // the path was read, overwritten, deleted or protected meanwhile
 			}
 			return err
 		})

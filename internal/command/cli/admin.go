@@ -24,13 +24,18 @@ func printResponse[Response any](ctx context.Context, command *cli.Command, meth
 	if err := json.Unmarshal(body, response); err != nil {
 		return err
 	}
+	return printValue(command, body, func(w io.Writer) { printText(w, response) })
+}
+
+// printValue prints value as JSON, or else runs printText, whose tabs separate columns.
+func printValue(command *cli.Command, value any, printText func(io.Writer)) error {
 	if command.Bool("json") {
 		encoder := json.NewEncoder(command.Root().Writer)
 		encoder.SetIndent("", "  ")
-		return encoder.Encode(body)
+		return encoder.Encode(value)
 	}
 	table := tabwriter.NewWriter(command.Root().Writer, 0, 0, 2, ' ', 0)
-	printText(table, response)
+	printText(table)
 	return table.Flush()
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,10 +26,10 @@ func newRetentionCommand() *cli.Command {
 				&cli.BoolFlag{Name: "untagged", Usage: "delete only images without a tag"},
 				&cli.BoolFlag{Name: "files-only", Usage: "delete no images"},
 				&cli.BoolFlag{Name: "dry-run", Usage: "show what the rule would delete now, and set nothing"},
-				&cli.BoolFlag{Name: "all-paths", Usage: "accept an empty PREFIX, which matches every path"},
+				newAllPathsFlag(),
 				newJSONFlag(),
 			},
-			Before: requireArguments, Action: setRetentionRule,
+			Before: requirePolicyPrefix, Action: setRetentionRule,
 		},
 		newListingCommand("list the rules", "/v1/retention", func(w io.Writer, list *schema.RuleList) {
 			fmt.Fprintln(w, "PREFIX\tAGE\tOPTIONS")
@@ -38,12 +37,7 @@ func newRetentionCommand() *cli.Command {
 				fmt.Fprintf(w, "%q\t%s\t%s\n", rule.Prefix, rule.MaxAge, formatRuleOptions(rule))
 			}
 		}),
-		{
-			Name: "rm", Usage: "remove the rule for a prefix", ArgsUsage: "PREFIX", Before: requireArguments,
-			Action: func(ctx context.Context, command *cli.Command) error {
-				return callAPI(ctx, command, http.MethodDelete, "/v1/retention?prefix="+url.QueryEscape(command.Args().First()), nil, nil)
-			},
-		},
+		newPolicyRemovalCommand("remove the rule for a prefix", "/v1/retention"),
 	}}
 }
 
@@ -66,9 +60,6 @@ func formatRuleOptions(rule schema.Rule) string {
 }
 
 func setRetentionRule(ctx context.Context, command *cli.Command) error {
-	if command.Args().First() == "" && !command.Bool("all-paths") { // An unset shell variable must not expire the volume.
-		return errors.New("PREFIX is empty; add --all-paths for a rule that matches every path")
-	}
 	query := url.Values{
 		"prefix":     {command.Args().Get(0)},
 		"max_age":    {command.Args().Get(1)},

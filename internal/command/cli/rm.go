@@ -1,18 +1,24 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/client"
 )
 
+// errEmptyPath keeps an unset shell variable from selecting the whole volume.
+var errEmptyPath = errors.New("PATH is empty")
+
 func newRemoveCommand() *cli.Command {
 	return &cli.Command{
 		Name: "rm", Usage: "delete a file or a directory tree", ArgsUsage: "PATH",
-		Flags:  newTransferFlags("also delete everything under PATH/", defaultParallelism),
+		Flags: append(newTransferFlags("also delete everything under PATH/", defaultParallelism),
+			&cli.BoolFlag{Name: "dry-run", Usage: "print the paths that would be deleted, and delete nothing"}),
 		Before: requireArguments, Action: withSourcePath(runRemove),
 	}
 }
@@ -20,16 +26,17 @@ func newRemoveCommand() *cli.Command {
 func runRemove(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	path := command.Args().First()
 	if path == "" {
-		return errors.New("PATH is empty") // An unset shell variable must not delete the volume.
+		return errEmptyPath
+	}
+	if command.Bool("dry-run") {
+		return previewRemoval(ctx, command, remote)
 	}
 	return reportProgress(command, "deleted", func(counters *progress) error {
 		fileErr := remote.Delete(ctx, path, nil)
 		if fileErr == nil {
 			counters.fileCount.Add(1)
 		}
-		// A token with the prefix "a/" may remove the tree "a", but not a file of that name.
-		isTreeOnly := errors.Is(fileErr, client.ErrNotFound) || errors.Is(fileErr, client.ErrForbidden)
-		if !command.Bool("recursive") || fileErr != nil && !isTreeOnly {
+		if !continuesWithTree(command, fileErr) {
 			return fileErr
 		}
 		worker := transferWorker{remote: remote, progress: counters, ignoresAbsence: true}
@@ -42,4 +49,39 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 		}
 		return err
 	})
+}
+
+// continuesWithTree reports whether PATH/ is removed too, after the file PATH gave fileErr. A token with the
+// prefix "a/" may remove the tree "a", but not a file of that name.
+func continuesWithTree(command *cli.Command, fileErr error) bool {
+	isTreeOnly := errors.Is(fileErr, client.ErrNotFound) || errors.Is(fileErr, client.ErrForbidden)
+	return command.Bool("recursive") && (fileErr == nil || isTreeOnly)
+}
+
+func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Client) error {
+	var totals progress
+	path, output := command.Args().First(), bufio.NewWriter(command.Root().Writer)
+	printFile := func(file client.File) {
+		fmt.Fprintln(output, quoteUnprintable(file.Path))
+		totals.addSave(client.SaveResult{File: file}, 0)
+	}
+	file, err := remote.Stat(ctx, path)
+	if err == nil {
+		printFile(file)
+	}
+	if hasFile := err == nil; continuesWithTree(command, err) {
+		for file, err = range listTree(ctx, remote, formatDirectoryPrefix(path)) {
+			if err == nil {
+				printFile(file)
+			}
+		}
+		if hasFile && errors.Is(err, client.ErrNotFound) {
+			err = nil
+		}
+	}
+	if err = errors.Join(err, output.Flush()); err == nil && !command.Bool("quiet") {
+		size := formatSize(totals.byteCount.Load())
+		_, err = fmt.Fprintf(command.Root().ErrWriter, "would delete %s, %s\n", totals.formatFileCount(), size)
+	}
+	return err
 }

@@ -46,7 +46,9 @@ func newRootCommand() *cli.Command {
 		Commands: slices.Concat(
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
 			[]*cli.Command{newFindCommand(), newImageCommand()},
+			[]*cli.Command{newUsageCommand(), newTrashCommand()},
 			newAdminCommands(),
+			[]*cli.Command{newQuotaCommand(), newProtectCommand()},
 			newServerCommands(),
 			[]*cli.Command{newBenchCommand(), newVersionCommand()},
 		),

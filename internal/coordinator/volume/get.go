@@ -27,6 +27,9 @@ func (v *Volume) Stat(ctx context.Context, path core.Path) (core.File, error) {
 	if err == nil && resolved.Acquisition != nil {
 		err = v.completeCommit(ctx, &resolved)
 	}
+	if err == nil && !path.IsHidden() {
+		err = v.RecordRead(ctx, resolved.File)
+	}
 	return resolved.File, err
 }
 

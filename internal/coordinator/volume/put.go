@@ -19,6 +19,9 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	if err := v.validateTarget(&request.Target); err != nil {
 		return SaveResult{}, err
 	}
+	if err := v.checkQuota(ctx, request.Path, request.Size); err != nil {
+		return SaveResult{}, err
+	}
 	for fingerprint, claimant := range request.HeldClaims {
 		handle := v.newClaimHandle(index.Claim{Fingerprint: fingerprint, Claimant: claimant})
 		defer handle.startRenewals(ctx, &request.Body, request.UploadOffset)()
@@ -65,6 +68,11 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	if !request.Fingerprint.IsZero() && request.Fingerprint != fingerprint {
 		return SaveResult{}, fmt.Errorf("%w: declared SHA-256 %s, but the %d bytes received have %s",
 			core.ErrHashMismatch, request.Fingerprint, upload.Size(), fingerprint)
+	}
+	if request.Size == core.UnknownSize {
+		if err := v.checkQuota(ctx, request.Path, upload.Size()); err != nil {
+			return SaveResult{}, err
+		}
 	}
 	if request.AmendAttributes != nil {
 		request.AmendAttributes(&request.Attributes)

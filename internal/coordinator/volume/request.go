@@ -23,6 +23,8 @@ type Target struct {
 	Attributes   core.Attributes
 	Precondition core.Precondition
 	Idempotency  Idempotency
+	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
+	Modified core.Timestamp
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise
 	// tell a token without the link grant that the content was stored before.
 	omitsMD5 bool
@@ -83,6 +85,8 @@ type DeleteRequest struct {
 	Path         core.Path
 	Precondition core.Precondition
 	Idempotency  Idempotency
+	// IsCleanup keeps the removal of a front end's placeholder out of the log.
+	IsCleanup bool
 }
 
 // Range selects Length bytes of a file, starting at Offset.

@@ -79,11 +79,14 @@ func (s *save) completeMD5() {
 // for blobs that may be gone. core.ErrFenced means that the link never applies.
 func (s *save) sendLink(ctx context.Context, ref core.RefID, evidence namespace.Evidence) (err error) {
 	file := core.File{Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: ref, Attributes: s.target.Attributes}
+	file.Modified = s.target.Modified
 	if !s.target.omitsMD5 {
 		file.MD5 = s.entry.MD5
 	}
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
-	s.result.File, err = s.namespace.Link(ctx, header, file, evidence, s.target.Precondition)
+	s.result.File, err = s.linkWithinQuota(ctx, s.target, file.Size, func() (namespace.Linked, error) {
+		return s.namespace.Link(ctx, header, file, evidence, s.target.Precondition)
+	})
 	if err == nil && s.result.File.Fingerprint != file.Fingerprint {
 		return errKeyReused
 	}

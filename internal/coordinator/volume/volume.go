@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/quota"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -28,6 +30,9 @@ type Config struct {
 	Watermark *watermark.Tracker
 	// IsReclaimSuspended returns true while a forced recovery may have lost entries.
 	IsReclaimSuspended func() bool
+	ListPolicies       func() core.Policies
+	Quotas             *quota.Guard
+	Logger             *slog.Logger
 }
 
 // Volume is one node's coordinator. It implements api.Volume, which specifies its methods.
@@ -38,6 +43,8 @@ type Volume struct {
 	index     *index.Client
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
+	// queuedReads holds the paths whose reads are not recorded yet.
+	queuedReads chan core.Path
 }
 
 // New returns a coordinator.
@@ -46,6 +53,7 @@ func New(config Config) *Volume {
 	return &Volume{
 		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
+		queuedReads: make(chan core.Path, maxQueuedReads),
 	}
 }
 
@@ -76,6 +84,7 @@ func (v *Volume) Delete(ctx context.Context, request DeleteRequest) error {
 		// A delete names no ref or blob, so each attempt may take the current epoch.
 		header.Epoch = v.epochs.Now()
 		if err := v.namespace.Unlink(ctx, header, request.Precondition); !errors.Is(err, core.ErrFenced) {
+			v.logDelete(ctx, &request, err)
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -39,6 +40,13 @@ func (m *Mirror) ListPolicies() core.Policies { return m.view.Load().policies }
 func (m *Mirror) GetVersionedPolicies() (core.Policies, core.PolicyVersion) {
 	current := m.view.Load()
 	return current.policies, current.policyVersion
+}
+
+// PreviewPolicy returns the policy that UpdatePolicy would store at the time now.
+func (m *Mirror) PreviewPolicy(parts PolicyParts, values core.Policy, now core.Timestamp) core.Policy {
+	update := policyUpdate{Parts: parts, Values: values}
+	stored := m.getRecord(policyPrefix + string(values.Prefix)).Policy
+	return update.mergeInto(*cmp.Or(stored, &core.Policy{Prefix: values.Prefix}), now)
 }
 
 func applyUpdatePolicy(tx *shard.Transaction, update *policyUpdate) error {

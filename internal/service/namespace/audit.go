@@ -1,20 +1,97 @@
 package namespace
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// ReadLinks returns up to limit links of one shard from the path first onward, hidden ones too, and
+// Everything in this file counts trashed links as links. It reads the trash second, so it cannot miss a link
+// that moves there meanwhile.
+
+// ScanLinks yields all links, hidden and trashed ones too. A record's Key is the path.
+func (c Client) ScanLinks(ctx context.Context) iter.Seq2[[]shard.Record[core.File], error] {
+	return func(yield func([]shard.Record[core.File], error) bool) {
+		for links, err := range shard.ScanTable[core.File](ctx, c.router, shard.Namespace, linkTable) {
+			if !yield(links, err) || err != nil {
+				return
+			}
+		}
+		for page, err := range shard.ScanTable[TrashedFile](ctx, c.router, shard.Namespace, trashTable) {
+			links := make([]shard.Record[core.File], len(page))
+			for index, trashed := range page {
+				links[index] = shard.Record[core.File]{Row: trashed.Row, Value: trashed.Value.File}
+			}
+			if !yield(links, err) {
+				return
+			}
+		}
+	}
+}
+
+// IsTrashed reports whether row, which ScanLinks has yielded, is in the trash.
+func IsTrashed(row shard.Row) bool { return row.Table == trashTable }
+
+// ReadLinks returns the links of about limit paths of one shard, in order from the path first onward, and
 // the key at which to continue, or "" at the shard's end.
 func ReadLinks(reader *shard.Reader, first shard.Key, limit int) (links []shard.Record[core.File], next shard.Key) {
 	for row, value := range reader.Scan(shard.Row{Table: linkTable, Key: first}) {
 		if len(links) == limit {
-			return links, row.Key
+			next = row.Key
+			break
 		}
-		link := shard.Record[core.File]{Row: row}
-		reader.Decode(value, &link.Value)
-		links = append(links, link)
+		links = append(links, shard.Record[core.File]{Row: row, Value: decodeLink(reader, row.Key, value)})
 	}
-	return links, ""
+	end := makeTrashRow(cmp.Or(next, maxKey), core.RefID{})
+	for row, value := range reader.ScanUntil(makeTrashRow(first, core.RefID{}), end) {
+		if len(links) >= 2*limit && row.Key != links[len(links)-1].Key {
+			next = row.Key
+			links = slices.DeleteFunc(links, func(link shard.Record[core.File]) bool { return link.Key >= next })
+			break
+		}
+		var trashed TrashedFile
+		reader.Decode(value, &trashed)
+		links = append(links, shard.Record[core.File]{Row: row, Value: trashed.File})
+	}
+	slices.SortFunc(links, func(a, b shard.Record[core.File]) int { return cmp.Compare(a.Key, b.Key) })
+	return links, next
+}
+
+// ResolveRefs returns the link that has each of refs at the corresponding path, or the zero value.
+func (c Client) ResolveRefs(ctx context.Context, paths []core.Path, refs []core.RefID) ([]Resolution, error) {
+	calls := make([]shard.Call[core.RefID, Resolution], len(paths))
+	for index, path := range paths {
+		calls[index].Key, calls[index].Request = shard.Key(path), refs[index]
+	}
+	resolveRefQuery.CallBatch(ctx, c.router, calls)
+	return collectResolutions(calls)
+}
+
+func collectResolutions[Request any](calls []shard.Call[Request, Resolution]) ([]Resolution, error) {
+	resolutions := make([]Resolution, len(calls))
+	for index, call := range calls {
+		if call.Err != nil && !errors.Is(call.Err, core.ErrNotFound) {
+			return nil, call.Err
+		}
+		resolutions[index] = call.Response
+	}
+	return resolutions, nil
+}
+
+func serveResolveRef(ctx context.Context, reader *shard.Reader, key shard.Key, ref *core.RefID) (Resolution, error) {
+	if live, err := serveStat(ctx, reader, key, nil); err == nil && live.File.Ref == *ref {
+		return live, nil
+	}
+	return serveFindTrashed(ctx, reader, key, ref)
+}
+
+// hasRef reports whether a link of key names ref.
+func hasRef(reader *shard.Reader, key shard.Key, ref [16]byte) bool {
+	current := getLink(reader, key)
+	return current != nil && current.Ref == ref || reader.Has(makeTrashRow(key, ref))
 }

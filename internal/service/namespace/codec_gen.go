@@ -311,8 +311,8 @@ func (z *linkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -334,6 +334,7 @@ func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MD5")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsOverwrite)
 	return
 }
 
@@ -386,6 +387,14 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOverwrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverwrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -400,7 +409,7 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *linkResult) Msgsize() (s int) {
-	s = 1 + z.Ref.Msgsize() + z.Fingerprint.Msgsize() + msgp.Int64Size + z.Modified.Msgsize() + z.MD5.Msgsize()
+	s = 1 + z.Ref.Msgsize() + z.Fingerprint.Msgsize() + msgp.Int64Size + z.Modified.Msgsize() + z.MD5.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -16,11 +16,8 @@ func makeExpiryRow(file *core.File) shard.Row {
 func expireLinks(ctx context.Context, leader *shard.Leader) {
 	type unlinkCall = shard.Call[core.Precondition, codec.Empty]
 	shard.Queue[unlinkCall]{
-		Table: expiryTable,
-		GetDueBound: func(ctx context.Context) uint64 {
-			now, _ := leader.ReadQuorumTime(ctx) // zero after an error, so nothing is due
-			return uint64(now / expiryPeriod)
-		},
+		Table:       expiryTable,
+		GetDueBound: func(ctx context.Context) uint64 { return getCurrentPeriod(ctx, leader) },
 		Decode: func(reader *shard.Reader, row shard.Row, value []byte) unlinkCall {
 			call := unlinkCall{Header: shard.Header{Key: row.Key}}
 			reader.Decode(value, &call.Request.Ref)
@@ -28,4 +25,10 @@ func expireLinks(ctx context.Context, leader *shard.Leader) {
 		},
 		Process: func(ctx context.Context, calls []unlinkCall) { unlinkCommand.CallBatch(ctx, leader.Router(), calls) },
 	}.Run(ctx, leader)
+}
+
+// getCurrentPeriod returns zero after an error, so that nothing is due.
+func getCurrentPeriod(ctx context.Context, leader *shard.Leader) uint64 {
+	now, _ := leader.ReadQuorumTime(ctx)
+	return uint64(now / expiryPeriod)
 }

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - The command that links nonempty content also queues the acquisition of its ref, and the one that
-//     removes or replaces the link queues its release.
+//     removes or replaces the link queues its release, or moves it to the trash (trash.go).
 //   - A release is sent only after the index has acknowledged the acquisition.
 //   - The watermark of a key only rises (watermark.go).
 package namespace
@@ -87,6 +87,7 @@ type linkResult struct {
 	Size        int64
 	Modified    core.Timestamp
 	MD5         core.MD5
+	IsOverwrite bool
 }
 
 // listRequest lists from the operation's key to the end of the prefix or of the shard.

@@ -12,28 +12,30 @@ import (
 // MachineConfig holds the dependencies of the namespace's leaders.
 type MachineConfig struct {
 	Members             core.Membership
+	GetPolicies         PolicySource
 	DeliverAcquisitions shard.Delivery[Acquisition]
 	DeliverReleases     shard.Delivery[core.Fingerprint]
 }
 
 // NewMachine returns the namespace state machine.
 func NewMachine(config MachineConfig) *shard.Machine {
-	collector := newWatermarkCollector()
+	collector, usage := newWatermarkCollector(), &usageIndexes{}
 	tasks := []shard.Task{
 		Acquisitions.NewTask(config.DeliverAcquisitions),
 		Releases.SelectRows(isAcquired).NewTask(config.DeliverReleases),
 		collector.runRounds, expireLinks, markTemporaryLinks,
+		config.GetPolicies.followProtections, purgeExpired, usage.maintainIndex,
 	}
 	machine := &shard.Machine{
-		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: tasks,
+		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: tasks, MergeSetting: mergeProtections,
 		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},
 	}
-	linkCommand.Handle(machine, applyLink)
+	linkCommand.Handle(machine, linkWriter{usage}.applyLink)
 	linkCommand.WaitForOutbox(machine)
 	linkCommand.CheckSuccess(machine, config.checkConfirmers)
-	unlinkCommand.Handle(machine, applyUnlink)
+	unlinkCommand.Handle(machine, linkWriter{usage}.applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)
 	markTemporaryCommand.Handle(machine, applyMarkTemporary)
 	raiseFloorCommand.Handle(machine, applyRaiseFloor)
@@ -41,58 +43,20 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	watermarkQuery.Handle(machine, collector.serveWatermark)
 	statQuery.Handle(machine, serveStat)
 	listQuery.Handle(machine, serveList)
-	RefResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
-		current := getLink(reader, key)
-		return current != nil && current.Ref == id
-	})
+	RefResolver.Handle(machine, hasRef)
+	resolveRefQuery.Handle(machine, serveResolveRef)
+
+	protectCommand.Handle(machine, applyProtect)
+	recordReadCommand.Handle(machine, applyRecordRead)
+	purgeCommand.Handle(machine, applyPurge)
+	purgeCommand.WaitForOutbox(machine)
+	findTrashedQuery.Handle(machine, serveFindTrashed)
+	listTrashQuery.Handle(machine, serveListTrash)
+	totalQuery.Handle(machine, usage.serveTotal)
+	staleTotalQuery.Handle(machine, usage.serveTotal)
+	childrenQuery.Handle(machine, usage.serveChildren)
+	newestQuery.Handle(machine, usage.serveNewest)
 	return machine
-}
-
-func applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
-	current := getLink(&tx.Reader, key)
-	if err := request.Precondition.Check(current); err != nil {
-		return linkResult{}, err
-	}
-	if current != nil {
-		releaseLink(tx, current)
-	}
-	file := &request.File
-	file.Modified = tx.Time()
-	tx.Set(shard.Row{Table: linkTable, Key: key}, file)
-	file.Path = core.Path(key)
-	if file.Attributes.Expires != 0 {
-		tx.Set(makeExpiryRow(file), &file.Ref)
-	}
-	if file.Size > 0 && !tx.IsFormat1() { // format 1 added the ref before the link
-		content := core.Content{Fingerprint: file.Fingerprint, Size: file.Size, Replicas: request.Blobs, MD5: file.MD5}
-		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch()})
-	}
-	tx.Counters().Add(measureLink(file))
-	return linkResult{Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified, MD5: file.MD5}, nil
-}
-
-func applyUnlink(tx *shard.Transaction, key shard.Key, precondition *core.Precondition) (codec.Empty, error) {
-	current := getLink(&tx.Reader, key)
-	if err := precondition.Check(current); err != nil {
-		return codec.Empty{}, err
-	}
-	if current == nil {
-		return codec.Empty{}, newNotFoundError(key)
-	}
-	tx.Delete(shard.Row{Table: linkTable, Key: key})
-	releaseLink(tx, current)
-	return codec.Empty{}, nil
-}
-
-// releaseLink undoes everything that came with the link of file, apart from its row.
-func releaseLink(tx *shard.Transaction, file *core.File) {
-	if file.Size > 0 {
-		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, &file.Fingerprint)
-	}
-	if file.Attributes.Expires != 0 {
-		tx.Delete(makeExpiryRow(file))
-	}
-	tx.Counters().Subtract(measureLink(file))
 }
 
 // isAcquired holds back a release whose acquisition is still queued. At the index it would find no

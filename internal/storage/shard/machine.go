@@ -23,7 +23,9 @@ type Machine struct {
 	HasHotRows bool
 	// GetFloorLimit, if not nil, returns the highest floor to which the pruning of results may rise.
 	GetFloorLimit func(ctx context.Context) core.Epoch
-	Tasks         []Task
+	// MergeSetting, if not nil, runs in a merge with the setting of the absorbed shard, if that has one.
+	MergeSetting func(tx *Transaction, rightSetting []byte)
+	Tasks        []Task
 
 	handlers [256]handler
 }

@@ -136,6 +136,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 		a.recordError(a.batch.Set(row.Key, row.Value, nil))
 	}
 	r.clearCaches()
+	a.absorbSetting(r.machine, right.Descriptor.Start)
 	left.Descriptor, left.Next = merged, right.Next
 	right.logEpoch(left.LoggedEpoch)
 	left.logEpoch(right.LoggedEpoch)

@@ -8,7 +8,8 @@ import (
 
 // settingTable holds a shard's setting under the shard's first key. A setting is one value of the
 // state machine that applies to all keys. Both halves of a split inherit it, and a merge keeps that
-// of the left shard. A caller that changes the shards from left to right therefore reaches every key.
+// of the left shard, unless Machine.MergeSetting changes it. A caller that changes the shards from left to
+// right therefore reaches every key.
 const settingTable Table = 63
 
 // GetSetting decodes the shard's setting into value, if it has one.
@@ -27,4 +28,14 @@ func (t *Transaction) copySetting(start Key) {
 	if t.GetSetting(&value); len(value) > 0 {
 		t.Set(Row{Table: settingTable, Key: start}, &value)
 	}
+}
+
+// absorbSetting removes the setting of the absorbed shard that began at start.
+func (t *Transaction) absorbSetting(machine *Machine, start Key) {
+	var value msgp.Raw
+	row := Row{Table: settingTable, Key: start}
+	if t.Get(row, &value) && machine.MergeSetting != nil {
+		machine.MergeSetting(t, value)
+	}
+	t.Delete(row)
 }

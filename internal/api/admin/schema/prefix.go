@@ -1,0 +1,62 @@
+package schema
+
+import "time"
+
+// Usage is the size of the files and images under a prefix. Images add no files.
+type Usage struct {
+	Prefix       string `json:"prefix"`
+	FileCount    int64  `json:"file_count"`
+	LogicalBytes int64  `json:"logical_bytes"`
+	// QuotaBytes is the quota of exactly this prefix.
+	QuotaBytes int64 `json:"quota_bytes,omitempty"`
+}
+
+// UsageReport is the response to GET /v1/usage. The totals cover all pages of Children.
+type UsageReport struct {
+	Usage
+	Children []Usage `json:"children"`
+	// Next is the parameter after of the following page, if there is one.
+	Next string `json:"next,omitempty"`
+}
+
+// QuotaList is the response to GET /v1/quotas.
+type QuotaList struct {
+	Quotas []Usage `json:"quotas"`
+}
+
+// Protection describes a protected prefix. TrashAge is a duration such as "12h" or "30d".
+type Protection struct {
+	Prefix    string `json:"prefix"`
+	Immutable bool   `json:"immutable"`
+	TrashAge  string `json:"trash_age,omitempty"`
+}
+
+// ProtectionList is the response to GET /v1/protections.
+type ProtectionList struct {
+	Protections []Protection `json:"protections"`
+}
+
+// TrashEntry is a deleted or overwritten version of a file, a tag or a manifest.
+type TrashEntry struct {
+	// Path is "NAME:TAG" or "NAME@DIGEST" for an image, which has a Digest in place of SHA256.
+	Path     string    `json:"path"`
+	Version  string    `json:"version"`
+	Size     int64     `json:"size"`
+	SHA256   string    `json:"sha256,omitempty"`
+	Digest   string    `json:"digest,omitempty"`
+	Modified time.Time `json:"modified"`
+	Deleted  time.Time `json:"deleted"`
+	Expires  time.Time `json:"expires"`
+}
+
+// TrashList is the response to GET /v1/trash.
+type TrashList struct {
+	Entries []TrashEntry `json:"entries"`
+	// Next is the parameter after of the following page, if there may be one.
+	Next string `json:"next,omitempty"`
+}
+
+// PurgeResult is the response to DELETE /v1/trash.
+type PurgeResult struct {
+	PurgedCount int `json:"purged_count"`
+}

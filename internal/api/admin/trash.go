@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+)
+
+// minTrashPageSize is the least number of entries in a page that is not the last.
+const minTrashPageSize = 100
+
+func parseTrashCursor(text string) (cursor namespace.TrashCursor, _ error) {
+	if text == "" {
+		return cursor, nil
+	}
+	decoded, err := base64.RawURLEncoding.DecodeString(text)
+	cursor.Path = core.Path(decoded[copy(cursor.Ref[:], decoded):])
+	if err != nil || (core.HiddenPrefix+cursor.Path).Validate() != nil {
+		return cursor, fmt.Errorf("%w: after %.40q is not the value of next in an earlier page", core.ErrInvalid, text)
+	}
+	return cursor, nil
+}
+
+func formatTrashCursor(cursor namespace.TrashCursor) string {
+	return base64.RawURLEncoding.EncodeToString(append(cursor.Ref[:], cursor.Path...))
+}
+
+func (h *Handler) listTrash(r *http.Request) (any, error) {
+	prefix, prefixErr := authorizeListing(r)
+	cursor, cursorErr := parseTrashCursor(r.URL.Query().Get("after"))
+	if err := cmp.Or(prefixErr, cursorErr); err != nil {
+		return nil, err
+	}
+	list := schema.TrashList{Entries: []schema.TrashEntry{}}
+	for len(list.Entries) < minTrashPageSize {
+		page, next, err := h.config.Volume.ListTrash(r.Context(), prefix, cursor)
+		if cursor = next; err != nil || len(page) == 0 {
+			return list, err
+		}
+		for _, trashed := range page {
+			if entry := describeTrashed(&trashed); entry.Path != "" { // the layers of an image have no name
+				list.Entries = append(list.Entries, entry)
+			}
+		}
+	}
+	list.Next = formatTrashCursor(cursor)
+	return list, nil
+}
+
+func describeTrashed(trashed *namespace.TrashedFile) schema.TrashEntry {
+	file := &trashed.File
+	entry := schema.TrashEntry{
+		Path: file.Path.GetDisplayName(), Version: hex.EncodeToString(file.Ref[:]), Size: file.Size,
+		Modified: file.Modified.Time(), Deleted: trashed.Deleted.Time(), Expires: trashed.Expires.Time(),
+	}
+	if file.Path.IsHidden() {
+		entry.Digest = file.Attributes.Metadata["digest"]
+	} else {
+		entry.SHA256 = file.Fingerprint.String()
+	}
+	return entry
+}
+
+// restoreTrashed saves a trashed link again, and then takes it out of the trash.
+func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
+	needsAbsence, err := parseFlag(r, "if_absent")
+	if err != nil {
+		return nil, err
+	}
+	file, err := h.findTrashed(r)
+	if err != nil {
+		return nil, err
+	}
+	restore := restoreFile
+	if file.Path.IsHidden() {
+		restore = h.config.RestoreImage
+	}
+	if err := restore(r.Context(), h.config.Volume, file, core.Precondition{MustNotExist: needsAbsence}); err != nil {
+		return nil, err
+	}
+	_ = h.config.Volume.PurgeTrashed(r.Context(), file.Path, file.Ref) // the entry expires in any case
+	return nil, nil
+}
+
+func restoreFile(ctx context.Context, files api.Volume, file core.File, precondition core.Precondition) error {
+	target := volume.Target{Path: file.Path, Attributes: file.Attributes, Precondition: precondition}
+	_, err := files.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: file.Fingerprint, Size: file.Size})
+	return err
+}
+
+// findTrashed takes the parameter path as that of a file, or else as the reference of an image.
+func (h *Handler) findTrashed(r *http.Request) (core.File, error) {
+	path, err := core.ParsePath(r.URL.Query().Get("path"))
+	if err != nil {
+		return core.File{}, err
+	}
+	var ref core.RefID
+	if version := r.URL.Query().Get("version"); version != "" {
+		decoded, err := hex.DecodeString(version)
+		if err != nil || len(decoded) != len(ref) {
+			return core.File{}, fmt.Errorf("%w: version %.40q is not 32 hexadecimal digits", core.ErrInvalid, version)
+		}
+		ref = core.RefID(decoded)
+	}
+	file, fileErr := h.statTrashed(r, path, ref)
+	imagePath, isImage := core.ParseImageReference(string(path))
+	if !isImage || !errors.Is(fileErr, core.ErrNotFound) && !errors.Is(fileErr, core.ErrForbidden) {
+		return file, fileErr
+	}
+	return h.statTrashed(r, imagePath, ref)
+}
+
+func (h *Handler) statTrashed(r *http.Request, path core.Path, ref core.RefID) (core.File, error) {
+	policyPath, _ := path.GetPolicyPath()
+	if err := getToken(r).Authorize(auth.Read|auth.Write, policyPath); err != nil {
+		return core.File{}, err
+	}
+	return h.config.Volume.StatTrashed(r.Context(), path, ref)
+}
+
+// purgeTrash empties the trash under the parameter prefix or, with exact, that of the one path.
+func (h *Handler) purgeTrash(r *http.Request) (any, error) {
+	prefix, prefixErr := parsePolicyPrefix(r)
+	isExact, flagErr := parseFlag(r, "exact")
+	if err := cmp.Or(prefixErr, flagErr); err != nil {
+		return nil, err
+	}
+	isSpared := func(trashed namespace.TrashedFile) bool { return isExact && trashed.File.Path != prefix }
+	var result schema.PurgeResult
+	var cursor namespace.TrashCursor
+	for {
+		page, next, err := h.config.Volume.ListTrash(r.Context(), prefix, cursor)
+		if page, cursor = slices.DeleteFunc(page, isSpared), next; err != nil || len(page) == 0 {
+			return result, err
+		}
+		errs := api.DeleteConcurrently(page, func(trashed namespace.TrashedFile) error {
+			return h.config.Volume.PurgeTrashed(r.Context(), trashed.File.Path, trashed.File.Ref)
+		})
+		if err := cmp.Or(errs...); err != nil {
+			return nil, err
+		}
+		result.PurgedCount += len(page)
+	}
+}

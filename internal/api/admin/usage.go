@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+)
+
+// authorizeListing returns the parameter prefix, if the request's token may read everything under it.
+func authorizeListing(r *http.Request) (core.Path, error) {
+	prefix, err := core.ParsePrefix(r.URL.Query().Get("prefix"))
+	return prefix, cmp.Or(err, getToken(r).Authorize(auth.Read, prefix))
+}
+
+func (h *Handler) getUsage(r *http.Request) (any, error) { return h.buildUsageReport(r) }
+
+func (h *Handler) buildUsageReport(r *http.Request) (*schema.UsageReport, error) {
+	prefix, prefixErr := authorizeListing(r)
+	after, afterErr := core.ParsePrefix(r.URL.Query().Get("after"))
+	if err := cmp.Or(prefixErr, afterErr); err != nil {
+		return nil, err
+	}
+	total, err := h.namespace.MeasureUsage(r.Context(), prefix)
+	if err != nil {
+		return nil, err
+	}
+	children, next, err := h.namespace.MeasureDirectories(r.Context(), prefix, after)
+	report := &schema.UsageReport{Usage: h.describeUsage(prefix, total), Children: []schema.Usage{}, Next: string(next)}
+	for _, child := range children {
+		report.Children = append(report.Children, h.describeUsage(child.Path, child.Usage))
+	}
+	return report, err
+}
+
+// MeasurePolicies returns the usage of the prefixes of policies. With an error, it returns those that answered.
+func (h *Handler) MeasurePolicies(ctx context.Context, policies core.Policies) ([]schema.Usage, error) {
+	totals, err := h.namespace.PollUsage(ctx, policies)
+	usages := []schema.Usage{}
+	for _, policy := range policies {
+		if total, isMeasured := totals[policy.Prefix]; isMeasured {
+			usages = append(usages, h.describeUsage(policy.Prefix, total))
+		}
+	}
+	return usages, err
+}
+
+func (h *Handler) describeUsage(prefix core.Path, usage namespace.Usage) schema.Usage {
+	described := schema.Usage{Prefix: string(prefix), FileCount: usage.FileCount, LogicalBytes: usage.LogicalBytes}
+	for policy := range h.config.Mirror.ListPolicies().Match(prefix) {
+		if policy.Prefix == prefix {
+			described.QuotaBytes = policy.QuotaBytes
+		}
+	}
+	return described
+}
+
+func (h *Handler) serveUsageMetrics(w http.ResponseWriter, r *http.Request) {
+	report, err := h.buildUsageReport(r)
+	if err != nil {
+		api.WriteError(w, err)
+		return
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		WriteUsageMetrics(metrics, append(report.Children, report.Usage))
+	}))
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+// WriteUsageMetrics sends the gauges of each of usages.
+func WriteUsageMetrics(metrics chan<- prometheus.Metric, usages []schema.Usage) {
+	for _, usage := range usages {
+		writeGauge := func(name, help string, value int64) {
+			description := prometheus.NewDesc("dedupvol_prefix_"+name, help, []string{"prefix"}, nil)
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), usage.Prefix)
+		}
+		writeGauge("files", "Paths under the prefix.", usage.FileCount)
+		writeGauge("logical_bytes", "Sum of the sizes of the files and images under the prefix.", usage.LogicalBytes)
+		if usage.QuotaBytes > 0 {
+			writeGauge("quota_bytes", "Limit of the logical bytes under the prefix.", usage.QuotaBytes)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+)
+
+func newUsageCommand() *cli.Command {
+	return &cli.Command{
+		Name: "du", Usage: "show the size of a prefix, and of each directory directly under it", ArgsUsage: "[PREFIX]",
+		Description: `End PREFIX with "/" to measure a directory. The last line has the totals.`,
+		Flags: []cli.Flag{
+			&cli.BoolFlag{Name: "summarize", Aliases: []string{"s"}, Usage: "show only the totals"}, newJSONFlag(),
+		},
+		Before: requireArguments, Action: withClient(runUsage),
+	}
+}
+
+func runUsage(ctx context.Context, command *cli.Command, remote *client.Client) error {
+	report := schema.UsageReport{Children: []schema.Usage{}}
+	for query := (url.Values{"prefix": {command.Args().First()}}); ; {
+		var page schema.UsageReport
+		if err := remote.CallJSON(ctx, http.MethodGet, "/v1/usage?"+query.Encode(), nil, &page); err != nil {
+			return err
+		}
+		if report.Usage = page.Usage; command.Bool("summarize") {
+			break
+		}
+		if report.Children = append(report.Children, page.Children...); page.Next == "" {
+			break
+		}
+		query.Set("after", page.Next)
+	}
+	return printValue(command, report, func(w io.Writer) { printUsages(w, append(report.Children, report.Usage)) })
+}
+
+func printUsages(w io.Writer, usages []schema.Usage) {
+	fmt.Fprintln(w, "SIZE\tFILES\tQUOTA\tPREFIX")
+	for _, usage := range usages {
+		quota := "-"
+		if usage.QuotaBytes > 0 {
+			percentage := 100 * float64(usage.LogicalBytes) / float64(usage.QuotaBytes)
+			quota = fmt.Sprintf("%.0f%% of %s", percentage, formatSize(usage.QuotaBytes))
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\t%q\n", formatSize(usage.LogicalBytes), usage.FileCount, quota, usage.Prefix)
+	}
+}

@@ -1,0 +1,89 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// readBatchInterval is how long a read waits for others to share its log write.
+	readBatchInterval = time.Second
+	readBatchSize     = 1024
+	maxQueuedReads    = 32 << 10
+	// minDeferredLifetime is the remaining lifetime that a file needs to outlast readBatchInterval and a failover.
+	minDeferredLifetime = 5 * time.Second
+	recordReadTimeout   = 2 * time.Second
+)
+
+// RecordRead extends the life of file, if its retention rule counts reads. Stat and Get call it for a user's
+// path. It returns core.ErrNotFound if the file was deleted first.
+//
+// Most reads need no record, and most records are written later, in batches. A file in the second half of its
+// life is recorded before the read is answered. Neither a crash of this node nor a race with retention can
+// therefore delete a file soon after a client has seen it.
+func (v *Volume) RecordRead(ctx context.Context, file core.File) error {
+	rule := v.config.ListPolicies().FindRetention(file.Path)
+	if rule == nil || !rule.IsSinceRead {
+		return nil
+	}
+	age := v.config.Clock().Sub(file.GetLastUse().Time()).Abs() // a clock that is behind must not hide reads
+	if age < rule.GetReadResolution() {
+		return nil
+	}
+	if age < min(rule.MaxAge/2, rule.MaxAge-minDeferredLifetime) && v.queueRead(file.Path) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordReadTimeout)
+	defer cancel()
+	return v.sendReads(ctx, []core.Path{file.Path})
+}
+
+// queueRead returns false if the queue is full.
+func (v *Volume) queueRead(path core.Path) bool {
+	select {
+	case v.queuedReads <- path:
+		return true
+	default:
+		return false
+	}
+}
+
+// sendReads returns core.ErrNotFound if a path is absent. After any other failure it queues the path again.
+func (v *Volume) sendReads(ctx context.Context, paths []core.Path) (absenceErr error) {
+	for index, err := range v.namespace.RecordReads(ctx, paths) {
+		if errors.Is(err, core.ErrNotFound) {
+			absenceErr = err
+		} else if err != nil {
+			v.queueRead(paths[index])
+		}
+	}
+	return absenceErr
+}
+
+// SendQueuedReads writes the records that RecordRead has deferred, until ctx ends.
+func (v *Volume) SendQueuedReads(ctx context.Context) {
+	for {
+		var paths []core.Path
+		select {
+		case first := <-v.queuedReads:
+			paths = append(paths, first)
+		case <-ctx.Done():
+		}
+		if !core.Sleep(ctx, readBatchInterval) {
+			return
+		}
+		for range len(v.queuedReads) {
+			paths = append(paths, <-v.queuedReads)
+		}
+		slices.Sort(paths)
+		for batch := range slices.Chunk(slices.Compact(paths), readBatchSize) {
+			batchCtx, cancel := context.WithTimeout(ctx, recordReadTimeout)
+			_ = v.sendReads(batchCtx, batch) // a deleted file needs no record
+			cancel()
+		}
+	}
+}

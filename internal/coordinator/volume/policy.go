@@ -1,0 +1,59 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+)
+
+// checkQuota refuses an upload before its bytes are stored. size may be core.UnknownSize.
+func (v *Volume) checkQuota(ctx context.Context, path core.Path, size int64) error {
+	reservation, err := v.config.Quotas.Reserve(ctx, path, size)
+	reservation.Finish(false)
+	return err
+}
+
+// linkWithinQuota runs link, which saves size bytes at target, unless a quota refuses them.
+func (v *Volume) linkWithinQuota(
+	ctx context.Context, target *Target, size int64, link func() (namespace.Linked, error),
+) (core.File, error) {
+	if target.Attributes.Expires != 0 {
+		size = 0 // a temporary file has no logical bytes
+	}
+	reservation, err := v.config.Quotas.Reserve(ctx, target.Path, size)
+	if err != nil {
+		return core.File{}, err
+	}
+	linked, err := link()
+	reservation.Finish(err == nil || errors.Is(err, core.ErrOutcomeUnknown))
+	if linked.IsOverwrite {
+		v.logChange(ctx, "overwrite", target.Path)
+	} else if errors.Is(err, core.ErrOutcomeUnknown) {
+		v.logChange(ctx, "save with unknown outcome", target.Path)
+	}
+	return linked.File, err
+}
+
+// logDelete logs a delete that ended with err, unless it was refused.
+func (v *Volume) logDelete(ctx context.Context, request *DeleteRequest, err error) {
+	switch {
+	case request.IsCleanup:
+	case err == nil:
+		v.logChange(ctx, "delete", request.Path)
+	case errors.Is(err, core.ErrOutcomeUnknown):
+		v.logChange(ctx, "delete with unknown outcome", request.Path)
+	}
+}
+
+// logChange names the token of the request in ctx. It omits the hidden paths that users have no name for.
+func (v *Volume) logChange(ctx context.Context, action string, path core.Path) {
+	if name := path.GetDisplayName(); name != "" {
+		token := cmp.Or(admission.GetAccountName(ctx), "none")
+		v.config.Logger.LogAttrs(ctx, slog.LevelInfo, action, slog.String("path", name), slog.String("token", token))
+	}
+}

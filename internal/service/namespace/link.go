@@ -1,0 +1,99 @@
+package namespace
+
+import (
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// linkWriter applies the commands that add and remove links.
+type linkWriter struct{ usage *usageIndexes }
+
+func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+	current, file := getLink(&tx.Reader, key), &request.File
+	if err := request.Precondition.Check(current); err != nil {
+		return linkResult{}, err
+	}
+	var protection core.Protection
+	isOverwrite := false
+	if current != nil && !isRewrite(current, file) {
+		protection, isOverwrite = findProtection(&tx.Reader, current), isNamedByUser(current)
+	}
+	switch {
+	case current == nil:
+	case protection.ImmutablePolicy != nil && !current.Path.IsHidden() && current.Fingerprint == file.Fingerprint:
+		return newLinkResult(current, false), nil
+	case protection.ImmutablePolicy != nil:
+		return linkResult{}, newImmutableError(current.Path, protection.ImmutablePolicy)
+	case isIdentical(current, file):
+		w.retireLink(tx, current, 0)
+	default:
+		w.retireLink(tx, current, protection.TrashAge)
+	}
+	w.insertLink(tx, key, request)
+	return newLinkResult(file, isOverwrite), nil
+}
+
+func newLinkResult(file *core.File, isOverwrite bool) linkResult {
+	return linkResult{
+		Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified, MD5: file.MD5,
+		IsOverwrite: isOverwrite,
+	}
+}
+
+func (w linkWriter) applyUnlink(tx *shard.Transaction, key shard.Key, precondition *core.Precondition) (codec.Empty, error) {
+	current := getLink(&tx.Reader, key)
+	if err := precondition.Check(current); err != nil {
+		return codec.Empty{}, err
+	}
+	if current == nil {
+		return codec.Empty{}, newNotFoundError(key)
+	}
+	protection := findProtection(&tx.Reader, current)
+	if protection.ImmutablePolicy != nil {
+		return codec.Empty{}, newImmutableError(current.Path, protection.ImmutablePolicy)
+	}
+	tx.Delete(shard.Row{Table: linkTable, Key: key})
+	w.retireLink(tx, current, protection.TrashAge)
+	return codec.Empty{}, nil
+}
+
+func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *linkRequest) {
+	file := &request.File
+	if file.Modified == 0 || file.Modified > tx.Time() {
+		file.Modified = tx.Time()
+	}
+	tx.Set(shard.Row{Table: linkTable, Key: key}, file)
+	file.Path = core.Path(key)
+	if file.Attributes.Expires != 0 {
+		tx.Set(makeExpiryRow(file), &file.Ref)
+	}
+	if file.Size > 0 && !tx.IsFormat1() { // format 1 added the ref before the link
+		content := core.Content{Fingerprint: file.Fingerprint, Size: file.Size, Replicas: request.Blobs, MD5: file.MD5}
+		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch()})
+	}
+	tx.Counters().Add(measureLink(file))
+	w.usage.recordChange(tx, file, summarizeLink)
+}
+
+// retireLink undoes insertLink, apart from the link's row. With a trashAge, the trash keeps the ref.
+func (w linkWriter) retireLink(tx *shard.Transaction, file *core.File, trashAge time.Duration) {
+	if trashAge > 0 {
+		moveToTrash(tx, file, trashAge)
+	} else {
+		releaseRef(tx, file)
+	}
+	if file.Attributes.Expires != 0 {
+		tx.Delete(makeExpiryRow(file))
+	}
+	tx.Counters().Subtract(measureLink(file))
+	w.usage.recordChange(tx, file, summarizeRemoval)
+}
+
+func releaseRef(tx *shard.Transaction, file *core.File) {
+	if file.Size > 0 {
+		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, &file.Fingerprint)
+	}
+}

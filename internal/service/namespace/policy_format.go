@@ -1,0 +1,89 @@
+package namespace
+
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// This file declares what the package stores or sends for the policies and the usage of prefixes.
+
+//go:generate go tool msgp -file policy_format.go -o policy_gen.go -io=false -tests=false -unexported
+//msgp:vartuple protectionSet TrashedFile Usage Child usageRequest usageResponse trashRequest trashResponse
+
+const (
+	// trashTable maps the path and ref ID of each trashed link to a TrashedFile.
+	trashTable = 10 | shard.WithID
+	// trashExpiryTable has an empty row for each of trashTable, partitioned as expiryTable is.
+	trashExpiryTable = 11 | shard.Partitioned | shard.WithID
+)
+
+var (
+	// protectCommand returns the end of the shard.
+	protectCommand    = shard.NewCommand[protectionSet, shard.Key](shard.Namespace, 40)
+	recordReadCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 41)
+
+	purgeCommand     = shard.NewCommand[core.RefID, codec.Empty](shard.Namespace, 42)
+	findTrashedQuery = shard.NewQuery[core.RefID, Resolution](shard.Namespace, 43)
+	listTrashQuery   = shard.NewQuery[trashRequest, trashResponse](shard.Namespace, 44)
+	resolveRefQuery  = shard.NewQuery[core.RefID, Resolution](shard.Namespace, 45)
+
+	totalQuery      = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 46)
+	staleTotalQuery = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 47).AllowStale()
+	childrenQuery   = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 48)
+	newestQuery     = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
+)
+
+// protectionSet is the setting of a shard: all policies of the cluster that protect a prefix.
+type protectionSet struct {
+	Version  core.PolicyVersion
+	Policies core.Policies
+}
+
+// TrashedFile is a link that was deleted or overwritten, and that keeps its ref until Expires.
+type TrashedFile struct {
+	File    core.File
+	Deleted core.Timestamp
+	Expires core.Timestamp
+}
+
+// trashRequest lists from the row with the operation's key and FirstRef, up to the key End.
+type trashRequest struct {
+	FirstRef core.RefID
+	End      shard.Key
+}
+
+type trashResponse struct {
+	Files []TrashedFile
+	// NextPath and NextRef name the first row that the response does not cover.
+	NextPath core.Path
+	NextRef  core.RefID
+}
+
+// Usage is the size of a set of links. Images add bytes, but no files.
+type Usage struct {
+	FileCount    int64
+	LogicalBytes int64
+}
+
+// Child is a directory or a file directly under a prefix. A query sets either Usage or Modified.
+type Child struct {
+	Path  core.Path
+	Usage Usage
+	// Modified is that of the newest file.
+	Modified core.Timestamp
+}
+
+// usageRequest covers the keys from the operation's up to End, which all have Prefix.
+type usageRequest struct {
+	End    shard.Key
+	Prefix core.Path
+	// Limit bounds the children.
+	Limit int
+}
+
+type usageResponse struct {
+	Total    Usage
+	Children []Child
+	ShardEnd shard.Key
+}

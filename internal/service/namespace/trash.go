@@ -1,0 +1,131 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// A trashed link is a link in another table. It keeps its path and its ref, so the index never learns of the
+// move, and its rows follow the path through splits and merges. Only the purge queues the release. A link never
+// moves back: a restore is a new save.
+
+// TrashCursor is a position in a listing of the trash. The zero value is its start, and follows its last page.
+type TrashCursor struct {
+	Path core.Path
+	Ref  core.RefID
+}
+
+// ListTrash returns a page of the trashed links of the files and repositories under prefix, in path order.
+func (c Client) ListTrash(ctx context.Context, prefix core.Path, cursor TrashCursor) ([]TrashedFile, TrashCursor, error) {
+	for _, keys := range listCoveredRanges(prefix) {
+		if shard.Key(cursor.Path) < keys.start {
+			cursor = TrashCursor{Path: core.Path(keys.start)}
+		}
+		for shard.Key(cursor.Path) < keys.end {
+			request := &trashRequest{FirstRef: cursor.Ref, End: keys.end}
+			page, err := listTrashQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(cursor.Path)}, request)
+			cursor = TrashCursor{Path: page.NextPath, Ref: page.NextRef}
+			if err != nil || len(page.Files) > 0 {
+				return page.Files, cursor, err
+			}
+		}
+	}
+	return nil, TrashCursor{}, nil
+}
+
+// FindTrashed returns the trashed link of path that has ref, or for a zero ref the last one to be trashed.
+func (c Client) FindTrashed(ctx context.Context, path core.Path, ref core.RefID) (Resolution, error) {
+	return findTrashedQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &ref)
+}
+
+// Purge removes the trashed link of path that has ref, if there is one, and releases the ref.
+func (c Client) Purge(ctx context.Context, path core.Path, ref core.RefID) error {
+	_, err := purgeCommand.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &ref)
+	return err
+}
+
+func makeTrashRow(key shard.Key, ref core.RefID) shard.Row {
+	return shard.Row{Table: trashTable, Key: key, ID: ref}
+}
+
+func (t *TrashedFile) makeExpiryRow() shard.Row {
+	partition := uint64(t.Expires / expiryPeriod)
+	return shard.Row{Table: trashExpiryTable, Partition: partition, Key: shard.Key(t.File.Path), ID: t.File.Ref}
+}
+
+func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
+	coverage.Mark("link moved to the trash")
+	trashed := &TrashedFile{File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age)}
+	tx.Set(makeTrashRow(shard.Key(file.Path), file.Ref), trashed)
+	tx.Set(trashed.makeExpiryRow(), &codec.Empty{})
+}
+
+// applyPurge may be repeated at any time, because a ref enters the trash only once.
+func applyPurge(tx *shard.Transaction, key shard.Key, ref *core.RefID) (codec.Empty, error) {
+	var trashed TrashedFile
+	if row := makeTrashRow(key, *ref); tx.Get(row, &trashed) {
+		coverage.Mark("trashed link purged")
+		tx.Delete(row)
+		tx.Delete(trashed.makeExpiryRow())
+		releaseRef(tx, &trashed.File)
+	}
+	return codec.Empty{}, nil
+}
+
+// purgeExpired is the task that purges trashed links after TrashedFile.Expires.
+func purgeExpired(ctx context.Context, leader *shard.Leader) {
+	type purgeCall = shard.Call[core.RefID, codec.Empty]
+	shard.Queue[purgeCall]{
+		Table:       trashExpiryTable,
+		GetDueBound: func(ctx context.Context) uint64 { return getCurrentPeriod(ctx, leader) },
+		Decode: func(_ *shard.Reader, row shard.Row, _ []byte) purgeCall {
+			return purgeCall{Header: shard.Header{Key: row.Key}, Request: row.ID}
+		},
+		Process: func(ctx context.Context, calls []purgeCall) { purgeCommand.CallBatch(ctx, leader.Router(), calls) },
+	}.Run(ctx, leader)
+}
+
+func serveFindTrashed(_ context.Context, reader *shard.Reader, key shard.Key, ref *core.RefID) (Resolution, error) {
+	if *ref == (core.RefID{}) {
+		*ref = findLastTrashed(reader, key)
+	}
+	var trashed TrashedFile
+	if !reader.Get(makeTrashRow(key, *ref), &trashed) {
+		return Resolution{}, fmt.Errorf("%w: %q is not in the trash", core.ErrNotFound, core.Path(key).GetDisplayName())
+	}
+	return Resolution{File: trashed.File, Acquisition: Acquisitions.Get(reader, key, *ref)}, nil
+}
+
+func findLastTrashed(reader *shard.Reader, key shard.Key) core.RefID {
+	var last TrashedFile
+	for _, value := range reader.ScanUntil(makeTrashRow(key, core.RefID{}), makeTrashRow(key+"\x01", core.RefID{})) {
+		var next TrashedFile
+		reader.Decode(value, &next)
+		if cmp.Or(cmp.Compare(next.Deleted, last.Deleted), cmp.Compare(next.File.Modified, last.File.Modified)) >= 0 {
+			last = next
+		}
+	}
+	return last.File.Ref
+}
+
+func serveListTrash(_ context.Context, reader *shard.Reader, key shard.Key, request *trashRequest) (trashResponse, error) {
+	page, responseSize := trashResponse{NextPath: core.Path(min(request.End, getShardEnd(reader)))}, 0
+	for row, value := range reader.ScanUntil(makeTrashRow(key, request.FirstRef), makeTrashRow(request.End, core.RefID{})) {
+		if len(page.Files) == core.MaxListLimit || responseSize >= maxListResponseSize {
+			page.NextPath, page.NextRef = core.Path(row.Key), row.ID
+			break
+		}
+		var trashed TrashedFile
+		reader.Decode(value, &trashed)
+		page.Files = append(page.Files, trashed)
+		responseSize += len(value)
+	}
+	return page, nil
+}

@@ -1,0 +1,22 @@
+// Package quota limits the logical bytes under a prefix, without a message on the path of a save.
+//
+// Each node learns the usage of all prefixes with a quota once per pollInterval, and adds its own saves to
+// that. A quota can therefore be exceeded by what the other nodes have accepted since. The leader of the first
+// namespace shard does the measuring, so that its cost does not grow with the number of nodes.
+package quota
+
+import (
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+//go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple measurement
+
+var measureQuery = shard.NewQuery[codec.Empty, measurement](shard.Namespace, 50).AllowStale()
+
+// measurement was taken after its request arrived.
+type measurement struct {
+	// BytesByPrefix omits a prefix of which a shard did not answer.
+	BytesByPrefix map[string]int64
+}
