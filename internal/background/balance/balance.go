@@ -25,7 +25,7 @@ const (
 const (
 	DefaultSplitRows         = 1_000_000
 	DefaultSplitRate         = 5000
-	DefaultLargeClusterHosts = 12
+	DefaultLargeClusterHosts = 8
 )
 
 // Thresholds tunes the balancer. A zero value selects its default.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -55,6 +56,10 @@ type planInput struct {
 	// avoided is the node of the last stuck learner.
 	avoided           core.NodeID
 	largeClusterHosts int
+	// rings is nil in a cluster that is too small for placement groups.
+	rings *ring.Set
+	// group holds the nodes that the voters move to, or is empty without rings. planAction sets it.
+	group []*core.Member
 }
 
 // planAction returns the next step. A voter is replaced by adding a learner, promoting it and then
@@ -77,6 +82,7 @@ func (p *planInput) planAction() action {
 	p.meanCounts = p.computeMeanCounts()
 	target := p.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
+	p.group = p.chooseGroup(kept, target)
 	candidate, hasCandidate := p.chooseCandidate(kept)
 	switch isShort := countHosts(kept) < target; {
 	case isShort && hasCandidate:
@@ -186,7 +192,9 @@ func (p *planInput) chooseCandidate(voters []core.Member) (core.Member, bool) {
 		return core.Member{}, false
 	}
 	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
-		return rank{toInt(member.ID == p.avoided), countSameZone(voters, member), p.getLoad(member)}
+		return rank{
+			toInt(member.ID == p.avoided), toInt(!p.isInGroup(member)), countSameZone(voters, member), p.getLoad(member),
+		}
 	})), true
 }
 
@@ -195,14 +203,18 @@ func (p *planInput) chooseWorstVoter(voters []core.Member) core.Member {
 		_, isReplica := p.descriptor.FindReplica(voter.ID)
 		return rank{
 			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !p.isAvailable(voter)),
-			countSameZone(voters, voter), p.replicaCounts[voter.ID],
+			toInt(!p.isInGroup(voter)), countSameZone(voters, voter), p.replicaCounts[voter.ID],
 		}
 	}))
 }
 
 // isImprovement reports whether candidate is strictly better than the voter that it would displace.
-// Each such move lowers the zone crowding or the variance of the replica counts, so moves end.
+// Each such move fills the group, or lowers the zone crowding or the variance of the replica counts, so
+// moves end.
 func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) bool {
+	if len(p.group) > 0 {
+		return candidate.ID != p.avoided && p.isInGroup(candidate)
+	}
 	enlarged := append(slices.Clone(voters), candidate)
 	displaced := p.chooseWorstVoter(enlarged)
 	return candidate.ID != p.avoided && cmp.Or(
@@ -253,7 +265,7 @@ func (p *planInput) isAvailable(member core.Member) bool {
 }
 
 // rank holds sort keys, the most significant first.
-type rank [5]int
+type rank [6]int
 
 // compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
 // and different shards choose differently.

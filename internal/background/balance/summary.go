@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -16,6 +17,7 @@ type mirrorSummary struct {
 	mirrorChanged <-chan struct{}
 	members       map[core.NodeID]core.Member
 	hostCount     int
+	rings         *ring.Set
 	entries       map[shard.ID]*control.DirectoryEntry
 
 	shardCounts, busyCounts map[shard.Kind]int
@@ -49,6 +51,7 @@ func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry)
 		entries: make(map[shard.ID]*control.DirectoryEntry, len(directory)), replicaCounts: make(map[core.NodeID]int, len(members)),
 		shardCounts: map[shard.Kind]int{}, busyCounts: map[shard.Kind]int{}, leaderCounts: map[bool]map[core.NodeID]int{false: {}, true: {}},
 	}
+	s.rings = newVoterRings(members)
 	for _, member := range members {
 		s.members[member.ID] = member
 	}

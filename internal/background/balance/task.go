@@ -136,7 +136,7 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 	isPublished := t.publishEntry(control.DirectoryEntry{Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy})
 	observed := &planInput{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
-		members: summary.members, isCurrent: map[core.NodeID]bool{},
+		members: summary.members, rings: summary.rings, isCurrent: map[core.NodeID]bool{},
 		mayRebalance:   isPublished && !status.IsFrozen,
 		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) && time.Since(t.changedAt) > t.LearnerTimeout,
 	}

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// copysetWidth is the number of nodes among which a node's blobs get their next replica. See
-	// journal/copyset-width.md.
-	copysetWidth = 192
 	// maxPlacementAttempts bounds the nodes that one write tries.
 	maxPlacementAttempts = 8
 	// maxSampleCount bounds the random draws for one choice, before a scan of all members.
@@ -25,9 +22,8 @@ type placement struct {
 	members core.Membership
 	peers   *peerTable
 
-	mu       sync.Mutex
-	changed  <-chan struct{} // identifies the membership from which copysets was computed
-	copysets map[core.NodeID][]*core.Member
+	mu     sync.Mutex
+	groups *placementGroups
 }
 
 // getMember treats an unknown node as a removed one that is its own host.
@@ -82,8 +78,14 @@ func (p *placement) newUploadSelector(size int64) nodeSelector {
 	return p.newWriteSelector(size, preferred, nil)
 }
 
-// chooseNode takes the better of two random healthy nodes from the copyset of holders[0].
+// chooseNode takes the better of two random healthy nodes from the copyset of holders[0]. That choice
+// selects a placement group, which determines the further replicas.
 func (p *placement) chooseNode(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+	if len(holders) > 1 {
+		if node, ok := p.chooseFurtherReplica(size, holders, tried); ok {
+			return node, true
+		}
+	}
 	anchor := p.getMember(p.self)
 	if len(holders) > 0 {
 		anchor = holders[0]
@@ -122,48 +124,11 @@ func (p *placement) chooseNode(size int64, holders []core.Member, tried []core.N
 // getPenalty counts the reasons to expect that member fails to store size bytes.
 func (p *placement) getPenalty(member *core.Member, size int64) int {
 	state := p.peers.getState(member.ID)
-	lacksSpace := member.CapacityBytes > 0 && member.FreeBytes < max(size, 1)
-	return countTrue(!member.AcceptsReplicas(), state.isSlow(), state.isFull(), lacksSpace)
+	return countTrue(!member.AcceptsReplicas(), state.isSlow(), state.isFull(), lacksSpace(member, size))
 }
 
 func (p *placement) getWeight(member *core.Member) float64 {
 	return float64(member.FreeBytes+1) / float64(p.peers.getState(member.ID).load+1)
-}
-
-// getCopyset returns the active nodes with the lowest pair hashes, among those in other zones if
-// there are any, and otherwise among those on other hosts.
-func (p *placement) getCopyset(anchor core.Member) []*core.Member {
-	members, changed := p.members.ListMembers()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.copysets == nil || changed != p.changed {
-		p.changed, p.copysets = changed, map[core.NodeID][]*core.Member{}
-	}
-	copyset, ok := p.copysets[anchor.ID]
-	if !ok {
-		copyset = computeCopyset(anchor, members, copysetWidth)
-		p.copysets[anchor.ID] = copyset
-	}
-	return copyset
-}
-
-func computeCopyset(anchor core.Member, members []core.Member, width int) []*core.Member {
-	var candidates []*core.Member
-	for index := range members {
-		if member := &members[index]; member.Role == core.Active && member.Host != anchor.Host {
-			candidates = append(candidates, member)
-		}
-	}
-	if slices.ContainsFunc(candidates, func(member *core.Member) bool { return member.Zone != anchor.Zone }) {
-		candidates = slices.DeleteFunc(candidates, func(member *core.Member) bool { return member.Zone == anchor.Zone })
-	}
-	// The hash is symmetric, so two nodes tend to choose each other, which keeps the number of pairs
-	// that share data low. A join or a removal changes at most one node of a copyset.
-	hashPair := func(member *core.Member) uint64 {
-		return rand.NewPCG(uint64(min(anchor.ID, member.ID)), uint64(max(anchor.ID, member.ID))).Uint64()
-	}
-	slices.SortFunc(candidates, func(a, b *core.Member) int { return cmp.Compare(hashPair(a), hashPair(b)) })
-	return slices.Clone(candidates[:min(len(candidates), width)])
 }
 
 // newReadSelector returns the nodes of replicas: responsive ones first, then the nearest, then the

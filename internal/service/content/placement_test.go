@@ -2,11 +2,8 @@ package content
 
 import (
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +13,7 @@ import (
 func TestPlacement(t *testing.T) {
 	c := &testCluster{members: generateMembers(1000), changed: make(chan struct{})}
 	c.updateMembers(func(index int, member *core.Member) {
-		member.Zone, member.CapacityBytes, member.FreeBytes = fmt.Sprint(index%3), 100, int64(10+index%2*80)
+		member.Zone, member.CapacityBytes, member.FreeBytes = fmt.Sprint(index%3), 100, 10
 	})
 	p := &placement{self: 1, members: c, peers: &peerTable{}}
 	selectMember := func() core.Member {
@@ -24,6 +21,13 @@ func TestPlacement(t *testing.T) {
 		require.True(t, ok)
 		return p.getMember(node)
 	}
+	// Half of the copyset has nine times the free space of the other half.
+	copyset := p.getCopyset(p.getMember(1))
+	c.updateMembers(func(_ int, member *core.Member) {
+		if slices.IndexFunc(copyset, func(partner *core.Member) bool { return partner.ID == member.ID })%2 == 0 {
+			member.FreeBytes = 90
+		}
+	})
 	chosen, countByFreeBytes := map[core.NodeID]bool{}, map[int64]int{}
 	for range 20000 {
 		member := selectMember()
@@ -31,7 +35,7 @@ func TestPlacement(t *testing.T) {
 		chosen[member.ID] = true
 		countByFreeBytes[member.FreeBytes]++
 	}
-	require.Len(t, chosen, copysetWidth)
+	require.Len(t, chosen, ringCount)
 	require.Greater(t, countByFreeBytes[90], 2*countByFreeBytes[10])
 
 	c.updateMembers(func(_ int, member *core.Member) {
@@ -44,49 +48,63 @@ func TestPlacement(t *testing.T) {
 	require.False(t, ok, "the host of a kept replica is unknown")
 }
 
-// BenchmarkCopysetWidth fills 400 hosts of 9 TB in three zones by their copysets, and fails each
-// host in turn. Every partner then sends the bytes that it shared with that host, and loses the
-// remainder if it fails first. Failures are independent.
-func BenchmarkCopysetWidth(b *testing.B) {
-	const (
-		hostCount            = 400
-		hostBytes            = 9e12
-		sourceBytesPerSecond = 100e6
-		detectionSeconds     = 180
-		failuresPerHostYear  = 0.02
-		failuresPerSecond    = failuresPerHostYear / (365 * 24 * 3600)
-	)
-	members, random := generateMembers(hostCount), rand.New(rand.NewPCG(1, 1))
-	indexes := map[core.NodeID]int{}
-	for index := range members {
-		members[index].ID, members[index].Zone = core.NodeID(random.Uint64()), fmt.Sprint(index%3)
-		indexes[members[index].ID] = index
+func newTestPlacement(nodeCount int, update func(index int, member *core.Member)) (*placement, *testCluster) {
+	c := &testCluster{members: generateMembers(nodeCount), changed: make(chan struct{})}
+	c.updateMembers(update)
+	return &placement{self: 1, members: c, peers: &peerTable{}}, c
+}
+
+func TestGroupsSpreadOverHostsAndZones(t *testing.T) {
+	const nodeCount = 120
+	p, _ := newTestPlacement(nodeCount, func(index int, member *core.Member) {
+		member.Host, member.Zone = fmt.Sprint(index/2), fmt.Sprint(min(index/2%6, 2)) // zone 2 has 40 of 60 hosts
+	})
+	groups := map[string]bool{}
+	for range 5000 {
+		nodes, err := p.completeGroup(core.Scheme{DataCount: 8, ParityCount: 4}, 1, nil, nil)
+		require.NoError(t, err)
+		hosts, zoneCounts := map[string]bool{}, map[string]int{}
+		for _, node := range nodes {
+			hosts[p.getMember(node).Host] = true
+			zoneCounts[p.getMember(node).Zone]++
+		}
+		require.Len(t, hosts, 12)
+		require.Equal(t, map[string]int{"0": 4, "1": 4, "2": 4}, zoneCounts)
+		groups[fmt.Sprint(nodes)] = true
 	}
-	for _, width := range []int{4, 16, 64, 128, 192, 256, hostCount} {
-		b.Run(fmt.Sprint(width), func(b *testing.B) {
-			var sharedBytes [hostCount][hostCount]float64
-			for index, member := range members {
-				copyset := computeCopyset(member, members, width)
-				for _, partner := range copyset {
-					sharedBytes[index][indexes[partner.ID]] += hostBytes / 2 / float64(len(copyset))
-					sharedBytes[indexes[partner.ID]][index] += hostBytes / 2 / float64(len(copyset))
-				}
-			}
-			var repairSeconds, pairCount, lossesPerYear, lostBytesPerYear float64
-			for _, shares := range sharedBytes {
-				repairSeconds += slices.Max(shares[:]) / sourceBytesPerSecond / hostCount
-				for _, share := range slices.DeleteFunc(shares[:], func(share float64) bool { return share == 0 }) {
-					copySeconds := share / sourceBytesPerSecond
-					pairCount++
-					lossesPerYear -= failuresPerHostYear * math.Expm1(-failuresPerSecond*(detectionSeconds+copySeconds))
-					lostBytesPerYear += failuresPerHostYear * failuresPerSecond * share * (detectionSeconds + copySeconds/2)
-				}
-			}
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(repairSeconds/time.Minute.Seconds(), "repair-minutes")
-			b.ReportMetric(1/lossesPerYear, "years/loss")
-			b.ReportMetric(lostBytesPerYear/1e6, "lost-MB/year")
-			b.ReportMetric(100*pairCount/hostCount/(hostCount-1), "%-pairs-sharing")
-		})
+	require.LessOrEqual(t, len(groups), nodeCount*ringCount)
+}
+
+func TestReplacementYieldsAGroupOfTheRemainingHosts(t *testing.T) {
+	scheme := core.Scheme{DataCount: 4, ParityCount: 2}
+	p, _ := newTestPlacement(50, func(int, *core.Member) {})
+	chooseGroup := func(keep, exclude []core.NodeID) []core.NodeID {
+		added, err := p.completeGroup(scheme, 1, keep, exclude)
+		require.NoError(t, err)
+		return slices.Sorted(slices.Values(slices.Concat(keep, added)))
 	}
+	lost, remainingGroups := []core.NodeID{1}, map[string]bool{}
+	for range 20000 {
+		remainingGroups[fmt.Sprint(chooseGroup(nil, lost))] = true
+	}
+	for repairCount := 0; repairCount < 100; {
+		if group := chooseGroup(nil, nil); group[0] == lost[0] {
+			require.True(t, remainingGroups[fmt.Sprint(chooseGroup(group[1:], lost))], "repair of %v", group)
+			repairCount++
+		}
+	}
+}
+
+func TestGroupsAvoidFullHosts(t *testing.T) {
+	p, _ := newTestPlacement(7, func(index int, member *core.Member) {
+		member.CapacityBytes, member.FreeBytes = 100, []int64{0, 20, 60}[min(index, 2)]
+	})
+	nodes, err := p.completeGroup(core.Scheme{DataCount: 3, ParityCount: 2}, 1, nil, nil)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []core.NodeID{3, 4, 5, 6, 7}, nodes)
+	nodes, err = p.completeGroup(core.Scheme{DataCount: 4, ParityCount: 2}, 1, nil, nil)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []core.NodeID{2, 3, 4, 5, 6, 7}, nodes)
+	_, err = p.completeGroup(core.Scheme{DataCount: 5, ParityCount: 2}, 1, nil, nil)
+	require.ErrorIs(t, err, core.ErrNoSpace)
 }

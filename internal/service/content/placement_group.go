@@ -1,0 +1,142 @@
+package content
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/ring"
+)
+
+const (
+	// ringCount is the number of placement groups of each size per host. More groups repair a host
+	// faster, and let more sets of simultaneous failures lose data. See journal/placement-groups.md.
+	ringCount = 8
+	// maxExcessUtilization is how much fuller than the cluster a host may be before groups skip it.
+	// Hosts of unequal size therefore fill evenly, and stay below the threshold of rebalancing.
+	maxExcessUtilization = 0.05
+)
+
+// placementGroups is derived from one version of the membership.
+type placementGroups struct {
+	changed <-chan struct{} // identifies that version
+	rings   *ring.Set
+	// utilization is the used fraction of the space of all nodes that accept blobs.
+	utilization float64
+	copysets    map[core.NodeID][]*core.Member // guarded by placement.mu
+}
+
+func newPlacementGroups(members []core.Member, ringCount int) *placementGroups {
+	var total core.Member
+	for _, member := range members {
+		if member.AcceptsReplicas() {
+			total.CapacityBytes += member.CapacityBytes
+			total.FreeBytes += member.FreeBytes
+		}
+	}
+	return &placementGroups{
+		rings:       ring.NewSet(members, ringCount),
+		utilization: getUtilization(&total),
+		copysets:    map[core.NodeID][]*core.Member{},
+	}
+}
+
+func getUtilization(member *core.Member) float64 {
+	return float64(member.CapacityBytes-member.FreeBytes) / float64(max(member.CapacityBytes, 1))
+}
+
+func (p *placement) getGroups() *placementGroups {
+	members, changed := p.members.ListMembers()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.groups == nil || p.groups.changed != changed {
+		p.groups = newPlacementGroups(members, ringCount)
+		p.groups.changed = changed
+	}
+	return p.groups
+}
+
+// getCopyset returns the second node of each group that begins at anchor.
+func (p *placement) getCopyset(anchor core.Member) []*core.Member {
+	groups := p.getGroups()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	copyset, isCached := groups.copysets[anchor.ID]
+	if !isCached {
+		copyset = groups.computeCopyset(anchor)
+		groups.copysets[anchor.ID] = copyset
+	}
+	return copyset
+}
+
+func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Member) {
+	constraints := ring.Constraints{
+		Size:           2,
+		MaxPerZone:     1,
+		GetEligibility: func(*core.Member) ring.Eligibility { return ring.Preferred },
+	}
+	for index := range ringCount {
+		pair := g.rings.FillGroup(ring.GetStart(index, anchor.ID), []*core.Member{&anchor}, constraints)
+		copyset = append(copyset, pair[1:]...)
+	}
+	return copyset
+}
+
+// ChooseNodes returns the nodes that complete keep to a placement group for size bytes of content under
+// scheme. They are alive, active, on distinct hosts and not in exclude. A zone gets more than
+// scheme.ParityCount blobs only if no other host is left. The error is core.ErrNoSpace or core.ErrUnavailable.
+func (h *host) ChooseNodes(scheme core.Scheme, size int64, keep, exclude []core.NodeID) ([]core.NodeID, error) {
+	return h.placement.completeGroup(scheme, size, keep, exclude)
+}
+
+func (p *placement) completeGroup(scheme core.Scheme, size int64, keep, exclude []core.NodeID) ([]core.NodeID, error) {
+	var kept []*core.Member
+	for _, node := range keep {
+		member, isKnown := p.members.GetMember(node)
+		if !isKnown {
+			return nil, fmt.Errorf("%w: the host of node %s is unknown", core.ErrUnavailable, node)
+		}
+		kept = append(kept, &member)
+	}
+	groups, errorClass := p.getGroups(), core.ErrUnavailable
+	constraints := ring.Constraints{Size: scheme.CountBlobs(), MaxPerZone: scheme.ParityCount}
+	constraints.GetEligibility = func(member *core.Member) ring.Eligibility {
+		switch {
+		case !member.AcceptsReplicas() || slices.Contains(exclude, member.ID):
+			return ring.Excluded
+		case lacksSpace(member, size/int64(scheme.DataCount)):
+			errorClass = core.ErrNoSpace
+			return ring.Excluded
+		case getUtilization(member) > groups.utilization+maxExcessUtilization || p.getPenalty(member, 0) > 0:
+			return ring.Fallback
+		}
+		return ring.Preferred
+	}
+	group := groups.rings.FillGroup(groups.rings.FindStart(kept, constraints), kept, constraints)
+	if len(group) < constraints.Size {
+		return nil, fmt.Errorf("%w: %d hosts can hold a blob, expected %d", errorClass, len(group), constraints.Size)
+	}
+	var added []core.NodeID
+	for _, member := range group[len(kept):] {
+		added = append(added, member.ID)
+	}
+	return added, nil
+}
+
+func lacksSpace(member *core.Member, size int64) bool {
+	return member.CapacityBytes > 0 && member.FreeBytes < max(size, 1)
+}
+
+// chooseFurtherReplica returns the next node of the group of two or more holders, if it is healthy.
+func (p *placement) chooseFurtherReplica(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+	var keep []core.NodeID
+	for _, holder := range holders {
+		keep = append(keep, holder.ID)
+	}
+	added, err := p.completeGroup(core.NewReplicaScheme(len(holders)+1), size, keep, tried)
+	if err != nil {
+		return 0, false
+	}
+	member := p.getMember(added[0])
+	return member.ID, p.getPenalty(&member, size) == 0
+}
