@@ -1,0 +1,64 @@
+package erasure
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// A cell's header is its identity, followed by the CRC32C of every payload in its stripe. Those of the
+// other cells prove that a rebuilt cell equals the one that was verified against the fingerprint.
+const (
+	cellVersion  = 1
+	identitySize = 24
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// GetHeaderSize returns the offset of the payload in a cell.
+func (l Layout) GetHeaderSize() int { return identitySize + crc32.Size*l.CountBlobs() }
+
+func (l Layout) encodeIdentity(stripe int64, fragment int) []byte {
+	identity := []byte{cellVersion, byte(l.DataCount), byte(l.ParityCount), byte(fragment)}
+	identity = binary.BigEndian.AppendUint32(identity, uint32(stripe))
+	return append(identity, l.ID[:]...)
+}
+
+func (l Layout) writeHeader(stripe int64, fragment int, checksums, cell []byte) {
+	copy(cell, l.encodeIdentity(stripe, fragment))
+	copy(cell[identitySize:], checksums)
+}
+
+func appendChecksum(checksums, payload []byte) []byte {
+	return binary.BigEndian.AppendUint32(checksums, crc32.Checksum(payload, castagnoli))
+}
+
+// CheckCell returns core.ErrCorrupt unless cell is intact, and belongs to this encoding, stripe and fragment.
+func (l Layout) CheckCell(stripe int64, fragment int, cell []byte) error {
+	var problem string
+	switch {
+	case len(cell) != l.GetCellSize(stripe):
+		problem = fmt.Sprintf("has %d bytes, expected %d", len(cell), l.GetCellSize(stripe))
+	case !bytes.HasPrefix(cell, l.encodeIdentity(stripe, fragment)):
+		problem = fmt.Sprintf("has the identity %x of another cell", cell[:identitySize])
+	case !bytes.HasPrefix(cell[identitySize+crc32.Size*fragment:], appendChecksum(nil, cell[l.GetHeaderSize():])):
+		problem = "does not match its checksum"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: cell %d of fragment %d of encoding %s %s", core.ErrCorrupt, stripe, fragment, l.ID, problem)
+}
+
+// getPayloads returns the payloads of cells, with nil for a nil cell.
+func (l Layout) getPayloads(cells [][]byte) [][]byte {
+	payloads := make([][]byte, len(cells))
+	for fragment, cell := range cells {
+		if cell != nil {
+			payloads[fragment] = cell[l.GetHeaderSize():]
+		}
+	}
+	return payloads
+}

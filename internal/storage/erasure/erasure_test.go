@@ -1,0 +1,176 @@
+package erasure
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const testCellSize = 256
+
+// codedContent is some blocks and their stripes.
+type codedContent struct {
+	*Code
+	encoder *Encoder
+	blocks  [][]byte
+	stripes [][][]byte
+}
+
+func cloneCells(cells [][]byte) (cloned [][]byte) {
+	for _, cell := range cells {
+		cloned = append(cloned, slices.Clone(cell))
+	}
+	return cloned
+}
+
+func encodeBlocks(t *testing.T, id byte, scheme core.Scheme, blockCount int) *codedContent {
+	c, source := &codedContent{}, rand.NewChaCha8([32]byte{})
+	var err error
+	layout := Layout{Scheme: scheme, ID: core.EncodingID{id}, CellSize: testCellSize}
+	c.encoder, err = NewEncoder(layout, func(cells [][]byte) error {
+		c.stripes = append(c.stripes, cloneCells(cells))
+		return nil
+	})
+	require.NoError(t, err)
+	for range blockCount {
+		block := make([]byte, 1+source.Uint64()%testCellSize)
+		_, _ = source.Read(block)
+		c.blocks = append(c.blocks, block)
+		require.NoError(t, c.encoder.AppendBlock(block))
+	}
+	layout, err = c.encoder.Finish()
+	require.NoError(t, err)
+	c.Code, err = NewCode(layout)
+	require.NoError(t, err)
+	return c
+}
+
+func runWithEachShape(t *testing.T, test func(*testing.T, *codedContent)) {
+	for _, counts := range [][2]int{{2, 1}, {2, 3}, {4, 2}, {16, 4}} {
+		for _, blockCount := range []int{1, 2, 37, pageBlockCount, pageBlockCount + 1} {
+			t.Run(fmt.Sprintf("%d+%d/blocks=%d", counts[0], counts[1], blockCount), func(t *testing.T) {
+				test(t, encodeBlocks(t, 1, core.Scheme{DataCount: counts[0], ParityCount: counts[1]}, blockCount))
+			})
+		}
+	}
+}
+
+func (c *codedContent) readRange(part Range) (data []byte) {
+	for _, extent := range c.MapRange(part) {
+		payload := c.stripes[extent.Stripe][extent.Fragment][c.GetHeaderSize():]
+		data = append(data, payload[extent.Offset:extent.Offset+extent.Length]...)
+	}
+	return data
+}
+
+func (c *codedContent) verifyStored() (blocks [][]byte, err error) {
+	readStripe := func(stripe int64) ([][]byte, error) { return c.stripes[stripe], nil }
+	err = c.encoder.VerifyStored(readStripe, func(_ int64, encoded []byte) error {
+		blocks = append(blocks, slices.Clone(encoded))
+		return nil
+	})
+	return blocks, err
+}
+
+func TestDataCellsHoldTheBlocks(t *testing.T) {
+	runWithEachShape(t, func(t *testing.T, c *codedContent) {
+		table := Table{StoredSize: c.StoredSize, BlockCount: int64(len(c.blocks)), MaxBlockSize: testCellSize}
+		for index := range table.BlockCount {
+			part, err := table.LocateBlock(index, c.readRange(table.LocatePage(index)))
+			require.NoError(t, err)
+			require.Equal(t, c.blocks[index], c.readRange(part))
+			if table.BlockCount == 1 {
+				require.Equal(t, part, table.LocateOnlyBlock())
+			}
+		}
+		fragmentSize := 0
+		for _, cells := range c.stripes {
+			fragmentSize += len(cells[0])
+		}
+		require.EqualValues(t, fragmentSize, c.GetFragmentSize())
+		paddingSize := c.DataCount*(fragmentSize-len(c.stripes)*c.GetHeaderSize()) - int(c.StoredSize)
+		require.Less(t, paddingSize, c.DataCount)
+		blocks, err := c.verifyStored()
+		require.NoError(t, err)
+		require.Equal(t, c.blocks, blocks)
+	})
+}
+
+func TestAnyCellsAreRebuilt(t *testing.T) {
+	runWithEachShape(t, func(t *testing.T, c *codedContent) {
+		random := rand.New(rand.NewPCG(1, 1))
+		for stripe, expected := range c.stripes {
+			cells, lost := slices.Clone(expected), random.Perm(c.CountBlobs())[:c.ParityCount]
+			for _, fragment := range lost {
+				cells[fragment] = nil
+			}
+			require.NoError(t, c.RebuildCells(int64(stripe), cells, lost[:1]))
+			require.NoError(t, c.RebuildCells(int64(stripe), cells, lost))
+			require.Equal(t, expected, cells)
+		}
+	})
+}
+
+func TestDamageIsDetected(t *testing.T) {
+	scheme := core.Scheme{DataCount: 4, ParityCount: 2}
+	c, other := encodeBlocks(t, 1, scheme, 40), encodeBlocks(t, 2, scheme, 40)
+	require.NoError(t, c.CheckCell(1, 2, c.stripes[1][2]))
+	for name, cell := range map[string][]byte{
+		"other encoding": other.stripes[1][2],
+		"other stripe":   c.stripes[0][2],
+		"other fragment": c.stripes[1][3],
+		"truncated":      c.stripes[1][2][:10],
+	} {
+		require.ErrorIs(t, c.CheckCell(1, 2, cell), core.ErrCorrupt, name)
+	}
+	for fragment, cell := range c.stripes[1] {
+		cell[len(cell)-1] ^= 1
+		require.ErrorIs(t, c.CheckCell(1, fragment, cell), core.ErrCorrupt)
+		_, err := c.verifyStored()
+		require.ErrorIs(t, err, core.ErrCorrupt)
+		cells, lost := slices.Clone(c.stripes[1]), []int{(fragment + 1) % 6, (fragment + 2) % 6}
+		cells[lost[0]], cells[lost[1]] = nil, nil
+		require.ErrorIs(t, c.RebuildCells(1, cells, lost), core.ErrCorrupt)
+		cell[len(cell)-1] ^= 1
+	}
+	table := Table{StoredSize: c.StoredSize, BlockCount: 40, MaxBlockSize: testCellSize}
+	page := c.readRange(table.LocatePage(0))
+	page[offsetSize] = 0x80
+	for index := range int64(2) {
+		_, err := table.LocateBlock(index, page)
+		require.ErrorIs(t, err, core.ErrCorrupt)
+	}
+}
+
+// TestCellsMatchTheDiskFormat fails if a new version of the library changes its generator matrix.
+func TestCellsMatchTheDiskFormat(t *testing.T) {
+	c := encodeBlocks(t, 1, core.Scheme{DataCount: 16, ParityCount: 4}, 40)
+	digest := sha256.Sum256(slices.Concat(slices.Concat(c.stripes...)...))
+	require.Equal(t, "f500381f6824e5ada0cee69aaaa1cfb50b300325fc7eb96ad9397e73db4823eb", fmt.Sprintf("%x", digest))
+}
+
+func TestEncoderMemoryFollowsOnlyTheBlockCount(t *testing.T) {
+	const blockCount = core.MaxFileSize >> 20
+	measureHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	initialHeap, block := measureHeap(), make([]byte, 48)
+	layout := Layout{Scheme: core.Scheme{DataCount: 16, ParityCount: 4}, CellSize: 1 << 20, StoredSize: core.MaxFileSize}
+	encoder, err := NewEncoder(layout, func([][]byte) error { return nil })
+	for index := int64(0); index < blockCount && err == nil; index++ {
+		err = encoder.AppendBlock(block)
+	}
+	require.NoError(t, err)
+	require.Less(t, measureHeap()-initialHeap, int64(48<<20))
+	runtime.KeepAlive(encoder)
+}
