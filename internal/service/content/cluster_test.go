@@ -217,7 +217,7 @@ func (c *testCluster) saveData(data []byte) core.Content {
 }
 
 func (c *testCluster) deleteContent(content core.Content) {
-	for _, replica := range content.Replicas {
+	for _, replica := range content.ListLocations() {
 		require.NoError(c.t, c.nodes[0].Delete(c.t.Context(), replica.Node, []blob.Key{{Fingerprint: content.Fingerprint, ID: replica.Blob}}))
 	}
 }

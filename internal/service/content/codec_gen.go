@@ -254,6 +254,262 @@ func (z *blockRoute) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *cellRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Stripe)
+	o = msgp.AppendInt(o, z.Offset)
+	o = msgp.AppendInt(o, z.Length)
+	o = msgp.AppendBool(o, z.Verify)
+	o = msgp.AppendBool(o, z.IsBackground)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *cellRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stripe, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Verify, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verify")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsBackground, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBackground")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *cellRequest) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *codingJob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Content.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Content")
+		return
+	}
+	o, err = z.Scheme.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Scheme")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Targets)))
+	for za0001 := range z.Targets {
+		o, err = z.Targets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Targets", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *codingJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Content.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Content")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Scheme.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Scheme")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Targets")
+			return
+		}
+		if cap(z.Targets) >= int(zb0002) {
+			z.Targets = (z.Targets)[:zb0002]
+		} else {
+			z.Targets = make([]core.NodeID, zb0002)
+		}
+		for za0001 := range z.Targets {
+			bts, err = z.Targets[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Targets", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *codingJob) Msgsize() (s int) {
+	s = 1 + z.Content.Msgsize() + z.Scheme.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Targets {
+		s += z.Targets[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *codingResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Encoding.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Encoding")
+		return
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsPartial)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *codingResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Encoding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPartial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *codingResult) Msgsize() (s int) {
+	s = 1 + z.Encoding.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z commandKind) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -345,6 +601,63 @@ func (z *keysRequest) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *lease) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lease) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -694,8 +1007,8 @@ func (z *putResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
 	// array header, size 2
@@ -713,6 +1026,11 @@ func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendBool(o, z.IsNew)
+	o, err = z.Digest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
+	}
 	return
 }
 
@@ -803,6 +1121,14 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Digest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -817,19 +1143,20 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Digest.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.ExpectedSize)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendString(o, z.Account)
 	o = msgp.AppendString(o, z.ExpectedHost)
+	o = msgp.AppendBool(o, z.IsFragment)
 	return
 }
 
@@ -874,6 +1201,14 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFragment, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFragment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -888,7 +1223,7 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost)
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.BoolSize
 	return
 }
 

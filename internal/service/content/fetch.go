@@ -23,18 +23,36 @@ const (
 
 var errNoReplicas = fmt.Errorf("%w: the list of replicas is empty", core.ErrContentMissing)
 
-// fetcher is the blockSource that reads the replicas of some content. Each block fails over and is
-// hedged by itself. It is safe for concurrent use.
+// fetcher is the blockSource that reads the replicas or fragments of some content. Each block fails over
+// and is hedged by itself. It is safe for concurrent use.
 type fetcher struct {
 	downloader  *downloader
 	layout      blob.Layout
-	replicas    atomic.Pointer[[]core.Location]
+	sources     atomic.Pointer[sourceSet]
 	refresh     func(context.Context) (core.Content, error) // may be nil
 	refreshLock chan struct{}
 	// pinned holds the replica that pinContent chose, which stays readable if it is unlisted.
 	pinned []core.Location
 	// cacher is the value of blockRequest.Cacher.
 	cacher core.NodeID
+	// isSequential is set by pinContent.
+	isSequential bool
+}
+
+// sourceSet is one version of the locations of some content.
+type sourceSet struct {
+	replicas []core.Location
+	coded    *codedSource // nil without an encoding
+	// prefersFragments holds from a failure of the replicas until one of the fragments.
+	prefersFragments atomic.Bool
+}
+
+func (f *fetcher) setSources(content core.Content) {
+	sources := &sourceSet{replicas: slices.Concat(content.Replicas, f.pinned)}
+	if content.Encoding != nil {
+		sources.coded = newCodedSource(f, content.Encoding)
+	}
+	f.sources.Store(sources)
 }
 
 func (d *downloader) newFetcher(content core.Content, refresh func(context.Context) (core.Content, error)) *fetcher {
@@ -42,7 +60,7 @@ func (d *downloader) newFetcher(content core.Content, refresh func(context.Conte
 		downloader: d, layout: d.store.GetLayout(content.Fingerprint, content.Size),
 		refresh: refresh, refreshLock: make(chan struct{}, 1),
 	}
-	f.replicas.Store(&content.Replicas)
+	f.setSources(content)
 	return f
 }
 
@@ -51,7 +69,7 @@ func (f *fetcher) getLayout() blob.Layout { return f.layout }
 func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
 	d := f.downloader
 	defer d.readLatency.recordSince(time.Now())
-	return replicaOperation[*verifiedBlock]{
+	return sourceOperation[*verifiedBlock]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*verifiedBlock, error) {
 			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher}
 			block, err := d.fetchVerifiedBlock(ctx, node, request)
@@ -62,28 +80,32 @@ func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, 
 			return block, err
 		},
 		discard: (*verifiedBlock).release,
-	}.runOnReplicas(ctx, f)
+		attemptCoded: func(ctx context.Context, source *codedSource) (*verifiedBlock, error) {
+			return source.fetchBlock(ctx, index)
+		},
+	}.runOnSources(ctx, f)
 }
 
-// replicaOperation is an operation that must succeed on any one replica.
-type replicaOperation[Result any] struct {
-	attempt func(ctx context.Context, node core.NodeID, key blob.Key) (Result, error)
-	discard func(Result)
+// sourceOperation is an operation that must succeed on any one replica, or on the fragments.
+type sourceOperation[Result any] struct {
+	attempt      func(ctx context.Context, node core.NodeID, key blob.Key) (Result, error)
+	discard      func(Result)
+	attemptCoded func(context.Context, *codedSource) (Result, error)
 }
 
-// runOnReplicas tries the known replicas. If all fail, it refreshes them and tries once more.
-func (o replicaOperation[Result]) runOnReplicas(ctx context.Context, f *fetcher) (Result, error) {
-	start, replicas := time.Now(), f.replicas.Load()
-	result, err := o.tryReplicas(ctx, f, *replicas, refreshDelay)
+// runOnSources tries the known sources. If all fail, it refreshes them and tries once more.
+func (o sourceOperation[Result]) runOnSources(ctx context.Context, f *fetcher) (Result, error) {
+	start, sources := time.Now(), f.sources.Load()
+	result, err := o.trySources(ctx, f, sources, refreshDelay)
 	if err == nil || ctx.Err() != nil {
 		return result, err
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(readTimeout))
 	defer cancel()
-	refreshErr := f.refreshReplicas(ctx, start.Add(refreshTimeout), replicas)
+	refreshErr := f.refreshSources(ctx, start.Add(refreshTimeout), sources)
 	// Deleted content fails the refresh, yet a replica that was only slow may still pin it.
-	if !blob.IsLost(err) || f.replicas.Load() != replicas {
-		result, err = o.tryReplicas(ctx, f, *f.replicas.Load(), progressTimeout-refreshDelay)
+	if !blob.IsLost(err) || f.sources.Load() != sources {
+		result, err = o.trySources(ctx, f, f.sources.Load(), progressTimeout-refreshDelay)
 	}
 	if err != nil && refreshErr != nil {
 		err = fmt.Errorf("refresh locations: %w", refreshErr)
@@ -91,14 +113,40 @@ func (o replicaOperation[Result]) runOnReplicas(ctx context.Context, f *fetcher)
 	return result, err
 }
 
-func (o replicaOperation[Result]) tryReplicas(
-	ctx context.Context, f *fetcher, replicas []core.Location, timeout time.Duration,
+// trySources gives the replicas and the fragments timeout each. It reports a loss only if both do.
+func (o sourceOperation[Result]) trySources(
+	ctx context.Context, f *fetcher, sources *sourceSet, timeout time.Duration,
+) (Result, error) {
+	trySource := func(isCoded bool) (Result, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if isCoded {
+			return o.attemptCoded(ctx, sources.coded)
+		}
+		return o.tryReplicas(ctx, f, sources.replicas)
+	}
+	if sources.coded == nil || len(sources.replicas) == 0 {
+		return trySource(sources.coded != nil)
+	}
+	prefersFragments := sources.prefersFragments.Load()
+	result, firstErr := trySource(prefersFragments)
+	if firstErr == nil {
+		return result, nil
+	}
+	sources.prefersFragments.Store(!prefersFragments)
+	result, err := trySource(!prefersFragments)
+	if blob.IsLost(err) {
+		err = firstErr
+	}
+	return result, err
+}
+
+func (o sourceOperation[Result]) tryReplicas(
+	ctx context.Context, f *fetcher, replicas []core.Location,
 ) (result Result, err error) {
 	if len(replicas) == 0 {
 		return result, errNoReplicas
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	results, err := hedge[Result]{
 		requiredCount: 1,
 		delay:         f.downloader.readLatency.getHedgeDelay(),
@@ -122,8 +170,8 @@ func (o replicaOperation[Result]) tryReplicas(
 	return results[0], nil
 }
 
-// refreshReplicas replaces the list stale, unless a concurrent call has done so.
-func (f *fetcher) refreshReplicas(ctx context.Context, deadline time.Time, stale *[]core.Location) error {
+// refreshSources replaces stale, unless a concurrent call has done so.
+func (f *fetcher) refreshSources(ctx context.Context, deadline time.Time, stale *sourceSet) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	select {
@@ -132,14 +180,13 @@ func (f *fetcher) refreshReplicas(ctx context.Context, deadline time.Time, stale
 		return fmt.Errorf("%w: %w", core.ErrUnavailable, ctx.Err())
 	}
 	defer func() { <-f.refreshLock }()
-	if f.refresh == nil || f.replicas.Load() != stale {
+	if f.refresh == nil || f.sources.Load() != stale {
 		return nil
 	}
 	content, err := f.refresh(ctx)
 	if err != nil {
 		return err
 	}
-	replicas := slices.Concat(content.Replicas, f.pinned)
-	f.replicas.Store(&replicas)
+	f.setSources(content)
 	return nil
 }

@@ -19,7 +19,9 @@ const maxSurplusAttempts = 2
 // starts a further attempt when one fails, and after each delay.
 type hedge[Result any] struct {
 	requiredCount int
-	delay         time.Duration
+	// spareCount, if higher, replaces maxSurplusAttempts.
+	spareCount int
+	delay      time.Duration
 	// selectNode returns a node that it has not returned before. It is given the nodes whose
 	// attempts have succeeded, followed by those whose attempts are running.
 	selectNode nodeSelector
@@ -30,6 +32,17 @@ type hedge[Result any] struct {
 }
 
 type nodeSelector func(active []core.NodeID) (core.NodeID, bool)
+
+// newListSelector returns nodes in order.
+func newListSelector(nodes []core.NodeID) nodeSelector {
+	return func([]core.NodeID) (node core.NodeID, ok bool) {
+		if len(nodes) == 0 {
+			return 0, false
+		}
+		node, nodes = nodes[0], nodes[1:]
+		return node, true
+	}
+}
 
 type outcome[Result any] struct {
 	node   core.NodeID
@@ -64,7 +77,7 @@ func (h hedge[Result]) runAttempts(ctx context.Context, peers *peerTable) ([]Res
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
-			surplusCount = min(surplusCount+1, maxSurplusAttempts)
+			surplusCount = min(surplusCount+1, max(h.spareCount, maxSurplusAttempts))
 		case finished := <-outcomes:
 			index := slices.Index(running, finished.node)
 			if finished.err == nil {

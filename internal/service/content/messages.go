@@ -8,6 +8,7 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 
 //msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockRoute blockResponse pinResponse
+//msgp:vartuple cellRequest lease codingJob codingResult
 
 // Presence is a host's answer to whether it holds a replica.
 type Presence uint8
@@ -63,15 +64,17 @@ type uploadRequest struct {
 	Account string
 	// ExpectedHost must be the Config.Host of the receiver.
 	ExpectedHost string
+	IsFragment   bool
 }
 
 type commandKind uint8
 
 const (
-	commandPing   commandKind = iota
-	commandAppend             // has Checkpoint and IsNew; a data frame follows; there is no response
-	commandPull               // has Source
-	commandSeal               // has Key and Size
+	commandPing         commandKind = iota
+	commandAppend                   // has Checkpoint and IsNew; a data frame follows; there is no response
+	commandPull                     // has Source
+	commandSeal                     // has Key and Size
+	commandSealFragment             // has Key, Size and Digest
 )
 
 type uploadCommand struct {
@@ -82,6 +85,8 @@ type uploadCommand struct {
 	Size       int64
 	// IsNew means that the upload is expected to be sealed.
 	IsNew bool
+	// Digest is the SHA-256 of a fragment's own bytes.
+	Digest core.Fingerprint
 }
 
 type blockRequest struct {
@@ -112,4 +117,37 @@ type blockResponse struct {
 type pinResponse struct {
 	// IsCompressed means that some blocks of the blob are zstd frames.
 	IsCompressed bool
+}
+
+// cellRequest asks for Length bytes at Offset of one block of a fragment.
+type cellRequest struct {
+	Key    blob.Key
+	Stripe int64
+	Offset int
+	Length int
+	// Verify asks for the whole cell. The host verifies it, and so learns that its blob is corrupt.
+	Verify bool
+	// IsBackground means that no client waits for the cell.
+	IsBackground bool
+}
+
+// lease identifies one reader's pin of a fragment.
+type lease struct {
+	Key blob.Key
+	ID  uint64
+}
+
+// codingJob asks a node to create fragments of Content.
+type codingJob struct {
+	Content core.Content
+	Scheme  core.Scheme
+	// Targets has the node for each fragment index, or zero for a fragment that is not needed.
+	Targets []core.NodeID
+}
+
+type codingResult struct {
+	Encoding core.Encoding
+	Epoch    core.Epoch
+	// IsPartial marks a keepalive, which another result follows.
+	IsPartial bool
 }

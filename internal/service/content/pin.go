@@ -7,22 +7,26 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// replicaPin keeps the blob at location readable, even if it is deleted.
-type replicaPin struct {
+// sourcePin is a pin with the replica that it holds, if any.
+type sourcePin struct {
 	contentPin
-	location core.Location
+	replicas []core.Location
 }
 
-// pinContent pins the nearest replica that responds.
+// pinContent pins the nearest replica that responds, or enough fragments.
 func (f *fetcher) pinContent(ctx context.Context) (contentPin, error) {
-	pinned, err := replicaOperation[replicaPin]{
-		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (replicaPin, error) {
+	pinned, err := sourceOperation[sourcePin]{
+		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (sourcePin, error) {
 			pinned, err := f.downloader.pinBlob(ctx, node, key)
-			return replicaPin{contentPin: pinned, location: core.Location{Node: node, Blob: key.ID}}, err
+			return sourcePin{contentPin: pinned, replicas: []core.Location{{Node: node, Blob: key.ID}}}, err
 		},
-		discard: func(late replicaPin) { late.release() },
-	}.runOnReplicas(ctx, f)
-	f.pinned = []core.Location{pinned.location}
+		discard: func(late sourcePin) { late.release() },
+		attemptCoded: func(ctx context.Context, source *codedSource) (sourcePin, error) {
+			pinned, err := source.pinContent(ctx)
+			return sourcePin{contentPin: pinned}, err
+		},
+	}.runOnSources(ctx, f)
+	f.pinned, f.isSequential = pinned.replicas, true
 	return pinned.contentPin, err
 }
 

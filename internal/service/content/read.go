@@ -12,12 +12,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// downloader reads verified content from its replicas.
+// downloader reads verified content from its replicas or fragments.
 type downloader struct {
 	*host
-	cache       *blockCache
-	bulk        *bulkGate
-	readLatency latencyEstimator
+	cache         *blockCache
+	bulk          *bulkGate
+	reconstructor *reconstructor
+	readLatency   latencyEstimator
 	// readaheadCount is the number of open reads of several blocks.
 	readaheadCount atomic.Int64
 	// decodeSlots bounds the blocks that occupy a second buffer, which no reservation covers.
@@ -27,7 +28,7 @@ type downloader struct {
 // Open returns the verified bytes [offset, offset+length) of content; the result is also an
 // io.WriterTo. It returns once the first block is verified, and the read then survives a deletion.
 // refresh, which may be nil, supplies current locations when those in content fail. The error is
-// core.ErrContentMissing if every replica definitely lacks a block. ctx covers the whole read.
+// core.ErrContentMissing if a block is definitely lost. ctx covers the whole read.
 func (d *downloader) Open(
 	ctx context.Context, content core.Content, offset, length int64,
 	refresh func(context.Context) (core.Content, error),

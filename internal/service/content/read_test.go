@@ -15,20 +15,22 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
+func (c *testCluster) verifyRanges(content core.Content, data []byte) {
+	t, random := c.t, rand.New(c.random)
+	for index := range 30 {
+		offset := random.Int64N(content.Size)
+		length := random.Int64N(content.Size-offset+1) >> (index % 20)
+		reader, err := c.nodes[index%3].Open(t.Context(), content, offset, length, nil)
+		require.NoError(t, err)
+		require.NoError(t, iotest.TestReader(reader, data[offset:offset+length]))
+		require.NoError(t, reader.Close())
+	}
+	_, err := c.nodes[0].Open(t.Context(), content, 1, content.Size, nil)
+	require.ErrorIs(t, err, core.ErrInvalid)
+}
+
 func TestReadRanges(t *testing.T) {
-	runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
-		content, random := c.saveData(data), rand.New(c.random)
-		for index := range 30 {
-			offset := random.Int64N(content.Size)
-			length := random.Int64N(content.Size-offset+1) >> (index % 20)
-			reader, err := c.nodes[index%3].Open(t.Context(), content, offset, length, nil)
-			require.NoError(t, err)
-			require.NoError(t, iotest.TestReader(reader, data[offset:offset+length]))
-			require.NoError(t, reader.Close())
-		}
-		_, err := c.nodes[0].Open(t.Context(), content, 1, content.Size, nil)
-		require.ErrorIs(t, err, core.ErrInvalid)
-	})
+	runWithEachSize(t, 3, func(_ *testing.T, c *testCluster, data []byte) { c.verifyRanges(c.saveData(data), data) })
 }
 
 func TestReadInProgressSurvives(t *testing.T) {
@@ -111,9 +113,18 @@ func TestHotFileLargerThanCacheUsesOnlyAWindow(t *testing.T) {
 }
 
 func TestPullStormSpreadsOverPeers(t *testing.T) {
-	for _, window := range []time.Duration{time.Microsecond, time.Second, time.Minute} {
+	t.Run("replicas", func(t *testing.T) { runPullStorms(t, false, time.Microsecond, time.Second, time.Minute) })
+	t.Run("fragments", func(t *testing.T) { runPullStorms(t, true, time.Microsecond, time.Minute) })
+}
+
+func runPullStorms(t *testing.T, isCoded bool, windows ...time.Duration) {
+	for _, window := range windows {
 		runWithCluster(t, 100, func(t *testing.T, c *testCluster) {
 			content, random := c.saveData(c.generateData(largeSize)), rand.New(c.random)
+			if isCoded {
+				content = c.encodeContent(content, testScheme)
+			}
+			c.countSentBytes()
 			c.network.SetFaults(rpctest.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond})
 			var group errgroup.Group
 			for index := range 500 {

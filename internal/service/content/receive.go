@@ -31,9 +31,12 @@ func (r *receiver) executeOperation(
 			writer.BypassPageCache()
 		}
 		return 0, writer.AppendBlock(op.block.data, command.Checkpoint)
-	case commandSeal:
+	case commandSeal, commandSealFragment:
 		if err := writer.FlushBlocks(reportProgress); err != nil {
 			return 0, err
+		}
+		if command.Kind == commandSealFragment {
+			return r.vetoSeal(writer.SealFragment(command.Key, command.Digest, command.Size))
 		}
 		return r.vetoSeal(writer.Seal(command.Key, command.Size))
 	case commandPull:
@@ -53,6 +56,15 @@ func (r *receiver) executeOperation(
 func (r *receiver) pullBlocks(
 	ctx context.Context, source pullSource, consume func(block blob.StoredBlock, end blob.Checkpoint) error,
 ) error {
+	layout := r.store.GetLayout(source.Content.Fingerprint, source.Content.Size)
+	return r.pullEncodedBlocks(ctx, source, func(index int64, encoded []byte) error {
+		return consume(layout.SplitBlock(index, encoded))
+	})
+}
+
+func (r *receiver) pullEncodedBlocks(
+	ctx context.Context, source pullSource, consume func(index int64, encoded []byte) error,
+) error {
 	ctx, cancel := r.group.BindContext(ctx)
 	defer cancel()
 	fetcher := r.downloader.newFetcher(source.Content, nil)
@@ -67,13 +79,12 @@ func (r *receiver) pullBlocks(
 		if err != nil {
 			return err
 		}
-		block, end := layout.SplitBlock(index, encoded)
 		if source.IsPaced {
-			if err := r.repairLimiter.WaitN(ctx, len(block.Data)); err != nil {
+			if err := r.repairLimiter.WaitN(ctx, len(encoded)-layout.GetProofSize(index)); err != nil {
 				return err
 			}
 		}
-		if err := consume(block, end); err != nil {
+		if err := consume(index, encoded); err != nil {
 			return err
 		}
 	}

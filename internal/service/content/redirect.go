@@ -65,19 +65,50 @@ func (d *downloader) followRedirect(
 	ctx context.Context, node core.NodeID, cachers []core.NodeID, request blockRequest,
 ) (*buffer, error) {
 	request.Cacher = 0
-	cacheRequest := request
-	cacheRequest.IsCacheOnly = true
+	if block := d.requestCachedBlock(ctx, cachers, request); block != nil {
+		return block, nil
+	}
+	return d.requestBlock(ctx, node, request)
+}
+
+// requestCachedBlock returns nil unless one of cachers has the block.
+func (d *downloader) requestCachedBlock(ctx context.Context, cachers []core.NodeID, request blockRequest) *buffer {
+	request.Cacher, request.IsCacheOnly = 0, true
 	for _, cacher := range cachers {
 		if d.peers.getState(cacher).isSlow() {
 			continue
 		}
 		// The cacher may still be fetching the block. The timeout also breaks a cycle of such waits.
 		cacheCtx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
-		block, err := d.requestBlock(cacheCtx, cacher, cacheRequest)
+		block, err := d.requestBlock(cacheCtx, cacher, request)
 		cancel()
 		if err == nil {
-			return block, nil
+			return block
 		}
 	}
-	return d.requestBlock(ctx, node, request)
+	return nil
+}
+
+// requestRoute asks router who caches a block that no single host stores. It returns no cachers after a failure.
+func (d *downloader) requestRoute(ctx context.Context, router core.NodeID, request blockRequest) blockRoute {
+	if request.Size <= int64(d.store.BlockSize()/maxCallFraction) {
+		return blockRoute{}
+	}
+	routeCtx, cancel := context.WithTimeout(ctx, d.readLatency.getHedgeDelay())
+	defer cancel()
+	route, err := routeMethod.Call(routeCtx, d.endpoint, router, &request)
+	if err != nil {
+		if ctx.Err() == nil {
+			d.peers.markSlow(router)
+		}
+		return blockRoute{}
+	}
+	if route.IsHot {
+		d.cache.shareFlight(request.getBlockKey())
+	}
+	return *route
+}
+
+func (s *peerServer) serveRoute(_ context.Context, request *blockRequest) (*blockRoute, error) {
+	return new(s.redirector.routeRequest(request.getBlockKey(), request.Cacher)), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -16,6 +17,7 @@ var (
 	deleteMethod    = rpc.NewMethod[keysRequest, codec.Empty]("content.Delete")
 	putMethod       = rpc.NewMethod[putRequest, putResponse]("content.Put")
 	getBlockMethod  = rpc.NewMethod[blockRequest, blockResponse]("content.GetBlock")
+	routeMethod     = rpc.NewMethod[blockRequest, blockRoute]("content.Route")
 	readBlockMethod = rpc.NewStreamMethod[blockRequest]("content.ReadBlock")
 	uploadMethod    = rpc.NewStreamMethod[uploadRequest]("content.Upload")
 	pinMethod       = rpc.NewStreamMethod[blob.Key]("content.Pin")
@@ -28,6 +30,8 @@ type peerServer struct {
 	cache      *blockCache
 	redirector *redirector
 	memory     peerMemory
+	// leases maps each lease to the *context.CancelFunc that ends it.
+	leases sync.Map
 }
 
 func (s *peerServer) registerHandlers() {
@@ -35,6 +39,11 @@ func (s *peerServer) registerHandlers() {
 	deleteMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveDelete))
 	putMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.servePut))
 	getBlockMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveGetBlock))
+	getCellMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveGetCell))
+	leaseMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveLease))
+	releaseMethod.Handle(s.endpoint, s.serveRelease)
+	routeMethod.Handle(s.endpoint, s.serveRoute)
+	handleStream(s.host, readCellMethod, s.serveReadCell)
 	handleStream(s.host, readBlockMethod, s.serveReadBlock)
 	handleStream(s.host, uploadMethod, s.serveUpload)
 	handleStream(s.host, pinMethod, s.servePin)

@@ -1,5 +1,5 @@
 // Package content moves file bytes between nodes: it stages and seals uploads on two hosts, reads
-// and copies replicas, and checks that they exist.
+// and copies replicas, turns them into fragments, reads and rebuilds those, and checks that they exist.
 //
 // It never decides that a blob is live or dead. Every blob that it seals is pending, so one that a
 // failed or hedged attempt leaves behind is removed by the resolver. Bytes are hashed by the node
@@ -50,6 +50,7 @@ type Service struct {
 	*uploader
 	*downloader
 	*replicator
+	*coder
 	*prober
 	server *peerServer
 }
@@ -59,7 +60,10 @@ func New(config Config) *Service {
 	local := newHost(config)
 	cache := newBlockCache(config.CacheBytes)
 	bulk := &bulkGate{permit: make(chan struct{}, 1)}
-	downloads := &downloader{host: local, cache: cache, bulk: bulk, decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	downloads := &downloader{
+		host: local, cache: cache, bulk: bulk, reconstructor: newReconstructor(),
+		decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
 	repairLimiter := rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize())
 	writes := &receiver{host: local, downloader: downloads, repairLimiter: repairLimiter}
 	uploads := &uploader{host: local, receiver: writes, bulk: bulk}
@@ -74,6 +78,7 @@ func New(config Config) *Service {
 		uploader:   uploads,
 		downloader: downloads,
 		replicator: &replicator{host: local, uploader: uploads},
+		coder:      newCoder(local, uploads, writes),
 		prober:     &prober{host: local, queues: map[core.NodeID][]probeWaiter{}},
 		server:     server,
 	}

@@ -67,6 +67,11 @@ func (u *uploader) openSessions(
 
 // openSession returns once node has accepted the upload. The session outlives ctx.
 func (u *uploader) openSession(ctx context.Context, node core.NodeID, expectedSize int64) (*session, error) {
+	return u.startSession(ctx, node, uploadRequest{ExpectedSize: expectedSize})
+}
+
+// startSession is openSession for a request that describes the blob.
+func (u *uploader) startSession(ctx context.Context, node core.NodeID, request uploadRequest) (*session, error) {
 	if !u.group.Enter() {
 		return nil, core.ErrStopped
 	}
@@ -77,17 +82,14 @@ func (u *uploader) openSession(ctx context.Context, node core.NodeID, expectedSi
 	if node == u.self {
 		run = u.receiver.runLocalSession
 	}
-	request := &uploadRequest{
-		ExpectedSize: expectedSize,
-		ExpectedHost: hostName,
-		BlockSize:    u.store.BlockSize(),
-		Account:      u.self.String() + "/" + admission.GetAccountName(ctx),
-	}
+	request.ExpectedHost = hostName
+	request.BlockSize = u.store.BlockSize()
+	request.Account = u.self.String() + "/" + admission.GetAccountName(ctx)
 	u.peers.addLoad(node, 1)
 	go func() {
 		defer u.group.Leave()
 		defer u.peers.addLoad(node, -1)
-		opened.cancel(run(opened, request))
+		opened.cancel(run(opened, &request))
 	}()
 	_, err := opened.callCommand(ctx, uploadCommand{Kind: commandPing})
 	return opened, err
@@ -106,12 +108,16 @@ func (s *session) getError() error { return classifyWriteError(context.Cause(s.c
 
 // callCommand waits for the result of command. If ctx ends first, it closes the session.
 func (s *session) callCommand(ctx context.Context, command uploadCommand) (core.Epoch, error) {
+	return s.callOperation(ctx, operation{command: command})
+}
+
+func (s *session) callOperation(ctx context.Context, op operation) (core.Epoch, error) {
 	defer context.AfterFunc(ctx, s.close)()
-	result := make(chan core.Epoch, 1)
+	op.result = make(chan core.Epoch, 1)
 	for queue := s.queue; ; queue = nil {
 		select {
-		case queue <- operation{command: command, result: result}:
-		case epoch := <-result:
+		case queue <- op:
+		case epoch := <-op.result:
 			return epoch, nil
 		case <-s.ctx.Done():
 			return 0, s.getError()

@@ -1,0 +1,160 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/erasure"
+)
+
+// codedSource gets the verified blocks of some content from the fragments of one encoding. It is safe for
+// concurrent use.
+type codedSource struct {
+	*fragmentSet
+	fetcher *fetcher
+	table   erasure.Table
+
+	pageLock *semaphore.Weighted
+	// page holds the bytes of pageRange, the part of the table that was read last.
+	page      []byte
+	pageRange erasure.Range
+}
+
+// rangeReader fills destination with the bytes of the stream at offset.
+type rangeReader func(ctx context.Context, offset int64, destination []byte) error
+
+func newCodedSource(f *fetcher, encoding *core.Encoding) *codedSource {
+	return &codedSource{
+		fragmentSet: f.downloader.newFragmentSet(f.layout.Fingerprint, encoding),
+		fetcher:     f,
+		pageLock:    semaphore.NewWeighted(1),
+		table: erasure.Table{
+			StoredSize:   encoding.StoredSize,
+			BlockCount:   f.layout.CountBlocks(),
+			MaxBlockSize: f.layout.GetDataSize(0) + blob.MaxProofSize,
+		},
+	}
+}
+
+func (s *codedSource) pinContent(ctx context.Context) (contentPin, error) {
+	release, err := s.pinFragments(ctx, s.layout.DataCount)
+	return contentPin{release: release, isCompressed: s.layout.StoredSize < s.fetcher.layout.Size}, err
+}
+
+// fetchBlock relies on the hash of the block. Only after a mismatch does it have the hosts verify their
+// cells, which identifies the damaged fragment and marks it for repair.
+func (s *codedSource) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
+	if block := s.fetchFromCachers(ctx, index); block != nil {
+		return block, nil
+	}
+	block, err := s.readBlock(ctx, index, s.readCachedPage, s.readUnverifiedRange)
+	if errors.Is(err, core.ErrCorrupt) {
+		return s.readBlock(ctx, index, s.readVerifiedRange, s.readVerifiedRange)
+	}
+	return block, err
+}
+
+func (s *codedSource) readBlock(
+	ctx context.Context, index int64, readPage, readData rangeReader,
+) (*verifiedBlock, error) {
+	location, err := s.locateBlock(ctx, index, readPage)
+	if err != nil {
+		return nil, err
+	}
+	// The proof fits in the spare capacity, so that a raw block stays in the size class of its data.
+	encoded := newBuffer(max(location.Length-blob.MaxProofSize, 0))
+	encoded.data = encoded.data[:location.Length]
+	if err := readData(ctx, location.Offset, encoded.data); err != nil {
+		return nil, err
+	}
+	return s.fetcher.downloader.decodeBlock(s.fetcher.layout, index, encoded)
+}
+
+func (s *codedSource) locateBlock(ctx context.Context, index int64, readPage rangeReader) (erasure.Range, error) {
+	if s.table.BlockCount == 1 {
+		return s.table.LocateOnlyBlock(), nil
+	}
+	location := s.table.LocatePage(index)
+	page := make([]byte, location.Length)
+	if err := readPage(ctx, location.Offset, page); err != nil {
+		return erasure.Range{}, err
+	}
+	return s.table.LocateBlock(index, page)
+}
+
+func (s *codedSource) readCachedPage(ctx context.Context, offset int64, destination []byte) error {
+	if err := s.pageLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: %w", core.ErrUnavailable, err)
+	}
+	defer s.pageLock.Release(1)
+	requested := erasure.Range{Offset: offset, Length: len(destination)}
+	if requested == s.pageRange {
+		copy(destination, s.page)
+		return nil
+	}
+	if err := s.readUnverifiedRange(ctx, offset, destination); err != nil {
+		return err
+	}
+	s.page, s.pageRange = slices.Clone(destination), requested
+	return nil
+}
+
+func (s *codedSource) readUnverifiedRange(ctx context.Context, offset int64, destination []byte) error {
+	return s.forEachExtent(offset, destination, func(extent erasure.Extent, part []byte) error {
+		if s.fetcher.isSequential && s.copyFromStripe(ctx, extent, part) {
+			return nil
+		}
+		return s.copyExtent(ctx, extent, s.readUnverifiedExtent, part)
+	})
+}
+
+func (s *codedSource) readVerifiedRange(ctx context.Context, offset int64, destination []byte) error {
+	return s.forEachExtent(offset, destination, func(extent erasure.Extent, part []byte) error {
+		return s.copyExtent(ctx, extent, s.readVerifiedExtent, part)
+	})
+}
+
+// forEachExtent calls fill concurrently with each extent of a range, and with its part of destination.
+func (s *codedSource) forEachExtent(offset int64, destination []byte, fill func(erasure.Extent, []byte) error) error {
+	var group errgroup.Group
+	for _, extent := range s.layout.MapRange(erasure.Range{Offset: offset, Length: len(destination)}) {
+		part := destination[:extent.Length]
+		destination = destination[extent.Length:]
+		group.Go(func() error { return fill(extent, part) })
+	}
+	return group.Wait()
+}
+
+// fetchFromCachers returns block index if it is hot and a peer has it, and otherwise nil. No host sees all
+// reads of a block, so its readers agree on one fragment's host to route them.
+func (s *codedSource) fetchFromCachers(ctx context.Context, index int64) *verifiedBlock {
+	d, layout := s.fetcher.downloader, s.fetcher.layout
+	if s.fetcher.cacher == 0 {
+		return nil
+	}
+	router := s.chooseRouter(index)
+	request := blockRequest{Key: s.getKey(router), Size: layout.Size, Index: index, Cacher: s.fetcher.cacher}
+	route := d.requestRoute(ctx, s.locations[router].Node, request)
+	encoded := d.requestCachedBlock(ctx, route.Cachers, request)
+	if encoded == nil {
+		return nil
+	}
+	block, _ := d.decodeBlock(layout, index, encoded) // after an error, the caller reads the fragments
+	return block
+}
+
+func (s *codedSource) chooseRouter(index int64) (fragment int) {
+	for step := range s.locations {
+		if fragment = (int(index) + step) % len(s.locations); !s.isAvoided(fragment) {
+			break
+		}
+	}
+	return fragment
+}

@@ -1,0 +1,255 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
+)
+
+var testScheme = core.Scheme{DataCount: 4, ParityCount: 3}
+
+// listTargets puts fragment i on nodes[i+1], so that nodes[0] holds none.
+func listTargets(scheme core.Scheme) (targets []core.NodeID) {
+	for fragment := range scheme.CountBlobs() {
+		targets = append(targets, core.NodeID(fragment+2))
+	}
+	return targets
+}
+
+// encodeContent returns source with only a new encoding, and deletes the old blobs.
+func (c *testCluster) encodeContent(source core.Content, scheme core.Scheme) core.Content {
+	c.t.Helper()
+	encoding, _, err := c.nodes[len(c.nodes)-1].Encode(c.t.Context(), source, scheme, listTargets(scheme))
+	require.NoError(c.t, err)
+	c.deleteContent(source)
+	return core.Content{Fingerprint: source.Fingerprint, Size: source.Size, Encoding: &encoding}
+}
+
+func (c *testCluster) deleteFragment(content core.Content, fragment int) {
+	c.deleteContent(core.Content{Fingerprint: content.Fingerprint, Replicas: content.Encoding.Fragments[fragment:][:1]})
+}
+
+// countSentBytes returns the bytes that all nodes have sent on streams since the last call.
+func (c *testCluster) countSentBytes() (total int64) {
+	synctest.Wait()
+	for _, node := range c.nodes {
+		total += node.sentBytes.Swap(0)
+	}
+	return total
+}
+
+func runWithCodedContent(t *testing.T, test func(t *testing.T, c *testCluster, content core.Content, data []byte)) {
+	runWithEachSize(t, 10, func(t *testing.T, c *testCluster, data []byte) {
+		c.nodes[0].cache.capacity = 0
+		test(t, c, c.encodeContent(c.saveData(data), testScheme), data)
+	})
+}
+
+var fragmentFaults = map[string]func(c *testCluster, content core.Content, fragment int){
+	"kill":    func(c *testCluster, _ core.Content, fragment int) { hostFaults["kill"](c, c.nodes[fragment+1]) },
+	"pause":   func(c *testCluster, _ core.Content, fragment int) { hostFaults["pause"](c, c.nodes[fragment+1]) },
+	"corrupt": func(c *testCluster, _ core.Content, fragment int) { c.nodes[fragment+1].corruptFiles(c.t, 60) },
+	"delete":  (*testCluster).deleteFragment,
+	"other encoding": func(c *testCluster, content core.Content, fragment int) {
+		scheme := core.Scheme{DataCount: 3, ParityCount: 4}
+		other, _, err := c.nodes[0].Encode(c.t.Context(), content, scheme, listTargets(scheme))
+		require.NoError(c.t, err)
+		content.Encoding.Fragments[fragment] = other.Fragments[fragment]
+	},
+}
+
+func TestCodedRanges(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, data []byte) {
+		c.verifyRanges(content, data)
+		c.verifyRanges(c.encodeContent(content, core.Scheme{DataCount: 2, ParityCount: 2}), data)
+	})
+}
+
+func TestCodedRangeReadsOnlyItsFragments(t *testing.T) {
+	runWithCluster(t, 21, func(t *testing.T, c *testCluster) {
+		content := c.encodeContent(c.saveData(c.generateData(largeSize)), core.Scheme{DataCount: 16, ParityCount: 4})
+		for _, node := range c.nodes {
+			node.readCount.Store(0)
+		}
+		reader, err := c.nodes[0].Open(t.Context(), content, 5*testBlockSize, 10, nil)
+		require.NoError(t, err)
+		require.NoError(t, reader.Close())
+		touched := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.readCount.Load() == 0 })
+		require.Len(t, touched, 3, "two cells hold the block, and one the table")
+	})
+}
+
+func TestCodedReadSurvivesParityCountFaults(t *testing.T) {
+	for name, injectFault := range fragmentFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+				for _, fragment := range []int{0, 3, 4} {
+					injectFault(c, content, fragment)
+				}
+				start := time.Now()
+				require.NoError(t, c.nodes[0].verifyRead(content))
+				require.Less(t, time.Since(start), time.Second)
+				time.Sleep(2 * stripeLifetime)
+				injectFault(c, content, 1)
+				expected := core.ErrContentMissing
+				if hostFaults[name] != nil {
+					expected = core.ErrUnavailable
+				}
+				require.ErrorIs(t, c.nodes[0].verifyRead(content), expected)
+			})
+		})
+	}
+}
+
+func TestDegradedReadMovesEachByteOnce(t *testing.T) {
+	runWithCluster(t, 21, func(t *testing.T, c *testCluster) {
+		data := c.generateData(160 * testBlockSize)
+		content := c.encodeContent(c.saveData(data), core.Scheme{DataCount: 16, ParityCount: 4})
+		for fragment := range 4 {
+			fragmentFaults["kill"](c, content, fragment)
+		}
+		c.countSentBytes()
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		require.InEpsilon(t, len(data), c.countSentBytes(), 0.1)
+	})
+}
+
+func TestReadMarksCorruptFragment(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+		// The last data fragment ends with the table, or with the only block.
+		layout := c.nodes[0].newFragmentSet(content.Fingerprint, content.Encoding).layout
+		c.nodes[testScheme.DataCount].corruptFiles(t, layout.GetFragmentSize()-40)
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		require.EqualValues(t, 1, c.nodes[testScheme.DataCount].store.GetUsage().CorruptCount)
+		require.EqualValues(t, 1, c.sumUsage().CorruptCount)
+	})
+}
+
+func TestCodedReadSurvivesDeletionAndReleasesItsLeases(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, data []byte) {
+		reader, err := c.nodes[0].Open(t.Context(), content, 0, content.Size, nil)
+		require.NoError(t, err)
+		c.deleteContent(content)
+		time.Sleep(10 * idleTimeout)
+		require.NoError(t, iotest.TestReader(reader, data))
+		require.NoError(t, reader.Close())
+		time.Sleep(time.Second)
+		require.ErrorIs(t, c.nodes[0].verifyRead(content), core.ErrContentMissing)
+	})
+}
+
+func TestReadContinuesFromFragmentsAfterItsReplicaFails(t *testing.T) {
+	for _, event := range []string{"kill", "pause"} {
+		runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+			data := c.generateData(4 * largeSize)
+			replicated := c.saveData(data)
+			var coded core.Content
+			refreshLocations := func(context.Context) (core.Content, error) { return coded, nil }
+			replicated.Replicas = replicated.Replicas[:1]
+			reader, err := c.nodes[9].Open(t.Context(), replicated, 0, replicated.Size, refreshLocations)
+			require.NoError(t, err)
+			defer reader.Close()
+			coded = c.encodeContent(replicated, testScheme)
+			hostFaults[event](c, c.nodes[0])
+			start := time.Now()
+			actual, err := io.ReadAll(reader)
+			require.NoError(t, err)
+			require.Equal(t, data, actual)
+			require.Less(t, time.Since(start), readTimeout)
+		})
+	}
+}
+
+func TestReplicateFromFragments(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, data []byte) {
+		c.deleteFragment(content, 0)
+		location, _, err := c.nodes[0].Replicate(t.Context(), content, nil)
+		require.NoError(t, err)
+		c.requireReplica(location, data)
+	})
+}
+
+func TestRebuild(t *testing.T) {
+	for name, injectFault := range fragmentFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+				injectFault(c, content, 1)
+				injectFault(c, content, 6)
+				rebuilt, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{1: 9, 6: 10})
+				require.NoError(t, err)
+				content.Encoding.Fragments[1], content.Encoding.Fragments[6] = rebuilt[1], rebuilt[6]
+				for _, fragment := range []int{0, 2, 3} {
+					c.deleteFragment(content, fragment)
+				}
+				require.NoError(t, c.nodes[0].verifyRead(content))
+				c.deleteFragment(content, 4)
+				_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 1})
+				require.ErrorIs(t, err, core.ErrContentMissing)
+			})
+		})
+	}
+}
+
+func TestRebuildCopiesAReadableFragment(t *testing.T) {
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		content := c.encodeContent(c.saveData(c.generateData(largeSize)), testScheme)
+		c.countSentBytes()
+		_, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: 9})
+		require.NoError(t, err)
+		require.InEpsilon(t, largeSize/testScheme.DataCount, c.countSentBytes(), 0.1)
+	})
+}
+
+func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
+	for name, injectFault := range hostFaults {
+		for _, delay := range []time.Duration{0, 100 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " after ", delay), func(t *testing.T) {
+				runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+					c.preferSecondNode()
+					content := c.saveData(c.generateData(largeSize))
+					c.nodes[0].server.receiver.repairLimiter.SetLimit(largeSize)
+					time.AfterFunc(delay, func() { injectFault(c, c.nodes[4]) })
+					synctest.Wait()
+					_, _, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
+					require.Error(t, err)
+					require.False(t, blob.IsLost(err), "%v", err)
+					time.Sleep(2 * idleTimeout)
+					require.Zero(t, c.sumUsage().UploadCount)
+				})
+			})
+		}
+	}
+}
+
+func TestSlowVerificationOutlivesTheFenceOfItsBlobs(t *testing.T) {
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		c.preferSecondNode()
+		content, target := c.saveData(c.generateData(largeSize)), c.nodes[4]
+		c.network.SetFaults(rpctest.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 51 * time.Millisecond})
+		const laterEpoch = 100
+		go func() {
+			for target.readCount.Load() < 5 {
+				time.Sleep(time.Millisecond)
+			}
+			pending, _ := target.store.ListPending(blob.Key{}, 1)
+			_ = target.store.Delete([]blob.Key{pending[0].Key})
+			c.nodes[0].endpoint.Epochs().Observe(laterEpoch)
+		}()
+		encoding, epoch, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
+		require.NoError(t, err)
+		require.EqualValues(t, laterEpoch, epoch)
+		require.NoError(t, target.store.CheckPresence(blob.Key{Fingerprint: content.Fingerprint, ID: encoding.Fragments[3].Blob}))
+		time.Sleep(idleTimeout)
+	})
+}

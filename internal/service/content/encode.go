@@ -1,0 +1,139 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/erasure"
+)
+
+var encodeMethod = rpc.NewStreamMethod[codingJob]("content.Encode")
+
+// Encode creates a new encoding of content, from its replicas or its fragments, with fragment i on targets[i].
+// A host of a replica does the work, if one is alive. On return the fragments are durable, pending blobs that
+// were read back, parity included, and matched the fingerprint; the epoch is the lowest of their seals. The
+// error is core.ErrContentMissing only if content is definitely unreadable.
+func (c *coder) Encode(
+	ctx context.Context, content core.Content, scheme core.Scheme, targets []core.NodeID,
+) (core.Encoding, core.Epoch, error) {
+	if len(targets) == 0 || slices.Contains(targets, 0) {
+		return core.Encoding{}, 0, fmt.Errorf("%w: targets %v lacks a node", core.ErrInvalid, targets)
+	}
+	node, hasReplica := c.placement.newReadSelector(content.Replicas)(nil)
+	if !hasReplica || c.placement.getMember(node).Liveness != core.Alive || c.peers.getState(node).isSlow() {
+		node = targets[0]
+	}
+	result, err := c.encodings.runJob(ctx, node, &codingJob{Content: content, Scheme: scheme, Targets: targets})
+	if err != nil {
+		return core.Encoding{}, 0, fmt.Errorf("encode content %s on node %s: %w", content.Fingerprint, node, err)
+	}
+	return result.Encoding, result.Epoch, nil
+}
+
+// estimateEncodeMemory counts a stripe as stream and as cells, and the readahead or the stripe that is read back.
+func (c *coder) estimateEncodeMemory(job *codingJob) int64 {
+	fragmentCount := int64(job.Scheme.CountBlobs())
+	stripeBytes := fragmentCount * c.getCellCost(job)
+	readaheadBytes := min(job.Content.Size, maxReadaheadDepth*int64(c.store.BlockSize()))
+	return 2*stripeBytes + max(readaheadBytes, stripeBytes) + 2*fragmentCount*streamCost
+}
+
+func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResult, error) {
+	writer, err := c.uploader.openFragmentWriter(ctx, job.Targets, job.estimateFragmentSize())
+	if err != nil {
+		return nil, err
+	}
+	defer writer.close()
+	encoding := core.Encoding{ID: core.NewID[core.EncodingID](), Scheme: job.Scheme, StoredSize: job.Content.Size}
+	writeStripe := func(cells [][]byte) error { return writer.appendCells(ctx, cells) }
+	encoder, err := erasure.NewEncoder(erasure.NewLayout(&encoding, c.store.BlockSize()), writeStripe)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.appendContent(ctx, job.Content, encoder); err != nil {
+		return nil, err
+	}
+	layout, err := encoder.Finish()
+	if err != nil {
+		return nil, err
+	}
+	sealedAt := time.Now()
+	locations, epoch, err := writer.sealFragments(ctx, job.Content.Fingerprint, layout.GetFragmentSize())
+	if err != nil {
+		return nil, err
+	}
+	encoding.StoredSize, encoding.Fragments = layout.StoredSize, locations
+	if err := c.verifyEncoding(ctx, job.Content, &encoding, encoder); err != nil {
+		return nil, newUnavailableError(fmt.Errorf("verify the stored fragments: %w", err))
+	}
+	// The index fences a pending blob after an epoch, so a long verification is followed by new blobs, which
+	// are links to the verified files.
+	if time.Since(sealedAt) > c.endpoint.Epochs().Interval()/2 {
+		encoding.Fragments, epoch, err = writer.sealFragments(ctx, job.Content.Fingerprint, layout.GetFragmentSize())
+	}
+	return &codingResult{Encoding: encoding, Epoch: epoch}, err
+}
+
+// appendContent passes each verified block of content to encoder. It compresses the raw ones, which a replica
+// may not have done yet, because a fragment never changes.
+func (c *coder) appendContent(ctx context.Context, content core.Content, encoder *erasure.Encoder) error {
+	layout := c.store.GetLayout(content.Fingerprint, content.Size)
+	scratch := newBuffer(layout.GetDataSize(0))
+	defer scratch.release()
+	source := pullSource{Content: content, IsPaced: true}
+	return c.receiver.pullEncodedBlocks(ctx, source, func(index int64, encoded []byte) error {
+		if !layout.IsCompressed(index, encoded) {
+			data, proof := encoded[:layout.GetDataSize(index)], encoded[layout.GetDataSize(index):]
+			stored := blob.CompressBlock(data, scratch.data).Data
+			encoded = append(append(scratch.data[:0], stored...), proof...)
+		}
+		return encoder.AppendBlock(encoded)
+	})
+}
+
+// verifyEncoding reads every cell back from its host, and decodes the content from them.
+func (c *coder) verifyEncoding(
+	ctx context.Context, content core.Content, encoding *core.Encoding, encoder *erasure.Encoder,
+) error {
+	fragments := c.newFragmentSet(content.Fingerprint, encoding)
+	fragments.isBackground = true
+	pinCtx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	release, err := fragments.pinFragments(pinCtx, len(encoding.Fragments))
+	if err != nil {
+		return err
+	}
+	defer release()
+	var cells []*buffer
+	defer func() { releaseBuffers(cells) }()
+	readStripe := func(stripe int64) (_ [][]byte, err error) {
+		releaseBuffers(cells)
+		cells, err = c.readCells(ctx, fragments, stripe, fragments.listFragments(), len(encoding.Fragments))
+		return listBufferData(cells), err
+	}
+	verifier := blob.ContentVerifier{Layout: c.store.GetLayout(content.Fingerprint, content.Size)}
+	return encoder.VerifyStored(readStripe, verifier.VerifyBlock)
+}
+
+// readCells returns the verified cells of stripe from any count of candidates, by fragment index.
+func (c *coder) readCells(
+	ctx context.Context, fragments *fragmentSet, stripe int64, candidates []int, count int,
+) ([]*buffer, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	return fragmentOperation[*buffer]{
+		requiredCount: count,
+		candidates:    candidates,
+		hedgeDelay:    stallDelay,
+		attempt: func(ctx context.Context, fragment int) (*buffer, error) {
+			c.uploader.bulk.waitForPermit(ctx)
+			return fragments.readCell(ctx, stripe, fragment)
+		},
+		discard: (*buffer).release,
+	}.runOnFragments(ctx, fragments)
+}

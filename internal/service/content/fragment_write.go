@@ -1,0 +1,109 @@
+package content
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// fragmentWriter streams some fragments of one encoding to their hosts. None of its errors is a loss of content.
+type fragmentWriter struct {
+	fragmentCount int
+	uploads       []*fragmentUpload
+}
+
+type fragmentUpload struct {
+	fragment int
+	node     core.NodeID
+	digest   hash.Hash
+	session  *session
+	epoch    core.Epoch
+}
+
+// openFragmentWriter starts a fragment of about size bytes on each nonzero node of targets. The caller must
+// close the result.
+func (u *uploader) openFragmentWriter(ctx context.Context, targets []core.NodeID, size int64) (*fragmentWriter, error) {
+	w := &fragmentWriter{fragmentCount: len(targets)}
+	for fragment, node := range targets {
+		if node != 0 {
+			w.uploads = append(w.uploads, &fragmentUpload{fragment: fragment, node: node, digest: sha256.New()})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	err := w.forEachUpload(func(upload *fragmentUpload) (err error) {
+		upload.session, err = u.startSession(ctx, upload.node, uploadRequest{ExpectedSize: size, IsFragment: true})
+		if err != nil {
+			u.peers.recordFailure(upload.node, err)
+		}
+		return err
+	})
+	if err != nil {
+		w.close()
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *fragmentWriter) forEachUpload(run func(*fragmentUpload) error) error {
+	var group errgroup.Group
+	for _, upload := range w.uploads {
+		group.Go(func() error {
+			if err := run(upload); err != nil {
+				return fmt.Errorf("write fragment %d to node %s: %w", upload.fragment, upload.node, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// appendCells appends cells[fragment] to each fragment. After a success it no longer uses cells.
+func (w *fragmentWriter) appendCells(ctx context.Context, cells [][]byte) error {
+	return w.forEachUpload(func(upload *fragmentUpload) error {
+		cell := cells[upload.fragment]
+		upload.digest.Write(cell)
+		command := uploadCommand{Kind: commandAppend, Checkpoint: blob.GetCheckpoint(upload.digest), IsNew: true}
+		_, err := upload.session.callOperation(ctx, operation{command: command, block: &buffer{data: cell}})
+		return err
+	})
+}
+
+// sealFragments makes the fragments, of size bytes each, durable as pending blobs with new IDs. It returns their
+// locations by fragment index, and their lowest epoch.
+func (w *fragmentWriter) sealFragments(
+	ctx context.Context, fingerprint core.Fingerprint, size int64,
+) ([]core.Location, core.Epoch, error) {
+	locations := make([]core.Location, w.fragmentCount)
+	err := w.forEachUpload(func(upload *fragmentUpload) (err error) {
+		command := uploadCommand{
+			Kind:   commandSealFragment,
+			Key:    blob.Key{Fingerprint: fingerprint, ID: core.NewID[core.BlobID]()},
+			Size:   size,
+			Digest: core.Fingerprint(upload.digest.Sum(nil)),
+		}
+		locations[upload.fragment] = core.Location{Node: upload.node, Blob: command.Key.ID}
+		upload.epoch, err = upload.session.callCommand(ctx, command)
+		return err
+	})
+	epoch := core.Epoch(math.MaxUint64)
+	for _, upload := range w.uploads {
+		epoch = min(epoch, upload.epoch)
+	}
+	return locations, epoch, err
+}
+
+func (w *fragmentWriter) close() {
+	for _, upload := range w.uploads {
+		if upload.session != nil {
+			upload.session.close()
+		}
+	}
+}

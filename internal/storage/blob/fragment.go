@@ -1,0 +1,41 @@
+package blob
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// ReadFragmentAt fills buffer with the bytes of a fragment at offset. It verifies nothing.
+func (r *Reader) ReadFragmentAt(buffer []byte, offset int64) error {
+	info := r.GetInfo()
+	if !info.Fragment || offset < 0 || offset+int64(len(buffer)) > info.Size {
+		return fmt.Errorf("%w: blob %s is not a fragment with %d bytes at offset %d",
+			core.ErrCorrupt, r.key, len(buffer), offset)
+	}
+	_, err := r.file.ReadAt(buffer, offset)
+	return r.store.checkRead(r.key, err)
+}
+
+// ContentVerifier verifies all encoded blocks of some content, in order. Each must start at the checkpoint
+// where the previous one ended, so the last one proves the SHA-256 of the whole content.
+type ContentVerifier struct {
+	Layout  Layout
+	lastEnd []byte
+}
+
+// VerifyBlock returns core.ErrCorrupt unless encoded is block index, and continues the previous block.
+func (v *ContentVerifier) VerifyBlock(index int64, encoded []byte) error {
+	if err := v.Layout.VerifyBlock(index, encoded); err != nil {
+		return err
+	}
+	proof := encoded[len(encoded)-v.Layout.GetProofSize(index):]
+	end, isContinued := bytes.CutPrefix(proof, v.lastEnd)
+	if !isContinued {
+		return fmt.Errorf("%w: block %d of content %s does not continue block %d",
+			core.ErrCorrupt, index, v.Layout.Fingerprint, index-1)
+	}
+	v.lastEnd = bytes.Clone(end)
+	return nil
+}
