@@ -7,3 +7,13 @@ func Notify(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// IsClosed reports whether channel, on which nothing is sent, is closed.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

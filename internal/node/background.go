@@ -24,16 +24,19 @@ func (n *Node) listLeaderTasks() []shard.Task {
 // measureUsage describes the blob store and the background work for the node's heartbeats.
 func (n *Node) measureUsage() control.Usage {
 	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
+	dataCapacityBytes, dataFreeBytes := n.Blobs.GetDataSpace()
 	return control.Usage{
 		ContentBytes:        usage.ContentBytes,
 		BlobCount:           usage.BlobCount,
 		PendingCount:        usage.PendingCount,
-		CorruptCount:        usage.CorruptCount,
+		CorruptCount:        usage.CorruptCount - usage.OfflineCount,
+		Disks:               n.Blobs.ListDisks(),
+		DataFreePercent:     100 * dataFreeBytes / max(dataCapacityBytes, 1),
 		CapacityBytes:       usage.CapacityBytes,
 		FreeBytes:           usage.FreeBytes,
 		RepairQueuedCount:   repairs.QueuedCount.Load(),
 		RepairCopiedBytes:   repairs.CopiedBytes.Load(),
-		HasDegradedContent:  repairs.DegradedShardCount.Load() > 0 || n.Maintenance.MayLackBlobs(),
+		HasDegradedContent:  repairs.DegradedShardCount.Load() > 0 || n.Maintenance.MayLackBlobs() || usage.OfflineCount > 0,
 		HasMisplacedContent: n.Maintenance.HasMisplacedContent(),
 		HasLostContent:      repairs.HasLostContent(),
 		HasFailingRepairs:   repairs.HasFailingRepairs(),

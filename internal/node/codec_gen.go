@@ -207,6 +207,67 @@ func (z *declareLostResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *diskRoleRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	o, err = z.Role.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Role")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *diskRoleRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Disk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Role.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Role")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *diskRoleRequest) Msgsize() (s int) {
+	s = 1 + z.Disk.Msgsize() + z.Role.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

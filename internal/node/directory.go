@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/durable"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // prepareDirectory durably marks an empty directory, or one of the previous format, with
 // formatVersion. It refuses any other directory that lacks that mark.
 func prepareDirectory(disk vfs.FS, directory string) error {
-	if err := createDirectory(disk, directory); err != nil {
+	if err := durable.CreateDirectory(disk, directory); err != nil {
 		return err
 	}
 	names, err := disk.List(directory)
@@ -35,11 +36,6 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	}
 	if index := slices.IndexFunc(names, func(name string) bool { return name != temporaryFormatFile && name != "lost+found" }); index >= 0 {
 		return fmt.Errorf("%w: %s is neither empty nor a data directory: it has %q and no file %s", core.ErrInvalid, directory, names[index], formatFile)
-	}
-	// An earlier start may have been killed between creating the directory and syncing its parent. A
-	// parent that this user cannot read holds no directory of its making.
-	if err := syncDirectory(disk, disk.PathDir(directory)); err != nil && !errors.Is(err, fs.ErrPermission) {
-		return err
 	}
 	return writeFormat(disk, directory)
 }
@@ -54,7 +50,7 @@ func upgradeFormat(disk vfs.FS, directory string) error {
 		return err
 	case version == formatVersion:
 		// An earlier start may have been killed between renaming the file and syncing the directory.
-		return syncDirectory(disk, directory)
+		return durable.SyncDirectory(disk, directory)
 	case version != previousFormatVersion:
 		return fmt.Errorf("%w: %s holds %q, but this version supports only %q and %q",
 			core.ErrInvalid, path, version, previousFormatVersion, formatVersion)
@@ -79,7 +75,7 @@ func writeFormat(disk vfs.FS, directory string) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return errors.Join(disk.Rename(temporaryPath, path), syncDirectory(disk, directory))
+	return errors.Join(disk.Rename(temporaryPath, path), durable.SyncDirectory(disk, directory))
 }
 
 func readFormat(disk vfs.FS, path string) (string, error) {
@@ -90,21 +86,4 @@ func readFormat(disk vfs.FS, path string) (string, error) {
 	defer file.Close()
 	version, err := io.ReadAll(io.LimitReader(file, 100))
 	return string(version), err
-}
-
-// createDirectory durably creates path and its missing parents, for the owner alone.
-func createDirectory(disk vfs.FS, path string) error {
-	parent := disk.PathDir(path)
-	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	return errors.Join(createDirectory(disk, parent), disk.MkdirAll(path, 0o700), syncDirectory(disk, parent))
-}
-
-func syncDirectory(disk vfs.FS, path string) error {
-	directory, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"github.com/wutong-build/dedupvol/internal/platform/durable"
 )
 
 func TestDirectoryOfAKilledFirstStartBecomesDurable(t *testing.T) {
@@ -33,9 +34,9 @@ func replaceFormat(t *testing.T, disk vfs.FS, version string) {
 
 func createDiskWithFormat(t *testing.T, version string) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
-	require.NoError(t, createDirectory(disk, "/data/metadata"))
+	require.NoError(t, durable.CreateDirectory(disk, "/data/metadata"))
 	replaceFormat(t, disk, version)
-	require.NoError(t, syncDirectory(disk, "/data"))
+	require.NoError(t, durable.SyncDirectory(disk, "/data"))
 	return disk
 }
 

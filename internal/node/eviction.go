@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/durable"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -115,7 +116,7 @@ func writeSupersededFile(disk vfs.FS, directory, description string) error {
 		return err
 	}
 	_, err = file.Write([]byte(description))
-	return errors.Join(err, file.Sync(), file.Close(), syncDirectory(disk, directory))
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(disk, directory))
 }
 
 // checkNotSuperseded refuses a data directory that recordSupersession has disabled.

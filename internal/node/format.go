@@ -3,13 +3,14 @@ package node
 import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // This file declares everything that the package stores or sends.
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple identity declareLostRequest declareLostResponse processLocation
+//msgp:vartuple identity declareLostRequest declareLostResponse processLocation diskRoleRequest
 
 type identity struct {
 	Node    core.NodeID
@@ -21,6 +22,11 @@ type processLocation struct {
 	Incarnation rpc.Incarnation
 	Host        string
 	Address     string
+}
+
+type diskRoleRequest struct {
+	Disk disk.ID
+	Role core.Role
 }
 
 type declareLostRequest struct {

@@ -72,6 +72,7 @@ func Open(config Config) (*Node, error) {
 	confirmOnlyVoterMethod.Handle(n.Endpoint, n.serveConfirmOnlyVoter)
 	checkLossMethod.Handle(n.Endpoint, n.serveCheckLoss)
 	refreshMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveRefresh))
+	setDiskRoleMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveSetDiskRole))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
 	n.startLoop(n.advanceEpochs)
@@ -122,6 +123,7 @@ func (n *Node) openServices() (err error) {
 	c := &n.config
 	c.Blob.FS, c.Blob.Directory, c.Blob.DB = c.FS, c.FS.PathJoin(c.Directory, "blobs"), n.db
 	c.Blob.Epochs, c.Blob.Logger, c.Blob.OnFatal = n.Endpoint.Epochs(), c.Logger, c.OnFatal
+	n.configureDisks()
 	if n.Blobs, err = blob.Open(c.Blob); err != nil {
 		return err
 	}

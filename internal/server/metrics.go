@@ -29,6 +29,7 @@ func (w metricWriter) writeCounter(name, help string, value int64) {
 func newCollector(local *node.Node, administration *admin.Handler) prometheus.Collector {
 	return uncheckedCollector(func(metrics metricWriter) {
 		metrics.writeNode(local)
+		metrics.writeDisks(local.Blobs)
 		if status := administration.GetHeartbeatStatus(); status != nil {
 			metrics.writeCluster(status)
 			ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
@@ -50,7 +51,7 @@ func (w metricWriter) writeNode(local *node.Node) {
 	usage := local.Blobs.GetUsage()
 	w.writeGauge("node_physical_bytes", "Content bytes in the blob store.", usage.ContentBytes, nil)
 	w.writeGauge("node_garbage_bytes", "Bytes of deleted small blobs that are not erased yet.", usage.GarbageBytes, nil)
-	w.writeGauge("node_capacity_bytes", "Size of the data directory's file system.", usage.CapacityBytes, nil)
+	w.writeGauge("node_capacity_bytes", "Size of the data directory and the active disks.", usage.CapacityBytes, nil)
 	w.writeGauge("node_free_bytes", "Space that new blobs may use.", usage.FreeBytes, nil)
 	w.writeGauge("node_blobs", "Stored blobs.", usage.BlobCount, nil)
 	w.writeGauge("node_pending_blobs", "Blobs that are not yet confirmed.", usage.PendingCount, nil)

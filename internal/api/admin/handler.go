@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -27,6 +28,7 @@ const maxBodyBytes = 64 << 10
 type Operations interface {
 	DrainMember(ctx context.Context, id core.NodeID) error
 	RemoveMember(ctx context.Context, id core.NodeID) error
+	SetDiskRole(ctx context.Context, owner core.NodeID, id disk.ID, role core.Role) error
 	ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error)
 	ResumeReclamation(ctx context.Context) error
 }
@@ -90,6 +92,7 @@ func NewHandler(config Config) *Handler {
 	} {
 		h.addRoute(pattern, auth.Admin, respondWithJSON(serve))
 	}
+	h.addDiskRoutes()
 	for name, serve := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		h.addRoute("GET /v1/debug/pprof/"+name, auth.Admin, http.StripPrefix("/v1", serve))
 	}

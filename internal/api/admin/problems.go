@@ -30,6 +30,7 @@ func (b *statusBuilder) diagnoseProblems() {
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)
+		b.diagnoseDisks(&node)
 		if isAlive(&node) && node.Role == core.Active.String() && node.FreeBytes >= min(minUsableBytes, node.CapacityBytes) {
 			hosts[node.Host] = true
 		}

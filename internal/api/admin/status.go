@@ -51,6 +51,8 @@ type statusBuilder struct {
 	schema.Status
 	mirror *control.Mirror
 	nodes  map[core.NodeID]*schema.Node
+	// dataFreePercents holds control.Usage.DataFreePercent by node ID.
+	dataFreePercents map[string]int64
 	// replicas holds the current reports about each shard.
 	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
 
@@ -71,7 +73,7 @@ type statusBuilder struct {
 func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 	b := &statusBuilder{
 		Status: schema.Status{ClusterID: h.config.Router.Endpoint().Cluster().String(), Problems: []schema.Problem{}},
-		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{},
+		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{}, dataFreePercents: map[string]int64{},
 		replicas: map[shard.ID]map[core.NodeID]control.ReplicaReport{}, awaited: map[core.NodeID]bool{},
 	}
 	members, _ := b.mirror.ListMembers()
@@ -126,6 +128,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	}
 	node.PhysicalBytes, node.CapacityBytes, node.FreeBytes = usage.ContentBytes, usage.CapacityBytes, usage.FreeBytes
 	node.BlobCount, node.PendingBlobCount, node.CorruptBlobCount = usage.BlobCount, usage.PendingCount, usage.CorruptCount
+	node.Disks, b.dataFreePercents[node.ID] = describeDisks(node, usage.Disks), usage.DataFreePercent
 	if node.Liveness != core.Dead.String() {
 		b.PhysicalBytes += usage.ContentBytes
 		b.CapacityBytes += usage.CapacityBytes

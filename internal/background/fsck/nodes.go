@@ -125,6 +125,7 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 	for problem, count := range map[Problem]int64{MissingBlobs: files.MissingBlobs, CorruptBlobs: files.CorruptBlobs, OrphanedFiles: files.OrphanedFiles} {
 		report.recordProblem(problem, count, "node %s: %s", self, strings.Join(files.Examples, "; "))
 	}
+	report.recordProblem(UnmovedBlobs, files.UnmovedBlobs, "node %s: %d blobs", self, files.UnmovedBlobs)
 	usage := c.config.Blobs.GetUsage()
 	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed", self, usage.PendingCount, usage.UploadCount)
 	report.recordProblem(GarbageBytes, usage.GarbageBytes, "node %s: %d bytes", self, usage.GarbageBytes)

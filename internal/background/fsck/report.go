@@ -34,6 +34,7 @@ const (
 	MisplacedVoters   Problem = "misplaced_voters"   // a shard whose voters share a host, or a zone without need
 	PendingRefs       Problem = "pending_refs"       // a ref of format 1 that is not resolved yet
 	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
+	UnmovedBlobs      Problem = "unmoved_blobs"      // a large blob that has yet to move to a disk, or off a draining one
 	GarbageBytes      Problem = "garbage_bytes"      // a byte of a deleted small blob that is not erased yet
 	OutboxRows        Problem = "outbox_rows"        // a queued acquisition, release or deletion
 	AwaitingReclaims  Problem = "awaiting_reclaim"   // an entry without refs

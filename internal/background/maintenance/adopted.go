@@ -18,12 +18,16 @@ const maxConcurrentAdoptions = 16
 
 // resolveAdoptedBlobs resolves the blobs that the store found on its disk without a catalog row. Their
 // epochs are lost, so the caller must have fenced the commands for all blobs sealed before this start.
-func (s *Service) resolveAdoptedBlobs(ctx context.Context) error {
+// It stops once diskReturned is closed, because that fence may not cover the blobs of the returned disk.
+func (s *Service) resolveAdoptedBlobs(ctx context.Context, diskReturned <-chan struct{}) error {
 	if err := s.config.Blobs.WaitForAdoption(ctx); err != nil {
 		return err
 	}
 	var lastErr error
 	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
+		if core.IsClosed(diskReturned) {
+			return nil
+		}
 		infos = slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Epoch != blob.UnknownEpoch })
 		if err := s.resolveAdoptedBatch(ctx, infos); err != nil {
 			lastErr = err

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -25,13 +26,25 @@ func (s *Service) auditInventory(ctx context.Context) {
 // auditLateCommits finds the blobs that an old disk lacks although they were sealed before this
 // start, and that a delayed command listed only after the first audit. It fences such commands
 // first, so each has either applied before this audit or never applies.
+// It repeats whenever one of the node's disks returns, because that may be old too.
 func (s *Service) auditLateCommits(ctx context.Context) {
-	if core.Sleep(ctx, fenceDelayEpochs*s.epochs.Interval()) {
-		s.retryAuditStep(ctx, func(ctx context.Context) error {
-			return s.index.FenceShards(ctx, s.config.Watermark, s.getEpochBefore(pendingEpochCount+1))
-		})
-		s.retryAuditStep(ctx, s.reportMissingBlobs)
-		s.retryAuditStep(ctx, s.resolveAdoptedBlobs)
+	fenceDelay := fenceDelayEpochs * s.epochs.Interval()
+	fenceTimer := time.NewTimer(fenceDelay)
+	defer fenceTimer.Stop()
+	for diskReturned := s.config.Blobs.WatchDiskReturns(); ctx.Err() == nil; {
+		select {
+		case <-fenceTimer.C:
+			s.retryAuditStep(ctx, func(ctx context.Context) error {
+				return s.index.FenceShards(ctx, s.config.Watermark, s.getEpochBefore(pendingEpochCount+1))
+			})
+			s.retryAuditStep(ctx, s.reportMissingBlobs)
+			s.retryAuditStep(ctx, func(ctx context.Context) error { return s.resolveAdoptedBlobs(ctx, diskReturned) })
+		case <-diskReturned:
+			diskReturned = s.config.Blobs.WatchDiskReturns()
+			fenceTimer.Reset(fenceDelay)
+			core.Notify(s.foundMissingBlobs)
+		case <-ctx.Done():
+		}
 	}
 }
 

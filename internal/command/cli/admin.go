@@ -11,7 +11,7 @@ import (
 )
 
 func newAdminCommands() []*cli.Command {
-	return []*cli.Command{newStatusCommand(), newFsckCommand(), newNodeCommand(), newRecoverCommand(), newTokenCommand(), newRetentionCommand()}
+	return []*cli.Command{newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(), newTokenCommand(), newRetentionCommand()}
 }
 
 // printResponse sends a request, and prints the response as JSON or else with printText, whose

@@ -36,6 +36,10 @@ func newClusterCommand() *cli.Command {
 						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultNodeCount), Usage: "number of nodes",
 					},
 					&cli.IntFlag{
+						Name: "disks", Destination: &config.DiskCount, Validator: requireMinimum(0),
+						DefaultText: "as saved, or none", Usage: "number of --disk directories for each node",
+					},
+					&cli.IntFlag{
 						Name: "zones", Destination: &config.ZoneCount, Validator: requireMinimum(1),
 						DefaultText: "as saved, or none", Usage: "number of zones, which the nodes are assigned round-robin",
 					},

@@ -7,8 +7,11 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
@@ -39,6 +42,10 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 		Flags: []cli.Flag{
 			newStringSetting("config", "", nil, "YAML `FILE` with flag names as keys"),
 			newStringSetting("data", "", &n.Directory, "data `DIR`, created if missing (required)"),
+			&cli.StringSliceFlag{
+				Name: "disk", Sources: newVariableSource("disk"), Config: cli.StringConfig{TrimSpace: true},
+				Usage: "`DIR` on a disk for large content; without any, everything is under --data",
+			},
 			newSecretFileFlag(),
 			newStringSetting("listen", "127.0.0.1:7400", &config.ListenAddress, "`HOST:PORT` for clients"),
 			newStringSetting("peer-listen", defaultPeerAddress, &config.PeerAddress, "`HOST:PORT` for other nodes"),
@@ -100,6 +107,9 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 	if err := identifyMachine(n, command.IsSet("host")); err != nil {
 		return err
 	}
+	if n.Blob.Disks.Directories, err = resolveDiskDirectories(command.StringSlice("disk"), n.Directory); err != nil {
+		return err
+	}
 	n.JoinAddresses = strings.Fields(strings.Join(command.StringSlice("join"), " "))
 	n.Balance.SplitRows, n.Balance.SplitRate = int64(command.Int("split-rows")), float64(command.Int("split-rate"))
 	for name, destination := range map[string]*int64{
@@ -118,6 +128,32 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 	}
 	config.Secret, err = readSecret(command)
 	return err
+}
+
+// resolveDiskDirectories makes the values of --disk absolute. It does no I/O, because a disk may hang.
+func resolveDiskDirectories(values []string, dataDirectory string) (directories []string, err error) {
+	for _, value := range append([]string{dataDirectory}, values...) {
+		directory, err := filepath.Abs(value)
+		if err != nil {
+			return nil, err
+		}
+		isPrintable := utf8.ValidString(directory) && !strings.ContainsFunc(directory, unicode.IsControl)
+		if len(directories) > 0 && (value == "" || !isPrintable) {
+			return nil, fmt.Errorf("--disk %q is empty or not printable", value)
+		}
+		for _, other := range directories {
+			if containsPath(other, directory) || containsPath(directory, other) {
+				return nil, fmt.Errorf("--disk %s overlaps %s; --data and each --disk need separate directories", value, other)
+			}
+		}
+		directories = append(directories, directory)
+	}
+	return directories[1:], nil
+}
+
+func containsPath(directory, path string) bool {
+	relative, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 func newServerLogger(command *cli.Command) (*slog.Logger, error) {

@@ -3,7 +3,7 @@
 // Package localcluster runs a cluster of `dedupvol serve` processes on loopback addresses.
 //
 // Its directory holds the files cluster.json, secret and env, and for each node a directory node-I
-// with pid, log and data/. The processes outlive their caller.
+// with pid, log, data/ and any disk-J/. The processes outlive their caller.
 package localcluster
 
 import (
@@ -32,6 +32,7 @@ const (
 )
 
 const (
+	maxDiskCount   = 256
 	readyTimeout   = 3 * time.Minute
 	attemptTimeout = 10 * time.Second
 )
@@ -42,6 +43,7 @@ type Config struct {
 	// Executable is the path of the dedupvol binary.
 	Executable string
 	NodeCount  int
+	DiskCount  int
 	ZoneCount  int
 	BasePort   int
 	ServeFlags []string

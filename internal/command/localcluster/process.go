@@ -64,6 +64,9 @@ func (c *Cluster) buildArguments(number int) []string {
 		"--listen", c.getClientAddress(number), "--peer-listen", c.GetPeerAddress(number),
 		"--join", strings.Join(joinAddresses, ","), "--secret-file", c.directory + "/" + secretFile,
 	}
+	for index := range c.DiskCount {
+		arguments = append(arguments, "--disk", c.getNodePath(number, fmt.Sprintf("disk-%d", index+1)))
+	}
 	if c.ZoneCount > 0 {
 		arguments = append(arguments, "--zone", fmt.Sprintf("zone-%d", (number-1)%c.ZoneCount+1))
 	}

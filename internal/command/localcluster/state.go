@@ -29,11 +29,12 @@ const (
 )
 
 // reservedFlags are the flags of serve that must differ between nodes, or that would change the URLs.
-var reservedFlags = []string{"data", "listen", "peer-listen", "advertise", "advertise-url", "host", "secret-file", "tls-cert", "tls-key"}
+var reservedFlags = []string{"data", "disk", "listen", "peer-listen", "advertise", "advertise-url", "host", "secret-file", "tls-cert", "tls-key"}
 
 // Cluster is the saved description of a local cluster. Its nodes are numbered from 1.
 type Cluster struct {
 	NodeCount     int        `json:"node_count"`
+	DiskCount     int        `json:"disk_count"`
 	ZoneCount     int        `json:"zone_count"`
 	BasePort      int        `json:"base_port"`
 	ServeFlags    []string   `json:"serve_flags"`
@@ -74,7 +75,7 @@ func (c *Cluster) loadState() error {
 
 func (c *Cluster) applyConfig(config Config) error {
 	nodeCount, basePort := cmp.Or(config.NodeCount, c.NodeCount, DefaultNodeCount), cmp.Or(config.BasePort, c.BasePort, DefaultBasePort)
-	zoneCount := cmp.Or(config.ZoneCount, c.ZoneCount)
+	zoneCount, diskCount := cmp.Or(config.ZoneCount, c.ZoneCount), cmp.Or(config.DiskCount, c.DiskCount)
 	isRunning := false
 	for number := 1; number <= c.NodeCount; number++ {
 		isRunning = isRunning || c.findProcess(number) != 0
@@ -88,6 +89,11 @@ func (c *Cluster) applyConfig(config Config) error {
 		return fmt.Errorf("--base-port %d does not leave 2 valid ports for each of %d nodes", basePort, nodeCount)
 	case basePort != c.BasePort && isRunning:
 		return fmt.Errorf("--base-port is %d, but the cluster in %s runs on %d; run `dedupvol cluster down` first", basePort, c.directory, c.BasePort)
+	case diskCount > maxDiskCount:
+		return fmt.Errorf("--disks is %d, but the maximum is %d", diskCount, maxDiskCount)
+	case diskCount != c.DiskCount && isRunning:
+		return fmt.Errorf("--disks is %d, but the cluster in %s runs with %d; run `dedupvol cluster down` first",
+			diskCount, c.directory, c.DiskCount)
 	case zoneCount > nodeCount:
 		return fmt.Errorf("--zones is %d, but there are only %d nodes", zoneCount, nodeCount)
 	case zoneCount != c.ZoneCount && isRunning:
@@ -101,7 +107,7 @@ func (c *Cluster) applyConfig(config Config) error {
 			return fmt.Errorf("the serve flag --%s cannot be given to a local cluster", name)
 		}
 	}
-	c.NodeCount, c.ZoneCount, c.BasePort = nodeCount, zoneCount, basePort
+	c.NodeCount, c.DiskCount, c.ZoneCount, c.BasePort = nodeCount, diskCount, zoneCount, basePort
 	return nil
 }
 

@@ -7,6 +7,7 @@
 //	i          the highest known incarnation of each node (package shard)
 //	b          the blob catalog (package blob)
 //	c          the cached copy of the control state (package control)
+//	d          the registry of the node's disks (package disk)
 //	n          the node's identity and epoch (package node)
 package database
 

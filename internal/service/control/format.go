@@ -7,6 +7,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -174,6 +175,10 @@ type Usage struct {
 	HasFailingCleanup   bool
 	// ReclaimableBytes is the size of the content without refs in the index shards that the node leads.
 	ReclaimableBytes int64
+
+	Disks []disk.Status
+	// DataFreePercent is the free share of the data directory alone.
+	DataFreePercent int64
 }
 
 // ReplicaReport describes one shard replica.

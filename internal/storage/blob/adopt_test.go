@@ -142,7 +142,7 @@ func TestStoreServesRequestsBeforeAdoptionEnds(t *testing.T) {
 		})
 		f.open()
 		for _, key := range slices.Concat(h.kept, h.added) {
-			if _, err := f.memory.Stat(f.getFilePath(key)); err == nil {
+			if _, err := f.memory.Stat(f.data.getFilePath(key)); err == nil {
 				f.requireReadable(key)
 			} else if err := f.CheckPresence(key); err != nil {
 				require.ErrorIs(t, err, core.ErrUnavailable)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
@@ -29,7 +30,9 @@ func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 			err = s.verifyBlob(key, buffer, func(int) error { return ctx.Err() })
 		}
 		switch {
-		case errors.Is(err, fs.ErrNotExist):
+		case err == nil && s.isAwaitingMove(key):
+			report.UnmovedBlobs++
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrOffline):
 			report.addFinding(&report.MissingBlobs, err.Error())
 		case errors.Is(err, core.ErrCorrupt):
 			report.addFinding(&report.CorruptBlobs, err.Error())
@@ -38,12 +41,23 @@ func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 		}
 		return ctx.Err()
 	})
-	for _, directory := range listDirectories() {
-		if err == nil {
-			err = s.auditDirectory(ctx, directory, &report)
+	for _, m := range s.listMounts() {
+		for _, directory := range m.listDirectories() {
+			if err == nil {
+				err = ignoreOffline(m.auditDirectory(ctx, directory, &report))
+			}
 		}
 	}
 	return report, err
+}
+
+func (s *Store) isAwaitingMove(key Key) bool {
+	if !s.hasDisks() {
+		return false
+	}
+	row, exists, _ := s.getRecord(key) // CheckPresence reports a failing catalog
+	m := s.findMount(row.Disk)
+	return exists && row.Segment == 0 && m != nil && m.selectMoveTarget(s.getTableEnd(row)+headerSize) != nil
 }
 
 func (r *AuditReport) addFinding(counter *int64, description string) {
@@ -69,17 +83,18 @@ func (s *Store) visitBlobs(after Key, visit func(Key) error) error {
 	}
 }
 
-func (s *Store) auditDirectory(ctx context.Context, directory string, report *AuditReport) error {
+func (m *mount) auditDirectory(ctx context.Context, directory string, report *AuditReport) error {
+	s := m.store
 	if directory == segmentDirectory {
 		s.compactionLock.acquire()
 		defer s.compactionLock.release()
 	}
-	names, err := s.fs.List(s.joinPath(directory, ""))
+	names, err := m.fs.List(m.joinPath(directory, ""))
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		isReferenced, err := s.isFileReferenced(directory, name)
+		isReferenced, err := m.isFileReferenced(directory, name)
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -87,21 +102,21 @@ func (s *Store) auditDirectory(ctx context.Context, directory string, report *Au
 			continue
 		}
 		// A reference outlives its file, so a file that still exists now is an orphan.
-		path := s.joinPath(directory, name)
-		if _, err := s.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		path := m.joinPath(directory, name)
+		if _, err := m.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) && !m.isOffline() {
 			report.addFinding(&report.OrphanedFiles, "file "+path+" is not in the catalog")
 		}
 	}
 	return nil
 }
 
-func (s *Store) isFileReferenced(directory, name string) (bool, error) {
+func (m *mount) isFileReferenced(directory, name string) (bool, error) {
+	s := m.store
 	switch directory {
 	case uploadDirectory:
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		_, isOpen := s.uploads[name]
-		return isOpen, nil
+		return s.uploads[name] == m, nil
 	case segmentDirectory:
 		s.log.lock.acquire() // waits for the first batch of a new segment
 		defer s.log.lock.release()
@@ -110,22 +125,22 @@ func (s *Store) isFileReferenced(directory, name string) (bool, error) {
 		segment, ok := parseSegmentName(name)
 		return ok && s.segments[segment] != segmentUsage{}, nil
 	}
-	key, ok := s.parseFileName(directory, name)
+	key, ok := m.parseFileName(directory, name)
 	if !ok {
 		return false, nil
 	}
-	s.catalogLock.acquire() // keeps a seal from finishing between the two lookups
+	s.catalogLock.acquire() // keeps a seal or a move from finishing between the two lookups
 	defer s.catalogLock.release()
-	_, exists, err := s.getRecord(key)
-	return exists || s.changingBlobs.contains(key), err
+	row, exists, err := s.getRecord(key)
+	return exists && row.Disk == m.id || s.changingBlobs.contains(key), err
 }
 
 // parseFileName is the inverse of getFilePath.
-func (s *Store) parseFileName(directory, name string) (Key, bool) {
+func (m *mount) parseFileName(directory, name string) (Key, bool) {
 	encoded, err := hex.DecodeString(strings.Replace(name, "-", "", 1))
 	if err != nil || len(encoded) != keySize {
 		return Key{}, false
 	}
 	key := decodeKey(encoded)
-	return key, s.getFilePath(key) == s.joinPath(directory, name)
+	return key, m.getFilePath(key) == m.joinPath(directory, name)
 }

@@ -23,6 +23,8 @@ const (
 	tableSegments table = "bs" // segment → segmentUsage
 	tableMembers  table = "bm" // segment, offset, Key → nothing, for the live records of each segment
 	tableErasures table = "be" // segment, offset, Key → record, for the deleted records to erase
+	tableDisks    table = "bt" // disk → diskTotals
+	tableFiles    table = "bf" // disk, Key → record, for the blobs on each disk
 	tableUnlink   table = "bu" // Key → nothing, in version 1 only
 
 	catalogVersion = 2
@@ -60,9 +62,19 @@ func (s *Store) ListPending(after Key, limit int) ([]Info, error) {
 	return s.listBlobs(tablePending, after, limit)
 }
 
-// ListCorrupt is Scan for the blobs that failed verification or lost their file.
+// ListCorrupt is Scan for the blobs that failed verification or lost their file, or whose disk is offline.
 func (s *Store) ListCorrupt(after Key, limit int) ([]Info, error) {
-	return s.listBlobs(tableCorrupt, after, limit)
+	infos, err := s.listBlobs(tableCorrupt, after, limit)
+	for _, id := range s.listOfflineDisks() {
+		offline, listErr := s.listBlobs(tableFiles.appendNumber(uint64(id)), after, limit)
+		infos, err = append(infos, offline...), errors.Join(err, listErr)
+	}
+	slices.SortFunc(infos, func(a, b Info) int { return a.Key.Compare(b.Key) })
+	infos = slices.CompactFunc(infos, func(a, b Info) bool { return a.Key == b.Key })
+	if limit != noLimit {
+		infos = infos[:min(limit, len(infos))]
+	}
+	return infos, err
 }
 
 func (s *Store) listBlobs(t table, after Key, limit int) ([]Info, error) {

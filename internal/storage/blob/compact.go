@@ -53,7 +53,7 @@ func (s *Store) moveRecords(ctx context.Context, sources []uint64) error {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.config.BlockSize, NoSyncOnClose: true})
 	copies, size, err := s.copyRecords(ctx, keys, output, file)
 	if err := errors.Join(err, file.Close()); err != nil || size == 0 {
-		return errors.Join(err, s.removeFile(s.getSegmentPath(output)))
+		return errors.Join(err, s.data.removeFile(s.getSegmentPath(output)))
 	}
 	// Each copy is garbage until its row is moved, so the copy of a blob that is deleted meanwhile
 	// is accounted for, as is a crash between these transactions.
@@ -83,7 +83,7 @@ func (s *Store) copyRecords(
 	output := bufio.NewWriterSize(file, s.config.BlockSize)
 	buffer := make([]byte, headerSize+s.config.BlockSize)
 	for _, key := range keys {
-		current, err := s.accessFile(key, func(path string, row record) error {
+		current, err := s.accessFile(key, func(_ *mount, path string, row record) error {
 			source, err := s.fs.Open(path)
 			if err != nil {
 				return err
@@ -138,8 +138,8 @@ func (s *Store) removeEmptySegments(segments []uint64) (removedCount int, err er
 		return 0, err
 	}
 	for _, segment := range segments {
-		err = errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
+		err = errors.Join(err, s.data.removeFile(s.getSegmentPath(segment)))
 	}
 	// Without this sync, a crash could restore garbage that is no longer counted, until the next start.
-	return len(segments), errors.Join(err, s.syncDirectory(s.joinPath(segmentDirectory, "")))
+	return len(segments), errors.Join(err, s.data.syncDirectory(s.data.joinPath(segmentDirectory, "")))
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
@@ -39,6 +41,22 @@ type fixture struct {
 	fatalCount     atomic.Int32
 	logBuffer      bytes.Buffer
 	isCompressible bool
+	disksConfig    disk.Config
+	// fullDirectories holds the mounts that report no free space, if the store has disks.
+	fullDirectories sync.Map
+}
+
+// usageFS gives each mount of a fixture a usage of its own.
+type usageFS struct {
+	vfs.FS
+	fullDirectories *sync.Map
+}
+
+func (u usageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if _, isFull := u.fullDirectories.Load(path); isFull {
+		return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -54,6 +72,7 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
 
 func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
 	f := &fixture{t: t, memory: memory, random: newRandom()}
+	f.disksConfig = disk.Config{Node: 1, GetCluster: func() core.ClusterID { return 1 }}
 	f.open()
 	return f
 }
@@ -65,15 +84,20 @@ func (f *fixture) open() {
 	})
 	require.NoError(t, err)
 	f.db = db
+	var files vfs.FS = memory
+	if len(f.disksConfig.Directories) > 0 {
+		files = usageFS{FS: memory, fullDirectories: &f.fullDirectories}
+	}
 	f.Store, err = Open(Config{
-		FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if intercept := f.interceptor.Load(); intercept != nil && *intercept != nil {
 				return (*intercept)(op)
 			}
 			return nil
 		})),
 		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1),
-		Logger:    slog.New(slog.NewTextHandler(&f.logBuffer, nil)),
+		Logger: slog.New(slog.NewTextHandler(&f.logBuffer, nil)),
+		Disks:  f.disksConfig, GetMoveDelay: func() core.Epoch { return 0 },
 		OnFatal:   func(error) { f.fatalCount.Add(1) },
 		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ReserveBytes: 1 << 20,
 	})
@@ -239,11 +263,11 @@ func (f *fixture) isOverwrite(op errorfs.Op) bool {
 }
 
 func (f *fixture) sumFileSizes() (total int64) {
-	for _, directory := range listDirectories() {
-		names, err := f.memory.List(f.joinPath(directory, ""))
+	for _, directory := range f.data.listDirectories() {
+		names, err := f.memory.List(f.data.joinPath(directory, ""))
 		require.NoError(f.t, err)
 		for _, name := range names {
-			info, err := f.memory.Stat(f.joinPath(directory, name))
+			info, err := f.memory.Stat(f.data.joinPath(directory, name))
 			require.NoError(f.t, err)
 			total += info.Size()
 		}
@@ -252,7 +276,7 @@ func (f *fixture) sumFileSizes() (total int64) {
 }
 
 func (f *fixture) locateBlob(key Key) (path string, offset int64) {
-	row, err := f.accessFile(key, func(found string, _ record) error {
+	row, err := f.accessFile(key, func(_ *mount, found string, _ record) error {
 		path = found
 		return nil
 	})

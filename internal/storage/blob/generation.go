@@ -38,7 +38,7 @@ func (s *Store) advanceGeneration() error {
 	}
 	s.generation = next
 	// Without this sync, a crash could keep the destruction and lose its evidence.
-	if err := s.syncDirectory(s.config.Directory); err != nil {
+	if err := s.data.syncDirectory(s.config.Directory); err != nil {
 		return err
 	}
 	return s.setGenerationRange(next, next)
@@ -88,7 +88,7 @@ func (s *Store) checkCatalog(files []uint64) error {
 	}
 	for _, older := range generations[:len(generations)-1] {
 		if err == nil {
-			err = s.removeFile(s.getGenerationPath(older))
+			err = s.data.removeFile(s.getGenerationPath(older))
 		}
 	}
 	return err

@@ -6,11 +6,33 @@ import "sync"
 type keySet struct {
 	mu     sync.Mutex
 	counts map[Key]int
+	// removed, unless it is nil, is closed by the next remove.
+	removed chan struct{}
 }
 
 func (s *keySet) add(keys ...Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.addLocked(keys...)
+}
+
+// addExclusive is add, but first waits until key is absent. It does not delay a later add.
+func (s *keySet) addExclusive(key Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.counts[key] > 0 {
+		if s.removed == nil {
+			s.removed = make(chan struct{})
+		}
+		removed := s.removed
+		s.mu.Unlock()
+		<-removed
+		s.mu.Lock()
+	}
+	s.addLocked(key)
+}
+
+func (s *keySet) addLocked(keys ...Key) {
 	if s.counts == nil {
 		s.counts = map[Key]int{}
 	}
@@ -26,6 +48,10 @@ func (s *keySet) remove(keys ...Key) {
 		if s.counts[key]--; s.counts[key] == 0 {
 			delete(s.counts, key)
 		}
+	}
+	if s.removed != nil {
+		close(s.removed)
+		s.removed = nil
 	}
 }
 

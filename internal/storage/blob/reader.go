@@ -10,12 +10,14 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // Reader reads the blocks of one blob. It pins the bytes: its open file outlasts deletion and
 // compaction, and erasure waits for it. It is safe for concurrent use.
 type Reader struct {
 	store          *Store
+	mount          *mount
 	key            Key
 	layout         Layout
 	file           vfs.File
@@ -33,8 +35,8 @@ func (s *Store) OpenReader(key Key) (*Reader, error) {
 	s.openingBlobs.add(key)
 	defer s.openingBlobs.remove(key)
 	var opened *Reader
-	_, err := s.accessFile(key, func(path string, row record) (err error) {
-		opened, err = s.openBlobFile(key, path, row)
+	_, err := s.accessFile(key, func(m *mount, path string, row record) (err error) {
+		opened, err = m.openBlobFile(key, path, row)
 		return err
 	})
 	if err != nil {
@@ -48,11 +50,12 @@ func (s *Store) OpenReader(key Key) (*Reader, error) {
 }
 
 // openBlobFile returns an unregistered Reader for the blob that row locates in the file at path.
-func (s *Store) openBlobFile(key Key, path string, row record) (*Reader, error) {
+func (m *mount) openBlobFile(key Key, path string, row record) (*Reader, error) {
+	s := m.store
 	if err := checkFormat(headerVersion, row.Encoding); err != nil {
 		return nil, err
 	}
-	file, err := s.fs.Open(path)
+	file, err := m.fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +70,7 @@ func (s *Store) openBlobFile(key Key, path string, row record) (*Reader, error) 
 		}
 		layout.Fingerprint = h.key.Fingerprint
 	}
-	return &Reader{store: s, key: key, layout: layout, file: file, row: row}, nil
+	return &Reader{store: s, mount: m, key: key, layout: layout, file: file, row: row}, nil
 }
 
 // shareReader references the Reader of key. If there is none it registers opened, which may be nil.
@@ -75,7 +78,7 @@ func (s *Store) shareReader(key Key, opened *Reader) *Reader {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reader := s.readers[key]
-	if reader == nil {
+	if reader == nil || reader.mount.isOffline() { // The blob may have moved, or its disk returned.
 		if opened == nil {
 			return nil
 		}
@@ -101,7 +104,7 @@ func (r *Reader) Close() {
 	r.store.mu.Lock()
 	r.referenceCount--
 	isLast := r.referenceCount == 0
-	if isLast {
+	if isLast && r.store.readers[r.key] == r {
 		delete(r.store.readers, r.key)
 	}
 	r.store.mu.Unlock()
@@ -149,6 +152,9 @@ func (r *Reader) ReadUnverifiedBlock(index int64, buffer []byte) ([]byte, error)
 
 // checkRead marks the blob as corrupt if err reports a truncated file or an unreadable sector.
 func (s *Store) checkRead(key Key, err error) error {
+	if errors.Is(err, disk.ErrOffline) {
+		return fmt.Errorf("%w: read blob %s: %w", core.ErrContentMissing, key, err)
+	}
 	if isDamage(err) {
 		// Callers must not mistake the result for io.EOF, so it holds only the text of err.
 		return s.markCorrupt(key, fmt.Errorf("%w: read blob %s: %s", core.ErrCorrupt, key, err.Error()))
@@ -156,41 +162,56 @@ func (s *Store) checkRead(key Key, err error) error {
 	return err
 }
 
-// accessFile calls access with the file of key, again if compaction has moved the blob meanwhile.
-// It marks a blob whose file is missing or truncated as corrupt.
-func (s *Store) accessFile(key Key, access func(path string, row record) error) (record, error) {
+// accessFile calls access with the file of key, again if the blob has moved meanwhile. It marks a blob
+// whose file is missing or truncated as corrupt.
+func (s *Store) accessFile(key Key, access func(m *mount, path string, row record) error) (record, error) {
+	unadopted := s.listUnadoptedMounts()
 	for missingPath := ""; ; {
 		isRescanning := s.IsRescanning()
-		current, exists, err := s.findRecord(key)
+		current, exists, err := s.getRecord(key)
 		if err != nil {
 			return current, err
 		}
-		var path string
-		if current.Segment == 0 {
-			path = s.getFilePath(key)
-		} else {
-			path = s.getSegmentPath(current.Segment)
-		}
-		if isRescanning && (!exists || path == missingPath) {
+		m, path := s.locateFile(key, current)
+		switch {
+		case exists && m != nil && path != missingPath:
+			if err := access(m, path, current); !errors.Is(err, fs.ErrNotExist) {
+				return current, s.checkRead(key, err)
+			}
+			missingPath = path
+		case len(unadopted) > 0:
+			if err := searchMounts(unadopted, key); err != nil {
+				return current, err
+			}
+			unadopted = nil
+		case m == nil:
+			return current, fmt.Errorf("%w: blob %s is on disk %s: %w", core.ErrContentMissing, key, current.Disk, disk.ErrOffline)
+		case isRescanning:
 			return current, fmt.Errorf("%w: the rescan of the segments has not found blob %s yet", core.ErrUnavailable, key)
-		}
-		if !exists {
+		case !exists:
 			return current, fmt.Errorf("%w: blob %s is not in the catalog", core.ErrContentMissing, key)
+		default:
+			cause := fmt.Errorf("%w: blob %s: %s: %w", core.ErrContentMissing, key, path, fs.ErrNotExist)
+			return current, s.markCorrupt(key, cause)
 		}
-		if path == missingPath {
-			return current, s.markCorrupt(key, fmt.Errorf("%w: blob %s: %s: %w", core.ErrContentMissing, key, path, fs.ErrNotExist))
-		}
-		if err := access(path, current); !errors.Is(err, fs.ErrNotExist) {
-			return current, s.checkRead(key, err)
-		}
-		missingPath = path
 	}
 }
 
+// locateFile returns the file that row names. The mount is nil if its disk is offline.
+func (s *Store) locateFile(key Key, row record) (m *mount, path string) {
+	if row.Segment != 0 {
+		return s.data, s.getSegmentPath(row.Segment)
+	}
+	if m = s.findMount(row.Disk); m == nil {
+		return nil, ""
+	}
+	return m, m.getFilePath(key)
+}
+
 // checkFileSize returns io.EOF if the file at path ends before the blocks and tables of row.
-func (s *Store) checkFileSize(path string, row record) error {
-	info, err := s.fs.Stat(path)
-	if err == nil && info.Size() < s.getTableEnd(row) {
+func (m *mount) checkFileSize(path string, row record) error {
+	info, err := m.fs.Stat(path)
+	if err == nil && info.Size() < m.store.getTableEnd(row) {
 		return io.EOF
 	}
 	return err

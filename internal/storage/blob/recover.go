@@ -16,12 +16,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/durable"
 )
 
 // recoverState repairs the effects of a crash, and returns the segments that need a rescan. It may be
 // interrupted at any point.
 func (s *Store) recoverState() ([]uint64, error) {
-	steps := []func() error{s.loadCatalog, s.createDirectories, s.removeUploads, s.syncSubdirectories, s.migrateCatalog}
+	steps := []func() error{s.loadCatalog, s.createDirectory, s.data.recoverDirectory, s.migrateCatalog, s.loadDisks}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
@@ -69,46 +70,31 @@ func (s *Store) migrateCatalog() error {
 	})
 }
 
-func listDirectories() []string {
-	return append([]string{segmentDirectory, uploadDirectory}, listFileDirectories()...)
-}
-
-func listFileDirectories() (directories []string) {
-	for index := range byte(fileDirectoryCount) {
-		directories = append(directories, formatFileDirectory(index))
-	}
-	return directories
-}
-
-func (s *Store) createDirectories() error {
-	// Any directory below the nearest existing ancestor is new, and needs its parent synced.
-	unsynced := []string{s.config.Directory}
-	for path, exists := s.config.Directory, false; !exists && path != s.fs.PathDir(path); {
-		path = s.fs.PathDir(path)
-		unsynced = append(unsynced, path)
-		_, err := s.fs.Stat(path)
-		exists = err == nil
-	}
-	for _, directory := range listDirectories() {
-		if err := s.fs.MkdirAll(s.joinPath(directory, ""), 0o700); err != nil {
+// recoverDirectory creates the subdirectories, and removes unsealed uploads.
+func (m *mount) recoverDirectory() error {
+	for _, directory := range m.listDirectories() {
+		if err := m.fs.MkdirAll(m.joinPath(directory, ""), 0o700); err != nil {
 			return err
 		}
 	}
-	for _, path := range unsynced {
-		if err := s.syncDirectory(path); err != nil {
-			return err
-		}
+	if err := m.syncDirectory(m.directory); err != nil {
+		return err
 	}
-	return nil
+	if err := m.removeUploads(); err != nil {
+		return err
+	}
+	return m.syncSubdirectories()
 }
 
-func (s *Store) removeUploads() error {
-	names, err := s.fs.List(s.joinPath(uploadDirectory, ""))
+func (s *Store) createDirectory() error { return durable.CreateDirectory(s.fs, s.config.Directory) }
+
+func (m *mount) removeUploads() error {
+	names, err := m.fs.List(m.joinPath(uploadDirectory, ""))
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if err := s.fs.RemoveAll(s.joinPath(uploadDirectory, name)); err != nil {
+		if err := m.fs.RemoveAll(m.joinPath(uploadDirectory, name)); err != nil {
 			return err
 		}
 	}
@@ -117,10 +103,10 @@ func (s *Store) removeUploads() error {
 
 // syncSubdirectories makes the links and unlinks of a killed process durable. A power cut could otherwise
 // restore a deleted blob, or remove the file of an adopted one.
-func (s *Store) syncSubdirectories() error {
+func (m *mount) syncSubdirectories() error {
 	var group errgroup.Group
-	for _, directory := range listDirectories() {
-		group.Go(func() error { return s.syncDirectory(s.joinPath(directory, "")) })
+	for _, directory := range m.listDirectories() {
+		group.Go(func() error { return m.syncDirectory(m.joinPath(directory, "")) })
 	}
 	return group.Wait()
 }
@@ -132,7 +118,7 @@ func parseSegmentName(name string) (segment uint64, ok bool) {
 
 // listSegmentFiles returns the segments that have a file, in ascending order.
 func (s *Store) listSegmentFiles() ([]uint64, error) {
-	names, err := s.fs.List(s.joinPath(segmentDirectory, ""))
+	names, err := s.fs.List(s.data.joinPath(segmentDirectory, ""))
 	var segments []uint64
 	for _, name := range names {
 		if segment, ok := parseSegmentName(name); ok {
@@ -163,13 +149,13 @@ func (s *Store) recoverSegments() ([]uint64, error) {
 		}
 		// Under a matching catalog, an unlisted segment is the unfinished output or the source of a compaction.
 		if _, isListed := s.segments[segment]; !isListed && !s.state.NeedsRescan {
-			if err := s.removeFile(s.getSegmentPath(segment)); err != nil {
+			if err := s.data.removeFile(s.getSegmentPath(segment)); err != nil {
 				return nil, err
 			}
 		}
 	}
 	if !s.state.NeedsRescan {
-		return nil, s.syncDirectory(s.joinPath(segmentDirectory, "")) // makes the removals durable
+		return nil, s.data.syncDirectory(s.data.joinPath(segmentDirectory, "")) // makes the removals durable
 	}
 	segments := slices.AppendSeq(files, maps.Keys(s.segments))
 	slices.Sort(segments)

@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // IsRescanning reports whether the catalog is being rebuilt from the segments, because one of the two
 // was lost or rolled back. The store serves requests meanwhile.
 func (s *Store) IsRescanning() bool {
-	return !isClosed(s.segmentsAdopted) && s.getState().NeedsRescan
+	return !core.IsClosed(s.segmentsAdopted) && s.getState().NeedsRescan
 }
 
 // adoptSegments rescans segments, which are all closed. It returns false if ctx ends first, and the

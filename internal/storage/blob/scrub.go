@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // minScrubCost is the least number of bytes that a read is charged, which bounds reads per second.
@@ -25,7 +26,9 @@ func (s *Store) scrubBlobs(ctx context.Context) error {
 	var delay time.Duration
 	paceRead := func(size int) error {
 		cost := max(size, min(minScrubCost, s.config.BlockSize))
-		delay += time.Duration(cost) * time.Second / time.Duration(s.config.ScrubBytesPerSecond)
+		// Keys are random, so the disks share the rate evenly.
+		bytesPerSecond := s.config.ScrubBytesPerSecond * int64(max(len(s.listDiskMounts()), 1))
+		delay += time.Duration(cost) * time.Second / time.Duration(bytesPerSecond)
 		if delay < time.Second || !core.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
@@ -65,6 +68,7 @@ func (s *Store) verifyBlob(key Key, buffer []byte, afterRead func(size int) erro
 		if err != nil {
 			return err
 		}
+		_ = reader.PrefetchBlock(context.Background(), index, disk.Background) // fails only with its context
 		encoded, err := reader.ReadBlock(index, buffer)
 		reader.Close()
 		if err != nil {

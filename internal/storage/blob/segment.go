@@ -93,7 +93,7 @@ func (l *segmentLog) takeBatch(sizeLimit int64) (batch []*putRequest, size int64
 
 func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 	log := &s.log
-	if err := s.admitWrite(size); err != nil {
+	if err := s.data.admitWrite(size); err != nil {
 		return err
 	}
 	if !s.isSegmentWritable() {
@@ -186,8 +186,8 @@ func (s *Store) createSegment(kind uint64) (uint64, vfs.File, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if err := s.syncDirectory(s.fs.PathDir(path)); err != nil {
-		return 0, nil, errors.Join(err, file.Close(), s.removeFile(path))
+	if err := s.data.syncDirectory(s.fs.PathDir(path)); err != nil {
+		return 0, nil, errors.Join(err, file.Close(), s.data.removeFile(path))
 	}
 	return segment, file, nil
 }
@@ -198,7 +198,7 @@ func (s *Store) abandonSegment(writtenBytes int64) error {
 	segment, isEmpty := s.log.segment, s.log.offset == 0
 	err := s.log.closeSegment()
 	if isEmpty {
-		return errors.Join(err, s.removeFile(s.getSegmentPath(segment)))
+		return errors.Join(err, s.data.removeFile(s.getSegmentPath(segment)))
 	}
 	defer core.Notify(s.compactionTrigger)
 	return errors.Join(err, s.addGarbage(segment, writtenBytes))

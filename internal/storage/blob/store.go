@@ -1,7 +1,8 @@
-// Package blob stores immutable blobs on one node's disk.
+// Package blob stores immutable blobs on one node's disks.
 //
 // A small blob is a record in a shared segment, and a large one has its own file. A catalog in
-// Pebble maps each Key to its bytes. docs/blob-store.md has the formats. The invariants are:
+// Pebble maps each Key to its bytes. Large blobs move from Config.Directory to Config.Disks, if there
+// are any. docs/blob-store.md has the formats. The invariants are:
 //
 //   - A blob is durable, and pending, when Put or Writer.Seal returns.
 //   - Bytes are synced before a catalog row names them, and are removed only after the removal of
@@ -11,7 +12,9 @@
 //   - Recovery syncs each directory and segment before it relies on it, because a killed process leaves
 //     changes that are visible and not durable.
 //   - The work of Open does not grow with the number of blobs. Adoption runs in the background.
-//   - After a failed fsync, the store acknowledges no further write.
+//   - After a failed fsync, the store acknowledges no further write. On one of Config.Disks, that
+//     holds for the disk alone.
+//   - No lock that a small blob needs is held across I/O on one of Config.Disks.
 package blob
 
 import (
@@ -26,8 +29,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // Config holds the dependencies of a Store and its tunables, for which zero selects the default.
@@ -40,6 +45,10 @@ type Config struct {
 	Logger *slog.Logger
 	// OnFatal is called once, after the first failed fsync.
 	OnFatal func(error)
+	// Disks needs its Directories and the node's identity. Open sets the other dependencies.
+	Disks disk.Config
+	// GetMoveDelay returns the age in epochs at which a confirmed blob moves to one of Disks.
+	GetMoveDelay func() core.Epoch
 
 	// BlockSize is the unit of verification and transfer: a multiple of 64 that is equal on all
 	// nodes and never changes. The default is 1 MiB.
@@ -51,7 +60,7 @@ type Config struct {
 	// ReserveBytes is the free space that new blobs leave for Pebble and for compaction. The
 	// default is an eighth of the disk, up to 2 GiB.
 	ReserveBytes int64
-	// ScrubBytesPerSecond paces the scrubber. The default, 8 MB/s, covers 9 TB in 13 days.
+	// ScrubBytesPerSecond paces the scrubber, for each disk. The default, 8 MB/s, covers 9 TB in 13 days.
 	ScrubBytesPerSecond int64
 	// ScrubInterval is the delay before each pass of the scrubber. The default is 10 minutes.
 	ScrubInterval time.Duration
@@ -66,29 +75,36 @@ type Store struct {
 	background sync.WaitGroup
 	fatalError atomic.Pointer[error]
 
+	data       *mount // Config.Directory
+	dataDevice vfs.DeviceID
+	disks      *disk.Set
+	// diskMounts is replaced under mu. Some of its disks may have gone offline since.
+	diskMounts atomic.Pointer[[]*mount]
+
 	log               segmentLog
 	lastSegment       atomic.Uint64
 	unsealedBytes     atomic.Int64
 	compactionTrigger chan struct{}
 	generation        uint64 // guarded by compactionLock
 
-	// These channels are closed once the catalog has all large blobs, and all small ones.
-	filesAdopted    chan struct{}
+	// segmentsAdopted is closed once the catalog has all small blobs.
 	segmentsAdopted chan struct{}
 	// openingBlobs may have been looked up for a Reader that is not in readers yet.
 	openingBlobs keySet
-	// changingBlobs are being sealed or deleted, so their files may exist without a row.
+	// changingBlobs are being sealed, moved, adopted or deleted, so their files may differ from their rows.
 	changingBlobs keySet
 
 	// These locks are held across I/O. Their order is compactionLock, log.lock, catalogLock.
 	compactionLock ioLock
 	catalogLock    ioLock
 
-	mu       sync.Mutex
-	state    catalogState            // written under catalogLock and mu
-	segments map[uint64]segmentUsage // written under catalogLock and mu
-	readers  map[Key]*Reader
-	uploads  map[string]struct{} // the file names of open Writers
+	mu           sync.Mutex
+	state        catalogState            // written under catalogLock and mu
+	segments     map[uint64]segmentUsage // written under catalogLock and mu
+	readers      map[Key]*Reader
+	uploads      map[string]*mount      // by the names of the open uploadFiles
+	diskTotals   map[disk.ID]diskTotals // written under catalogLock and mu
+	diskReturned chan struct{}
 }
 
 // ioLock is a mutex whose waiters count as blocked for testing/synctest.
@@ -112,15 +128,18 @@ func Open(config Config) (*Store, error) {
 		fs:                config.FS,
 		log:               segmentLog{lock: make(ioLock, 1)},
 		compactionTrigger: make(chan struct{}, 1),
-		filesAdopted:      make(chan struct{}),
 		segmentsAdopted:   make(chan struct{}),
 		compactionLock:    make(ioLock, 1),
 		bulkSlots:         make(ioLock, bulkQueueDepth),
 		catalogLock:       make(ioLock, 1),
 		segments:          map[uint64]segmentUsage{},
 		readers:           map[Key]*Reader{},
-		uploads:           map[string]struct{}{},
+		uploads:           map[string]*mount{},
+		diskTotals:        map[disk.ID]diskTotals{},
+		diskReturned:      make(chan struct{}),
 	}
+	s.data = &mount{store: s, fs: s.fs, directory: config.Directory, adopted: make(chan struct{})}
+	s.diskMounts.Store(new([]*mount))
 	segments, err := s.recoverState()
 	if err != nil {
 		return nil, fmt.Errorf("open blob store %s: %w", config.Directory, err)
@@ -128,7 +147,8 @@ func Open(config Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	core.Notify(s.compactionTrigger)
-	s.background.Go(func() { s.adoptFiles(ctx) })
+	s.disks.Start()
+	s.background.Go(func() { s.data.maintainFiles(ctx) })
 	s.background.Go(func() {
 		// Erasure and compaction trust the catalog, so they must not start earlier.
 		if s.adoptSegments(ctx, segments) {
@@ -142,6 +162,7 @@ func Open(config Config) (*Store, error) {
 // Close stops the background work. All other calls must have returned; Config.DB stays open.
 func (s *Store) Close() error {
 	s.cancel()
+	s.disks.Close()
 	s.background.Wait()
 	s.log.lock.acquire()
 	defer s.log.lock.release()
@@ -161,9 +182,8 @@ func (s *Store) GetUsage() Usage {
 	s.mu.Lock()
 	usage.UploadCount = int64(len(s.uploads))
 	s.mu.Unlock()
-	if disk, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
-		usage.CapacityBytes, usage.FreeBytes = int64(disk.TotalBytes), s.subtractReserve(disk)
-	}
+	usage.CapacityBytes, usage.FreeBytes = s.GetDataSpace()
+	s.addDiskUsage(&usage)
 	return usage
 }
 
@@ -181,11 +201,11 @@ func (s *Store) Confirm(keys []Key) error {
 func (s *Store) Delete(keys []Key) error {
 	s.changingBlobs.add(keys...)
 	defer s.changingBlobs.remove(keys...)
-	var files []Key
+	files := map[disk.ID][]Key{}
 	err := s.updateRecords(keys, func(t *transaction, key Key, current record) {
 		t.replaceRecord(key, &current, nil)
 		if current.Segment == 0 {
-			files = append(files, key)
+			files[current.Disk] = append(files[current.Disk], key)
 		} else if !current.Corrupt { // after a rescan, a corrupt row may point at the bytes of another blob
 			t.queueErasure(key, current)
 		}
@@ -198,15 +218,22 @@ func (s *Store) Delete(keys []Key) error {
 		return err
 	}
 	core.Notify(s.compactionTrigger)
-	return s.unlinkFiles(files)
+	var unlinks errgroup.Group // A slow disk must not delay the others.
+	for id, keys := range files {
+		if m := s.findMount(id); m != nil {
+			unlinks.Go(func() error { return m.unlinkFiles(keys...) })
+		}
+	}
+	return unlinks.Wait()
 }
 
 // CheckPresence returns nil if the blob is in the catalog, is not known to be corrupt and has a file
 // of sufficient length. It returns core.ErrContentMissing or core.ErrCorrupt if that is not so, and
-// core.ErrUnavailable for a blob that a rescan may still find.
+// core.ErrUnavailable for a blob that a rescan may still find. The blobs of an offline disk are missing
+// until it returns.
 func (s *Store) CheckPresence(key Key) error {
 	isRescanning := s.IsRescanning()
-	current, err := s.accessFile(key, s.checkFileSize)
+	current, err := s.accessFile(key, (*mount).checkFileSize)
 	switch {
 	case err != nil:
 		return err

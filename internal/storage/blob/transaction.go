@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // maxTransactionKeys bounds the lookups for which a group commit may wait on catalogLock.
@@ -16,15 +17,17 @@ type transaction struct {
 	store *Store
 	batch *pebble.Batch
 	state catalogState
-	// segments holds the changed rows. A zero value removes its row.
+	// segments and disks hold the changed rows. A zero value removes its row.
 	segments map[uint64]segmentUsage
+	disks    map[disk.ID]diskTotals
 }
 
 // updateCatalog commits the changes of update, without a sync.
 func (s *Store) updateCatalog(update func(*transaction) error) error {
 	s.catalogLock.acquire()
 	defer s.catalogLock.release()
-	t := &transaction{store: s, batch: s.config.DB.NewBatch(), state: s.state, segments: map[uint64]segmentUsage{}}
+	t := &transaction{store: s, batch: s.config.DB.NewBatch(), state: s.state}
+	t.segments, t.disks = map[uint64]segmentUsage{}, map[disk.ID]diskTotals{}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
 		return err
@@ -33,18 +36,27 @@ func (s *Store) updateCatalog(update func(*transaction) error) error {
 	for segment, usage := range t.segments {
 		t.updateRow([]byte(tableSegments.appendNumber(segment)), codec.Encode(&usage), usage != segmentUsage{})
 	}
+	for id, totals := range t.disks {
+		t.updateRow([]byte(tableDisks.appendNumber(uint64(id))), codec.Encode(&totals), totals != diskTotals{})
+	}
 	if err := s.checkSync(t.batch.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.state = t.state
-	for segment, usage := range t.segments {
-		if s.segments[segment] = usage; usage == (segmentUsage{}) {
-			delete(s.segments, segment)
+	applyChanges(s.segments, t.segments)
+	applyChanges(s.diskTotals, t.disks)
+	return nil
+}
+
+func applyChanges[ID, Row comparable](rows, changes map[ID]Row) {
+	var absent Row
+	for id, row := range changes {
+		if rows[id] = row; row == absent {
+			delete(rows, id)
 		}
 	}
-	return nil
 }
 
 // updateEach calls update for each of items, in several transactions.
@@ -109,6 +121,12 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	if before.Corrupt || after.Corrupt {
 		t.updateRow(encodeRowKey(tableCorrupt, key), value, after.Corrupt)
 	}
+	if before.Disk != 0 && before.Disk != after.Disk {
+		t.deleteRow(encodeRowKey(tableFiles.appendNumber(uint64(before.Disk)), key))
+	}
+	if after.Disk != 0 {
+		t.setRow(encodeRowKey(tableFiles.appendNumber(uint64(after.Disk)), key), value)
+	}
 	if before.Segment == after.Segment && before.Offset == after.Offset {
 		return
 	}
@@ -134,6 +152,19 @@ func (t *transaction) addToTotals(row record, sign int64) {
 	if row.Corrupt {
 		totals.CorruptCount += sign
 	}
+	if row.Disk != 0 {
+		t.addToDisk(row, sign)
+	}
+}
+
+func (t *transaction) addToDisk(row record, sign int64) {
+	totals, isChanged := t.disks[row.Disk]
+	if !isChanged {
+		totals = t.store.diskTotals[row.Disk]
+	}
+	totals.BlobCount += sign
+	totals.ContentBytes += sign * row.StoredSize
+	t.disks[row.Disk] = totals
 }
 
 func (t *transaction) getSegment(segment uint64) segmentUsage {

@@ -6,11 +6,12 @@ import (
 	"math"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 //go:generate go tool msgp -file types.go -o codec_gen.go -io=false -tests=false -unexported
 
-//msgp:vartuple Key Usage record segmentUsage catalogState
+//msgp:vartuple Key Usage record segmentUsage diskTotals catalogState
 //msgp:ignore Info AuditReport
 
 // Key identifies a blob. The catalog is ordered by Key, so it can be merge-joined with the index.
@@ -63,6 +64,8 @@ type Usage struct {
 	SlackBytes int64
 	// SavedBytes is what ContentBytes would grow by without compression.
 	SavedBytes int64
+	// OfflineCount is the number of blobs on disks that are offline. CorruptCount includes them.
+	OfflineCount int64
 }
 
 // AuditReport counts the differences between the catalog and the files.
@@ -70,6 +73,8 @@ type AuditReport struct {
 	MissingBlobs  int64
 	CorruptBlobs  int64
 	OrphanedFiles int64
+	// UnmovedBlobs have yet to move to a disk, or off a draining one.
+	UnmovedBlobs int64
 	// Examples describes the first few differences.
 	Examples []string
 }
@@ -111,6 +116,8 @@ type record struct {
 	Encoding encodingFlags
 	// SavedBytes is the number of content bytes less StoredSize.
 	SavedBytes int64
+	// Disk holds the file. It is zero for Config.Directory.
+	Disk disk.ID
 }
 
 func (r record) getRawSize() int64 { return r.StoredSize + r.SavedBytes }
@@ -132,6 +139,12 @@ type segmentUsage struct {
 	// SlackBytes are erased and still allocated. HoleBytes are erased and deallocated.
 	SlackBytes int64
 	HoleBytes  int64
+}
+
+// diskTotals is the catalog row of a disk that has blobs.
+type diskTotals struct {
+	BlobCount    int64
+	ContentBytes int64
 }
 
 // catalogState is the row that every catalog transaction rewrites.

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/directio"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
@@ -24,37 +23,31 @@ const (
 // Writer is an unsealed large blob. It is not safe for concurrent use, and after an error it can
 // only be closed.
 type Writer struct {
-	store      *Store
-	name       string
-	file       vfs.File
-	rawSize    int64
-	storedSize int64
+	store *Store
+	file  *uploadFile
+	// prefix, unless it is nil, holds the first prefixSize bytes, which file still lacks.
+	prefix       *uploadFile
+	prefixSize   int64
+	expectedSize int64
+	rawSize      int64
+	storedSize   int64
 	// tail holds the stored bytes after the last multiple of directio.Alignment, which are not written yet.
-	tail          []byte
-	writebackSize int64
-	blockEnds     []blockEnd
-	isFinal       bool
-	isDirect      bool
-	isFinished    bool
+	tail       []byte
+	blockEnds  []blockEnd
+	isFinal    bool
+	isDirect   bool
+	isFinished bool
 }
 
 // CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
 func (s *Store) CreateWriter(expectedSize int64) (*Writer, error) {
-	if err := s.admitWrite(max(expectedSize, 1)); err != nil {
+	size := max(expectedSize, 1)
+	file, err := s.selectUploadMount(size).createUploadFile(size, disk.Foreground)
+	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, name: core.NewID[core.BlobID]().String(), isFinal: true}
-	s.mu.Lock()
-	s.uploads[w.name] = struct{}{}
-	s.mu.Unlock()
-	var err error
-	if w.file, err = s.fs.Create(w.getPath(), writeCategory); err != nil {
-		return nil, errors.Join(classifyWriteError(err), w.removeUpload())
-	}
-	return w, nil
+	return &Writer{store: s, file: file, expectedSize: expectedSize, isFinal: true}, nil
 }
-
-func (w *Writer) getPath() string { return w.store.joinPath(uploadDirectory, w.name) }
 
 // AppendBlock is AppendStoredBlock for a fragment, or for content whose compression is left to the store.
 func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
@@ -72,7 +65,10 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 		return err
 	}
 	size := int64(len(block.Data))
-	if err := w.store.admitWrite(size); err != nil {
+	if w.file.mount.disk == nil && w.store.selectUploadMount(size).disk != nil {
+		w.RedirectToDisk(w.file.priority)
+	}
+	if err := w.file.mount.admitWrite(size); err != nil {
 		return err
 	}
 	if err := w.writeBlock(block.Data); err != nil {
@@ -90,7 +86,7 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 		return nil
 	}
 	// The deferred blocks follow gradually, because a long pause would look like a stalled host.
-	return w.writeBack(min(w.getFileSize(), w.writebackSize+int64(blockSize)))
+	return w.file.writeBack(min(w.getFileSize(), w.file.writebackSize+w.file.getWritebackStep()))
 }
 
 func (w *Writer) getFileSize() int64 { return w.storedSize - int64(len(w.tail)) }
@@ -112,7 +108,7 @@ func (w *Writer) writeBlock(data []byte) error {
 	if alignedSize == 0 {
 		return nil
 	}
-	if w.isDirect {
+	if w.isDirect && w.file.mount.disk == nil { // On a disk, the page cache collects a large transfer.
 		w.store.bulkSlots.acquire()
 		defer w.store.bulkSlots.release()
 		directio.SetEnabled(w.file, true)
@@ -121,32 +117,12 @@ func (w *Writer) writeBlock(data []byte) error {
 	return directio.WriteAt(w.file, data[:alignedSize], offset)
 }
 
-// writeBack sends the blocks before end to the disk, one at a time. It makes nothing durable.
-func (w *Writer) writeBack(end int64) error {
-	step := int64(w.store.config.BlockSize)
-	for w.writebackSize+step <= end {
-		w.writebackSize += step
-		w.store.bulkSlots.acquire()
-		isFullSync, err := w.file.SyncTo(w.writebackSize)
-		if err == nil && !isFullSync {
-			_, err = w.file.SyncTo(w.writebackSize) // waits for the write that the first call started
-		}
-		w.store.bulkSlots.release()
-		if err := w.store.checkSync(err); err != nil {
-			return err
-		}
-		if isFullSync {
-			w.writebackSize = w.getFileSize()
-		}
-	}
-	return nil
-}
-
 // FlushBlocks does the slow part of Seal in advance: it sends the deferred blocks to the disk, and
-// calls reportProgress after each.
-func (w *Writer) FlushBlocks(reportProgress func() error) (err error) {
-	for step := int64(w.store.config.BlockSize); err == nil && w.writebackSize+step <= w.getFileSize(); {
-		if err = w.writeBack(w.writebackSize + step); err == nil {
+// calls reportProgress after each step.
+func (w *Writer) FlushBlocks(reportProgress func() error) error {
+	err := w.movePrefix(reportProgress)
+	for step := w.file.getWritebackStep(); err == nil && w.file.writebackSize+step <= w.getFileSize(); {
+		if err = w.file.writeBack(w.file.writebackSize + step); err == nil {
 			err = reportProgress()
 		}
 	}
@@ -174,23 +150,19 @@ func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epo
 	if layout.Size != w.rawSize || layout.Size == 0 {
 		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.rawSize, layout.Size)
 	}
-	s, path := w.store, w.store.getFilePath(key)
+	s := w.store
 	s.changingBlobs.add(key)
 	defer s.changingBlobs.remove(key)
-	// The bytes are durable before the link exists, so adoption need not verify a file that it finds.
-	err := w.finishFile(layout, flags)
-	if err == nil {
-		err = s.fs.Link(w.getPath(), path)
+	if err := w.finishFile(layout, flags); err != nil {
+		return 0, classifyWriteError(err)
 	}
-	if err == nil {
-		err = s.syncDirectory(s.fs.PathDir(path))
-	}
-	if err != nil {
-		return 0, errors.Join(classifyWriteError(err), s.unlinkFiles([]Key{key}))
+	if err := w.file.linkBlob(key); err != nil {
+		return 0, err
 	}
 	epoch := s.config.Epochs.Now()
-	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Epoch: epoch, Pending: true}
-	err = s.updateCatalog(func(t *transaction) error {
+	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Disk: w.file.mount.id}
+	row.Epoch, row.Pending = epoch, true
+	err := s.updateCatalog(func(t *transaction) error {
 		t.replaceRecord(key, nil, &row)
 		return nil
 	})
@@ -205,14 +177,14 @@ func (w *Writer) finishFile(layout Layout, flags encodingFlags) error {
 	if w.isFinished {
 		return nil
 	}
+	if err := w.movePrefix(func() error { return nil }); err != nil {
+		return err
+	}
 	rest := slices.Concat(w.tail, encodeTrailer(layout, flags, w.blockEnds))
 	if _, err := w.file.WriteAt(rest, w.getFileSize()); err != nil {
 		return err
 	}
-	if err := w.writeBack(w.getFileSize()); err != nil {
-		return err
-	}
-	if err := w.store.checkSync(w.file.Sync()); err != nil {
+	if err := w.file.syncContents(w.getFileSize()); err != nil {
 		return err
 	}
 	w.isFinished, w.blockEnds = true, nil
@@ -225,32 +197,5 @@ func (w *Writer) Close() error {
 	if !w.isFinished {
 		w.store.unsealedBytes.Add(-w.storedSize)
 	}
-	return errors.Join(w.file.Close(), w.removeUpload())
-}
-
-func (w *Writer) removeUpload() error {
-	err := w.store.removeFile(w.getPath())
-	w.store.mu.Lock()
-	defer w.store.mu.Unlock()
-	delete(w.store.uploads, w.name)
-	return err
-}
-
-// unlinkFiles durably removes the files of keys.
-func (s *Store) unlinkFiles(keys []Key) error {
-	directories := map[string]struct{}{}
-	for _, key := range keys {
-		path := s.getFilePath(key)
-		if err := s.removeFile(path); err != nil {
-			return err
-		}
-		directories[s.fs.PathDir(path)] = struct{}{}
-	}
-	// Without this sync, a crash could restore a file, and the deleted blob would be adopted.
-	for directory := range directories {
-		if err := s.syncDirectory(directory); err != nil {
-			return err
-		}
-	}
-	return nil
+	return errors.Join(w.file.Close(), w.closePrefix())
 }

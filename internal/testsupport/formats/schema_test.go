@@ -46,6 +46,7 @@ var (
 		{regexp.MustCompile(` shard\.Table |/shard\.code[A-Z]| "\\xff`), stored | sent},
 		{regexp.MustCompile(`/(rpc|transport)\.(frame[A-Z]|headerSize |\w+Protocol )`), sent},
 		{regexp.MustCompile(`/blob\.(table|header|encoding|catalogVersion|UnknownEpoch)`), stored},
+		{regexp.MustCompile(`/disk\.(registryKey|labelFile|labelFormat) `), stored},
 		{regexp.MustCompile(`/(node|shard|control)\.\w+(Key|Prefix|Name|File) untyped (string|rune)`), stored},
 	}
 )

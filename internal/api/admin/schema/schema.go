@@ -52,6 +52,7 @@ type Node struct {
 	CorruptBlobCount int64  `json:"corrupt_blob_count"`
 	ReplicaCount     int    `json:"replica_count"`
 	LeaderCount      int    `json:"leader_count"`
+	Disks            []Disk `json:"disks,omitempty"`
 }
 
 // Shard describes one shard. Its members are node IDs.

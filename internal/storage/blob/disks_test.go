@@ -1,0 +1,359 @@
+package blob
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
+)
+
+const diskA, diskB, diskC = "/disk-a", "/disk-b", "/disk-c"
+
+func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartWithDisks(diskA, diskB)
+		test(t, f)
+	})
+}
+
+func (f *fixture) restartWithDisks(directories ...string) {
+	f.disksConfig.Directories = directories
+	f.restart(f.memory)
+}
+
+// waitForDisks lets the store notice any change to its disks, and finish its moves.
+func waitForDisks() {
+	time.Sleep(20 * time.Second)
+	synctest.Wait()
+}
+
+func (f *fixture) getDisk(directory string) disk.Status {
+	f.t.Helper()
+	statuses := f.ListDisks()
+	index := slices.IndexFunc(statuses, func(status disk.Status) bool { return status.Directory == directory })
+	require.GreaterOrEqual(f.t, index, 0, "%s is not in %v", directory, statuses)
+	return statuses[index]
+}
+
+// addMovedBlobs returns confirmed large blobs in key order, and those of them on diskA.
+func (f *fixture) addMovedBlobs() (all, onDiskA []Key) {
+	all = slices.SortedFunc(slices.Values(f.addBlobs(40, largeSize)), Key.Compare)
+	require.NoError(f.t, f.Confirm(all))
+	waitForDisks()
+	onDiskA = slices.DeleteFunc(slices.Clone(all), func(key Key) bool { return !f.isInDirectory(key, diskA) })
+	require.Greater(f.t, len(onDiskA), 1)
+	return all, onDiskA
+}
+
+func (f *fixture) isInDirectory(key Key, directory string) bool {
+	path, _ := f.locateBlob(key)
+	return strings.HasPrefix(path, directory)
+}
+
+func (f *fixture) interceptDiskA(intercept func(errorfs.Op) error) {
+	f.setInterceptor(func(op errorfs.Op) error {
+		if strings.HasPrefix(op.Path, diskA) {
+			return intercept(op)
+		}
+		return nil
+	})
+}
+
+// requireOffline checks that exactly the blobs in offline are offered for repair, and that the others work.
+func (f *fixture) requireOffline(all, offline []Key) {
+	f.t.Helper()
+	infos, err := f.ListCorrupt(Key{}, noLimit)
+	require.NoError(f.t, err)
+	require.Len(f.t, infos, len(offline))
+	for index, key := range offline {
+		require.Equal(f.t, key, infos[index].Key)
+		require.ErrorIs(f.t, f.CheckPresence(key), core.ErrContentMissing)
+	}
+	require.EqualValues(f.t, len(offline), f.GetUsage().CorruptCount)
+	f.requireReadable(slices.DeleteFunc(slices.Clone(all), func(key Key) bool { return slices.Contains(offline, key) })...)
+	require.Zero(f.t, f.fatalCount.Load())
+}
+
+func (f *fixture) copyTree(source, destination string) {
+	_, err := vfs.Clone(f.memory, f.memory, source, destination)
+	require.NoError(f.t, err)
+}
+
+func TestOnlyConfirmedLargeBlobsMoveToDisks(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		small, pending, large := f.addBlob(smallSize), f.addBlob(largeSize), f.addBlob(30*testBlockSize)
+		reader, err := f.OpenReader(large)
+		require.NoError(t, err)
+		require.NoError(t, f.Confirm([]Key{small, large}))
+		waitForDisks()
+		require.True(t, f.isInDirectory(small, testDirectory) && f.isInDirectory(pending, testDirectory))
+		require.False(t, f.isInDirectory(large, testDirectory))
+		f.requireReadable(large) // through the open Reader
+		reader.Close()
+
+		require.NoError(t, f.Delete([]Key{pending}))
+		f.restart(f.captureDisk())
+		require.ElementsMatch(t, []Key{small, large}, f.requireConsistent())
+		require.EqualValues(t, 30*testBlockSize, f.getDisk(diskA).ContentBytes+f.getDisk(diskB).ContentBytes)
+		require.NoError(t, f.Delete([]Key{large}))
+		require.Equal(t, []Key{small}, f.requireConsistent())
+	})
+}
+
+func TestMoveSurvivesPowerCutAtEveryStep(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		key := f.addBlob(largeSize)
+		require.NoError(t, f.Confirm([]Key{key}))
+		require.NoError(t, f.syncCatalog())
+		synctest.Wait()
+		var mu sync.Mutex
+		var images []*vfs.MemFS
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !strings.Contains(op.Path, "DISK") {
+				mu.Lock()
+				defer mu.Unlock()
+				killed := f.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random})
+				images = append(images, f.captureDisk(), killed)
+			}
+			return nil
+		})
+		waitForDisks()
+		require.Greater(t, len(images), 20)
+		for _, image := range append(images, f.captureDisk()) {
+			f.restart(image)
+			f.requireReadable(key)
+			waitForDisks()
+			require.Equal(t, []Key{key}, f.requireConsistent())
+		}
+	})
+}
+
+func TestDeleteDuringMoveLeavesNoFile(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		key := f.addBlob(largeSize)
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpLink {
+				return f.Delete([]Key{key})
+			}
+			return nil
+		})
+		require.NoError(t, f.Confirm([]Key{key}))
+		waitForDisks()
+		require.Empty(t, f.requireConsistent())
+	})
+}
+
+func TestUnmountedDiskCostsOnlyItsBlobsAndReturnsWithoutLeak(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		all, onDiskA := f.addMovedBlobs()
+		require.NoError(t, f.memory.Rename(diskA, "/unmounted"))
+		require.NoError(t, f.memory.MkdirAll(diskA, 0o700))
+		require.ErrorIs(t, f.CheckPresence(onDiskA[1]), disk.ErrOffline)
+		f.requireOffline(all, onDiskA)
+		f.restart(f.memory)
+		waitForDisks()
+		f.requireOffline(all, onDiskA)
+		require.Equal(t, disk.Missing, f.getDisk(diskA).State)
+		require.ErrorIs(t, f.RemoveDisk(f.getDisk(diskA).ID), core.ErrPrecondition)
+
+		require.NoError(t, f.Delete(onDiskA[:1]))
+		diskReturned := f.WatchDiskReturns()
+		require.NoError(t, f.memory.Remove(diskA), "the mount point must still be empty")
+		require.NoError(t, f.memory.Rename("/unmounted", diskA))
+		waitForDisks()
+		require.True(t, core.IsClosed(diskReturned))
+		require.Equal(t, all, f.requireConsistent())
+		pending, err := f.ListPending(Key{}, noLimit)
+		require.NoError(t, err)
+		require.Len(t, pending, 1)
+		require.Equal(t, []any{onDiskA[0], UnknownEpoch}, []any{pending[0].Key, pending[0].Epoch})
+	})
+}
+
+func TestRepeatedSyncFailuresKeepDiskOffline(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		all, onDiskA := f.addMovedBlobs()
+		for _, expected := range []disk.State{disk.Online, disk.Online, disk.Failed} {
+			f.interceptDiskA(func(op errorfs.Op) error {
+				if isSync(op) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			waitForDisks()
+			f.requireOffline(all, onDiskA)
+			f.setInterceptor(nil)
+			waitForDisks()
+			require.Equal(t, expected, f.getDisk(diskA).State)
+		}
+		require.NoError(t, f.Delete(onDiskA))
+		require.NoError(t, f.RemoveDisk(f.getDisk(diskA).ID))
+		require.Len(t, f.ListDisks(), 1)
+
+		f.restart(f.memory) // The removed disk works again, and still has the deleted files.
+		waitForDisks()
+		require.Equal(t, core.Draining, f.getDisk(diskA).Role)
+		require.EqualValues(t, len(onDiskA), f.GetUsage().PendingCount)
+	})
+}
+
+func TestUnreadableSectorCostsOneBlob(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		_, onDiskA := f.addMovedBlobs()
+		f.interceptDiskA(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, onDiskA[0].String()) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		report, err := f.Audit(t.Context(), true)
+		require.NoError(t, err)
+		require.Equal(t, []int64{1, 0}, []int64{report.CorruptBlobs, report.MissingBlobs})
+		f.restart(f.memory) // The sector is readable again.
+		f.requireConsistent()
+	})
+}
+
+func TestHungDiskDelaysNoSmallBlobAndNoStart(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		all, onDiskA := f.addMovedBlobs()
+		reader, err := f.OpenReader(onDiskA[0])
+		require.NoError(t, err)
+		resumed := make(chan struct{})
+		hang := func(errorfs.Op) error {
+			<-resumed
+			return nil
+		}
+		f.interceptDiskA(hang)
+		buffer, readErr := make([]byte, testBlockSize+MaxProofSize), make(chan error)
+		go func() {
+			_, err := reader.ReadBlock(0, buffer)
+			reader.Close()
+			readErr <- err
+		}()
+		waitForDisks()
+		start := time.Now()
+		require.NoError(t, f.Delete([]Key{f.addBlob(smallSize), f.addBlob(largeSize)}))
+		require.Zero(t, f.GetUsage().CorruptCount)
+		require.Zero(t, time.Since(start))
+		require.ErrorIs(t, <-readErr, core.ErrContentMissing)
+		require.Equal(t, disk.Hung, f.getDisk(diskA).State)
+
+		f.close()
+		f.interceptDiskA(hang)
+		f.open()
+		f.requireOffline(all, onDiskA)
+		close(resumed)
+		waitForDisks()
+		require.Zero(t, countNonzeroBytes(buffer), "the abandoned read wrote to the caller's buffer")
+		require.Equal(t, all, f.requireConsistent())
+	})
+}
+
+func TestMovedDisksKeepTheirBlobsAndCopyIsRefused(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		all, _ := f.addMovedBlobs()
+		id := f.getDisk(diskA).ID
+		require.NoError(t, f.memory.Rename(diskB, diskC))
+		require.NoError(t, f.memory.Rename(diskA, diskB))
+		f.restartWithDisks(diskB, diskC)
+		f.requireOffline(all, nil)
+		require.Equal(t, id, f.getDisk(diskB).ID)
+
+		f.copyTree(diskB, diskA)
+		f.restartWithDisks(diskA, diskB, diskC)
+		require.Contains(t, f.getDisk(diskA).Reason, "copy of disk "+id.String())
+		require.Equal(t, all, f.requireConsistent())
+	})
+}
+
+func TestOldCatalogFindsMovedBlobs(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		key := f.addBlob(largeSize)
+		old := f.captureDisk()
+		require.NoError(t, f.Confirm([]Key{key}))
+		waitForDisks()
+		restored := f.captureDisk()
+		require.NoError(t, restored.RemoveAll("/db"))
+		_, err := vfs.Clone(old, restored, "/db", "/db")
+		require.NoError(t, err)
+		f.restart(restored)
+		require.NoError(t, f.CheckPresence(key))
+		require.Equal(t, []Key{key}, f.requireConsistent())
+	})
+}
+
+func TestNewNodeTakesOverDisksOnlyOfGoneNode(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		all, _ := f.addMovedBlobs()
+		emptied := f.captureDisk()
+		require.NoError(t, emptied.RemoveAll("/db"))
+		require.NoError(t, emptied.RemoveAll("/data"))
+		gone := make(chan struct{})
+		f.disksConfig.Node++
+		f.disksConfig.IsNodeGone = func(core.NodeID) bool { return core.IsClosed(gone) }
+		f.restart(emptied)
+		require.Equal(t, disk.Refused, f.getDisk(diskA).State)
+		require.Empty(t, f.requireConsistent())
+		close(gone)
+		waitForDisks()
+		require.Equal(t, all, f.requireConsistent())
+	})
+}
+
+func TestDrainedDisksCanBeRemoved(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		all, _ := f.addMovedBlobs()
+		for _, step := range [][2]string{{diskA, diskB}, {diskB, testDirectory}} {
+			id := f.getDisk(step[0]).ID
+			require.ErrorContains(t, f.RemoveDisk(id), "is active")
+			require.NoError(t, f.SetDiskDraining(id, true))
+			require.ErrorContains(t, f.RemoveDisk(id), "still holds")
+			f.restart(f.captureDisk())
+			waitForDisks()
+			require.NoError(t, f.RemoveDisk(id))
+			require.False(t, slices.ContainsFunc(all, func(key Key) bool { return !f.isInDirectory(key, step[1]) }))
+		}
+		f.restart(f.captureDisk())
+		require.Empty(t, f.ListDisks())
+		require.Equal(t, all, f.requireConsistent())
+	})
+}
+
+func TestUploadContinuesOnDiskWhenDataDirectoryFills(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		f.fullDirectories.Store(diskB, true)
+		waitForDisks()
+		writeCount := 0
+		f.setInterceptor(func(op errorfs.Op) error {
+			if isWrite(op) && strings.HasPrefix(op.Path, testDirectory) {
+				if writeCount++; writeCount == 11 {
+					f.fullDirectories.Store(testDirectory, true)
+				}
+			}
+			return nil
+		})
+		keys := f.addBlobs(2, 100*testBlockSize+1)
+		require.Equal(t, 11, writeCount)
+		f.restart(f.captureDisk())
+		f.requireReadable(keys...)
+		require.EqualValues(t, 2, f.getDisk(diskA).BlobCount)
+		f.requireConsistent()
+
+		f.fullDirectories.Store(diskA, true)
+		_, err := f.CreateWriter(largeSize)
+		require.ErrorIs(t, err, core.ErrNoSpace)
+		waitForDisks()
+		require.Equal(t, disk.Online, f.getDisk(diskA).State)
+	})
+}

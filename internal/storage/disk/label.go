@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/durable"
+)
+
+const (
+	labelFile = "DISK"
+	// temporaryLabelFile is also the file that probeWrite writes.
+	temporaryLabelFile = "DISK.tmp"
+	labelFormat        = "dedupvol disk format 2\ndisk %016x\nnode %016x\ncluster %016x\n"
+
+	maxTextFileSize = 1 << 20
+)
+
+// label identifies a disk and its owner. Its zero value stands for the absence of labelFile.
+type label struct {
+	disk    ID
+	node    core.NodeID
+	cluster core.ClusterID
+}
+
+func (l label) encode() string {
+	return fmt.Sprintf(labelFormat, uint64(l.disk), uint64(l.node), uint64(l.cluster))
+}
+
+// The methods in this file access the file system directly, so they must run within a request.
+
+func (d *Disk) readLabel() (found label, err error) {
+	text, err := readTextFile(d.fs, d.fs.PathJoin(d.directory, labelFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return label{}, nil
+	}
+	if err != nil {
+		return label{}, err
+	}
+	_, err = fmt.Sscanf(text, labelFormat, &found.disk, &found.node, &found.cluster)
+	if err != nil || found.disk == 0 || found.encode() != text {
+		return label{}, newOfflineError(Refused, "its file %s is damaged or has an unknown format: %.40q", labelFile, text)
+	}
+	return found, nil
+}
+
+func readTextFile(files vfs.FS, path string) (string, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxTextFileSize))
+	return string(text), err
+}
+
+// checkLabel fails unless the directory still holds this disk.
+func (d *Disk) checkLabel() error {
+	found, err := d.readLabel()
+	if err == nil && found != d.label {
+		return newOfflineError(Missing, "%s no longer holds disk %s", d.directory, d.ID())
+	}
+	return err
+}
+
+// probeWrite fails unless the disk is mounted and completes a write. Reads prove nothing, because the
+// page cache can answer them. A full disk passes.
+func (d *Disk) probeWrite() error {
+	err := d.checkLabel()
+	if err == nil {
+		err = d.writeTemporaryLabel()
+	}
+	if err == nil {
+		err = d.fs.RemoveAll(d.fs.PathJoin(d.directory, temporaryLabelFile))
+	}
+	if isResourceShortage(err) {
+		return nil
+	}
+	return err
+}
+
+func (d *Disk) writeTemporaryLabel() error {
+	file, err := d.fs.Create(d.fs.PathJoin(d.directory, temporaryLabelFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(d.label.encode()))
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// replaceLabel atomically writes d.label. The caller syncs the directory.
+func (d *Disk) replaceLabel() error {
+	if err := d.writeTemporaryLabel(); err != nil {
+		return err
+	}
+	return d.fs.Rename(d.fs.PathJoin(d.directory, temporaryLabelFile), d.fs.PathJoin(d.directory, labelFile))
+}
+
+// claimDirectory locks the directory, and durably changes its label from previous to d.label. The lock
+// lasts until the result is closed.
+func (d *Disk) claimDirectory(previous label) (vfs.File, error) {
+	if err := durable.CreateDirectory(d.fs, d.directory); err != nil {
+		return nil, err
+	}
+	directory, err := d.fs.OpenDir(d.directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.lockAndLabel(directory, previous); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+func (d *Disk) lockAndLabel(directory vfs.File, previous label) error {
+	if err := lockFile(directory); err != nil {
+		return newOfflineError(Refused, "another process or another --disk has locked it: %v", err)
+	}
+	switch current, err := d.readLabel(); {
+	case err != nil:
+		return err
+	case current != previous:
+		return newOfflineError(Refused, "its file %s has just changed", labelFile)
+	case current != d.label:
+		if err := d.replaceLabel(); err != nil {
+			return err
+		}
+	}
+	// An unchanged label needs this sync too, because its writer may have been killed before it.
+	return directory.Sync()
+}
