@@ -25,6 +25,8 @@ var (
 	// ErrImmutable and ErrQuotaExceeded mean that the policy of a prefix refused a write.
 	ErrImmutable     = errors.New("immutable")
 	ErrQuotaExceeded = errors.New("quota exceeded")
+	// ErrCorrupt means that every copy of a content is damaged.
+	ErrCorrupt = errors.New("content is corrupt")
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
@@ -36,6 +38,7 @@ var errorsByCode = map[string]error{
 	"not_found": ErrNotFound, "content_missing": ErrContentMissing, "precondition_failed": ErrPrecondition,
 	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
 	"key_expired": errKeyExpired, "immutable": ErrImmutable, "quota_exceeded": ErrQuotaExceeded,
+	"corrupt": ErrCorrupt,
 }
 
 // codesByStatus classifies the responses to HEAD, which have no body.
@@ -60,7 +63,7 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error { return errorsByCode[e.Code] }
 
 func decodeError(response *http.Response, body []byte) *Error {
-	failure := &Error{}
+	failure := decodeRegistryError(body)
 	if json.Unmarshal(body, failure) != nil || failure.Code == "" {
 		failure.Message = fmt.Sprintf("%s answered %s", response.Request.URL.Host, response.Status)
 		if code, ok := codesByStatus[response.StatusCode]; ok && response.Request.Method == http.MethodHead {

@@ -24,6 +24,8 @@ type File struct {
 	Modified    time.Time         `json:"modified,omitzero"`
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
+	// Headers holds what an S3 client has stored besides Metadata, such as "cache-control". Stat and Get omit it.
+	Headers map[string]string `json:"headers,omitempty"`
 }
 
 // ReadOptions holds the optional parameters of Get. A nil pointer means the zero value.
@@ -66,6 +68,7 @@ func decodeFile(path string, response *http.Response) (file File, offset int64, 
 type Reader struct {
 	File
 	client      *Client
+	route       string
 	ctx         context.Context
 	stream      *stream
 	offset, end int64
@@ -80,6 +83,10 @@ type Reader struct {
 // Get opens the file at path. If the bytes of a whole file differ from its SHA-256, the last Read
 // returns ErrHashMismatch instead of data. The caller must close the Reader.
 func (c *Client) Get(ctx context.Context, path string, options *ReadOptions) (*Reader, error) {
+	return c.openReader(ctx, formatFileRoute(path), path, options)
+}
+
+func (c *Client) openReader(ctx context.Context, route, path string, options *ReadOptions) (*Reader, error) {
 	if options == nil {
 		options = &ReadOptions{}
 	}
@@ -87,9 +94,9 @@ func (c *Client) Get(ctx context.Context, path string, options *ReadOptions) (*R
 		return nil, wrapError("get", path, fmt.Errorf("offset %d or length %d is negative", options.Offset, options.Length))
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r := &Reader{client: c, ctx: ctx, cancel: cancel, offset: options.Offset}
+	r := &Reader{client: c, route: route, ctx: ctx, cancel: cancel, offset: options.Offset}
 	var err error
-	if r.File, r.stream, err = c.openStream(ctx, path, *options); err != nil {
+	if r.File, r.stream, err = c.openStream(ctx, route, path, *options); err != nil {
 		cancel()
 		return nil, wrapError("get", path, err)
 	}
@@ -143,7 +150,7 @@ func (r *Reader) readResuming(buffer []byte) (int, error) {
 			// The cause is not wrapped, so that no caller takes it for the end of the file.
 			return 0, fmt.Errorf("%d responses failed at offset %d: %s", resumptionCount+1, r.offset, err.Error())
 		}
-		_, resumed, err := r.client.openStream(r.ctx, r.Path, ReadOptions{Offset: r.offset, Length: r.end - r.offset, IfMatch: r.SHA256})
+		_, resumed, err := r.client.openStream(r.ctx, r.route, r.Path, ReadOptions{Offset: r.offset, Length: r.end - r.offset, IfMatch: r.SHA256})
 		if err != nil {
 			return 0, fmt.Errorf("resume at offset %d: %w", r.offset, err)
 		}

@@ -18,8 +18,8 @@ type stream struct {
 	blockedSince atomic.Pointer[time.Time]
 }
 
-func (c *Client) openStream(ctx context.Context, path string, options ReadOptions) (File, *stream, error) {
-	call := &request{method: http.MethodGet, route: formatFileRoute(path), header: http.Header{}, isStreamed: true}
+func (c *Client) openStream(ctx context.Context, route, path string, options ReadOptions) (File, *stream, error) {
+	call := &request{method: http.MethodGet, route: route, header: http.Header{}, isStreamed: true}
 	setCondition(call.header, "If-Match", options.IfMatch)
 	if options.Length > 0 {
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d", options.Offset, uint64(options.Offset)+uint64(options.Length)-1))

@@ -28,6 +28,9 @@ type WriteOptions struct {
 	ContentType string
 	// Metadata names are case-insensitive and are returned in lower case.
 	Metadata map[string]string
+	// Modified and Headers, unless zero, restore those fields of a File. They need the admin grant.
+	Modified time.Time
+	Headers  map[string]string
 	// IfMatch requires that the path has this SHA-256, or for "*" that it exists.
 	IfMatch string
 	// IfNoneMatch requires that the path lacks this SHA-256, or for "*" that it does not exist.
@@ -129,8 +132,22 @@ func (w *writeState) newRequest(method, route string, options *WriteOptions) *re
 		for name, value := range options.Metadata {
 			header.Set(wire.MetadataPrefix+name, value)
 		}
+		setRestoredAttributes(header, options)
 	}
 	return &request{method: method, route: route, header: header, write: w}
+}
+
+func setRestoredAttributes(header http.Header, options *WriteOptions) {
+	if !options.Modified.IsZero() {
+		header.Set(wire.ModifiedHeader, options.Modified.Format(time.RFC3339Nano))
+	}
+	if len(options.Headers) > 0 {
+		stored := url.Values{}
+		for name, value := range options.Headers {
+			stored.Set(name, value)
+		}
+		header.Set(wire.StoredHeadersHeader, stored.Encode())
+	}
 }
 
 func setCondition(header http.Header, name, sha256 string) {

@@ -19,12 +19,14 @@ type fileBody struct {
 	Modified    time.Time         `json:"modified"`
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
+	Headers     map[string]string `json:"headers,omitempty"`
 }
 
 func newFileBody(file core.File) fileBody {
 	return fileBody{
 		Path: file.Path, Size: file.Size, SHA256: file.Fingerprint.String(), Modified: file.Modified.Time(),
 		ContentType: file.Attributes.ContentType, Metadata: extractUserMetadata(file.Attributes),
+		Headers: extractStoredHeaders(file.Attributes),
 	}
 }
 

@@ -16,6 +16,7 @@ type writeRequest struct {
 	wire.Operation
 	precondition core.Precondition
 	idempotency  volume.Idempotency
+	restored     restoredAttributes
 	body         io.Reader
 	// expectsContinue means that the client withholds body until the server asks for it.
 	expectsContinue bool
@@ -43,6 +44,9 @@ func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBo
 	}
 	target := volume.Target{Path: path, Precondition: request.precondition, Idempotency: idempotency}
 	if target.Attributes, err = buildAttributes(request.ContentType, request.Metadata); err != nil {
+		return nil, err
+	}
+	if err := request.restored.amendTarget(&target, h.token); err != nil {
 		return nil, err
 	}
 	var result volume.SaveResult

@@ -50,6 +50,7 @@ func (request *writeRequest) parsePut(w http.ResponseWriter, r *http.Request) (e
 	request.SHA256 = r.Header.Get(wire.ChecksumHeader)
 	request.ContentType = r.Header.Get("Content-Type")
 	request.Metadata = wire.ExtractMetadata(r.Header)
+	request.restored = restoredAttributes{r.Header.Get(wire.ModifiedHeader), r.Header.Get(wire.StoredHeadersHeader)}
 	if text := r.Header.Get(wire.SizeHeader); text != "" {
 		size, err := strconv.ParseInt(text, 10, 64)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
@@ -153,15 +154,15 @@ func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []
 	return wrapLostReference(g.linkContent(ctx, target, blob))
 }
 
-// checkReference validates descriptor against the result of looking up its digest.
-func checkReference(descriptor imagespec.Descriptor, file core.File, lookupErr error) error {
+// checkReference validates reference against the result of looking up its digest.
+func checkReference(reference imagespec.Descriptor, file core.File, lookupErr error) error {
 	switch {
-	case errors.Is(lookupErr, errBlobUnknown) && isForeign(descriptor):
+	case errors.Is(lookupErr, errBlobUnknown) && descriptor.IsForeign(reference):
 		return nil
 	case errors.Is(lookupErr, errBlobUnknown), errors.Is(lookupErr, errManifestUnknown):
-		return fmt.Errorf("%w: %s", errManifestBlobUnknown, descriptor.Digest)
-	case lookupErr == nil && file.Size != descriptor.Size:
-		return fmt.Errorf("%w: descriptor of %s has size %d, stored size is %d", errManifestInvalid, descriptor.Digest, descriptor.Size, file.Size)
+		return fmt.Errorf("%w: %s", errManifestBlobUnknown, reference.Digest)
+	case lookupErr == nil && file.Size != reference.Size:
+		return fmt.Errorf("%w: descriptor of %s has size %d, stored size is %d", errManifestInvalid, reference.Digest, reference.Size, file.Size)
 	}
 	return lookupErr
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -116,7 +117,7 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 	}
 	err = r.visitManifest(ctx, file, func(m *manifest) {
 		for _, blob := range m.listBlobs() {
-			if !isForeign(blob) {
+			if !descriptor.IsForeign(blob) {
 				image.Size += blob.Size
 			}
 		}

@@ -4,23 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
-
-// Clients transfer an item of an index as a manifest if it has one of these media types, and otherwise as a blob.
-var (
-	imageTypes = []string{imagespec.MediaTypeImageManifest, "application/vnd.docker.distribution.manifest.v2+json"}
-	indexTypes = []string{imagespec.MediaTypeImageIndex, "application/vnd.docker.distribution.manifest.list.v2+json"}
-)
-
-func hasManifestType(item imagespec.Descriptor) bool {
-	return slices.Contains(imageTypes, item.MediaType) || slices.Contains(indexTypes, item.MediaType)
-}
 
 // classifyItems returns a copy of m whose children and indexedBlobs reflect what the repository stores.
 func (r repository) classifyItems(ctx context.Context, m *manifest) (*manifest, error) {
@@ -47,7 +37,7 @@ func (r repository) classifyItems(ctx context.Context, m *manifest) (*manifest, 
 
 // classifyItem looks up an item of unknown media type, because a manifest can be pushed with any type.
 func (r repository) classifyItem(ctx context.Context, item imagespec.Descriptor) (isChild, isBlob bool, err error) {
-	if hasManifestType(item) {
+	if descriptor.HasManifestType(item) {
 		return true, false, nil
 	}
 	if _, err := r.statManifest(ctx, item.Digest); errors.Is(err, errManifestUnknown) {

@@ -14,6 +14,7 @@ import (
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -80,7 +81,7 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 		}
 	}
 	m.children = m.Manifests
-	m.indexedBlobs = slices.DeleteFunc(slices.Clone(m.Manifests), hasManifestType)
+	m.indexedBlobs = slices.DeleteFunc(slices.Clone(m.Manifests), descriptor.HasManifestType)
 	return m, nil
 }
 
@@ -91,11 +92,6 @@ func (m *manifest) listBlobs() []imagespec.Descriptor {
 		blobs = append(blobs, m.Config)
 	}
 	return blobs
-}
-
-// isForeign reports whether clients may omit a layer from a push.
-func isForeign(layer imagespec.Descriptor) bool {
-	return len(layer.URLs) > 0 || strings.Contains(layer.MediaType, ".nondistributable.")
 }
 
 // buildDescriptor returns the manifest's entry in a list of referrers.

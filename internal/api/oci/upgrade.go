@@ -3,10 +3,10 @@ package oci
 import (
 	"context"
 	"errors"
-	"slices"
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -36,7 +36,7 @@ func (r repository) upgradeIndexes(ctx context.Context) error {
 }
 
 func needsUpgrade(file core.File) bool {
-	isImage := slices.Contains(imageTypes, file.Attributes.ContentType)
+	isImage := descriptor.IsImageType(file.Attributes.ContentType)
 	return !isImage && !isPlaceholder(file) && file.Attributes.Metadata[keyHasParentEntries] == ""
 }
 

@@ -16,6 +16,9 @@ const (
 	CopySourceHeader = "X-Copy-Source"
 	KeyHeader        = "Idempotency-Key"
 	KeyExpiresHeader = "Idempotency-Expires"
+	// ModifiedHeader is an RFC 3339 time, and StoredHeadersHeader has the form of a query. A restore sends both.
+	ModifiedHeader      = "X-Restore-Modified"
+	StoredHeadersHeader = "X-Restore-Headers"
 	// MetadataPrefix is that of S3, so that both APIs show the same user metadata.
 	MetadataPrefix = "X-Amz-Meta-"
 )

@@ -27,19 +27,12 @@ type progress struct {
 func reportProgress(command *cli.Command, verb string, work func(*progress) error) error {
 	var counters progress
 	output, start := command.Root().ErrWriter, time.Now()
-	file, isFile := output.(*os.File)
-	isTerminal := isFile && term.IsTerminal(int(file.Fd()))
-	if command.Bool("quiet") || !isTerminal && !command.Bool("recursive") {
+	if command.Bool("quiet") || !isTerminal(output) && !command.Bool("recursive") {
 		return work(&counters)
 	}
-	var renderer sync.WaitGroup
-	done := make(chan struct{})
-	if isTerminal {
-		renderer.Go(func() { counters.renderBar(output, done) })
-	}
+	stopBar := counters.startBar(command)
 	err := work(&counters)
-	close(done)
-	renderer.Wait()
+	stopBar()
 	if err != nil {
 		return err
 	}
@@ -52,6 +45,24 @@ func reportProgress(command *cli.Command, verb string, work func(*progress) erro
 	}
 	_, err = fmt.Fprintf(output, "%s in %s\n", summary, time.Since(start).Round(time.Millisecond))
 	return err
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// startBar shows a progress bar until stop is called, if standard error is a terminal and --quiet is not set.
+func (p *progress) startBar(command *cli.Command) (stop func()) {
+	var renderer sync.WaitGroup
+	done := make(chan struct{})
+	if output := command.Root().ErrWriter; isTerminal(output) && !command.Bool("quiet") {
+		renderer.Go(func() { p.renderBar(output, done) })
+	}
+	return func() {
+		close(done)
+		renderer.Wait()
+	}
 }
 
 func (p *progress) renderBar(output io.Writer, done <-chan struct{}) {

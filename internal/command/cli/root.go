@@ -45,8 +45,8 @@ func newRootCommand() *cli.Command {
 		Flags: newConnectionFlags(),
 		Commands: slices.Concat(
 			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
-			[]*cli.Command{newFindCommand(), newImageCommand()},
 			[]*cli.Command{newUsageCommand(), newTrashCommand()},
+			[]*cli.Command{newFindCommand(), newImageCommand(), newBackupCommand()},
 			newAdminCommands(),
 			[]*cli.Command{newQuotaCommand(), newProtectCommand()},
 			newServerCommands(),

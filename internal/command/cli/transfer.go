@@ -23,15 +23,22 @@ func newRecursiveFlag(usage string) cli.Flag {
 }
 
 func newTransferFlags(recursiveUsage string, parallelism int) []cli.Flag {
-	return []cli.Flag{
-		newRecursiveFlag(recursiveUsage),
-		&cli.BoolFlag{Name: "quiet", Aliases: []string{"q"}, Usage: "print no progress and no summary"},
-		&cli.IntFlag{Name: "parallel", Aliases: []string{"j"}, Value: parallelism, Usage: "send up to `N` requests at once", Validator: func(count int) error {
+	return []cli.Flag{newRecursiveFlag(recursiveUsage), newQuietFlag(), newParallelFlag(parallelism)}
+}
+
+func newQuietFlag() cli.Flag {
+	return &cli.BoolFlag{Name: "quiet", Aliases: []string{"q"}, Usage: "print no progress and no summary"}
+}
+
+func newParallelFlag(parallelism int) cli.Flag {
+	return &cli.IntFlag{
+		Name: "parallel", Aliases: []string{"j"}, Value: parallelism, Usage: "send up to `N` requests at once",
+		Validator: func(count int) error {
 			if count < 1 || count > maxParallelism {
 				return fmt.Errorf("%d is not between 1 and %d", count, maxParallelism)
 			}
 			return nil
-		}},
+		},
 	}
 }
 

@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wutong-build/dedupvol/client"
+)
+
+// maxReadAttempts bounds the versions of one path or tag that a backup tries to read.
+const maxReadAttempts = 8
+
+type creator struct {
+	*job
+	remote   *client.Client
+	segments segmentWriter
+	// stored holds contents that the store is known to have.
+	stored                   *lru.Cache[content, struct{}]
+	copies                   singleflight.Group
+	copiedCount, copiedBytes atomic.Int64
+}
+
+// Create adds a backup to the store. If the cluster has lost some content, it commits a backup of the
+// rest, and returns both its summary and an error.
+func Create(ctx context.Context, remote *client.Client, options Options) (*Summary, error) {
+	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC()}
+	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
+	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
+	for _, step := range []func(context.Context) error{c.copyPolicies, c.copyFiles, c.copyImages, c.segments.flushSegment} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	summary.Finished, summary.LostCount = time.Now().UTC(), c.failureCount
+	summary.CopiedCount, summary.CopiedBytes = c.copiedCount.Load(), c.copiedBytes.Load()
+	if err := commitSummary(ctx, options.Store, summary); err != nil {
+		return nil, err
+	}
+	if summary.LostCount > 0 {
+		return summary, fmt.Errorf("the backup lacks %d files or images whose bytes the cluster has lost", summary.LostCount)
+	}
+	return summary, nil
+}
+
+func (c *creator) copyFiles(ctx context.Context) error {
+	var files []client.File
+	for entry, err := range c.remote.List(ctx, client.ListOptions{Prefix: c.Prefix}) {
+		if files = append(files, entry.File); err == nil && len(files) == segmentLength {
+			err, files = c.copyFileBatch(ctx, files), nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.copyFileBatch(ctx, files)
+}
+
+func (c *creator) copyFileBatch(ctx context.Context, files []client.File) error {
+	records := make([]record, len(files))
+	err := c.runParallel(ctx, len(files), func(ctx context.Context, index int) error {
+		switch err := c.copyFile(ctx, &files[index]); {
+		case err == nil:
+			records[index].File = &files[index]
+			c.reportProgress(records[index])
+		case isLost(err):
+			c.reportFailure(files[index].Path, err)
+		case !errors.Is(err, client.ErrNotFound): // A path may be deleted after its listing.
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.segments.addRecords(ctx, records)
+}
+
+// copyFile stores the content of file. If the path was overwritten since, it updates file to what it stored.
+func (c *creator) copyFile(ctx context.Context, file *client.File) (err error) {
+	for range maxReadAttempts {
+		var replacement *client.File
+		replacement, err = c.copyContent(ctx, getContent(file), func() (*client.Reader, error) {
+			return c.remote.Get(ctx, file.Path, nil)
+		})
+		if err == nil && replacement != nil {
+			*file, err = c.completeAttributes(ctx, *replacement)
+		}
+		if !errors.Is(err, client.ErrPrecondition) { // An interrupted read cannot resume after an overwrite.
+			break
+		}
+	}
+	return err
+}
+
+// completeAttributes adds what only a listing returns, unless the path has changed once more.
+func (c *creator) completeAttributes(ctx context.Context, file client.File) (client.File, error) {
+	for entry, err := range c.remote.List(ctx, client.ListOptions{Prefix: file.Path}) {
+		if err != nil || entry.Path == file.Path && entry.SHA256 == file.SHA256 {
+			return entry.File, err
+		}
+		break
+	}
+	return file, nil
+}
+
+// copyContent makes the store hold expected, or else whatever open yields, which it then returns.
+func (c *creator) copyContent(
+	ctx context.Context, expected content, open func() (*client.Reader, error),
+) (replacement *client.File, err error) {
+	// A concurrent copy reads another path, which may have changed, so only its success counts.
+	for isOwnCopy := false; !isOwnCopy && !c.stored.Contains(expected); {
+		_, _, _ = c.copies.Do(expected.SHA256, func() (any, error) {
+			isOwnCopy = true
+			replacement, err = c.copyIfMissing(ctx, expected, open)
+			return nil, nil
+		})
+	}
+	return replacement, err
+}
+
+func (c *creator) copyIfMissing(
+	ctx context.Context, expected content, open func() (*client.Reader, error),
+) (replacement *client.File, _ error) {
+	if _, err := findContent(ctx, c.Store, expected); err == nil {
+		c.stored.Add(expected, struct{}{})
+		return nil, nil
+	} else if !errors.Is(err, errDamaged) {
+		return nil, err
+	}
+	file, err := c.copyStream(ctx, expected.Size, open)
+	if err != nil || getContent(&file) == expected {
+		return nil, err
+	}
+	return &file, nil
+}
+
+// copyStream stores and describes what open yields. The reader verifies the hash before its last bytes.
+func (c *creator) copyStream(
+	ctx context.Context, expectedSize int64, open func() (*client.Reader, error),
+) (file client.File, _ error) {
+	err := c.runTransfer(ctx, expectedSize, func() error {
+		reader, err := open()
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		file = reader.File
+		return writeContent(ctx, c.Store, getContent(&file), reader)
+	})
+	if err == nil {
+		c.stored.Add(getContent(&file), struct{}{})
+		c.copiedCount.Add(1)
+		c.copiedBytes.Add(file.Size)
+	}
+	return file, err
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, client.ErrContentMissing) || errors.Is(err, client.ErrCorrupt)
+}

@@ -1,0 +1,226 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/opencontainers/go-digest"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
+	"github.com/wutong-build/dedupvol/internal/command/registry"
+)
+
+func (c *creator) copyImages(ctx context.Context) error {
+	for images, err := range registry.WalkRepositories(ctx, c.remote, c.Prefix) {
+		if err == nil {
+			copier := repositoryCopier{creator: c, name: images[0].Repository, images: map[string]func() (*imageRecord, error){}}
+			err = copier.copyRepository(ctx, images)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repositoryCopier copies one repository. It records an image only with all its blobs and children.
+type repositoryCopier struct {
+	*creator
+	name string
+
+	imagesMu sync.Mutex
+	// images maps a digest to the function that copies its image once.
+	images  map[string]func() (*imageRecord, error)
+	records []record
+}
+
+type listedTag struct {
+	schema.Tag
+	digest string
+}
+
+func (r *repositoryCopier) copyRepository(ctx context.Context, images []schema.Image) error {
+	err := r.runParallel(ctx, len(images), func(ctx context.Context, index int) error {
+		_, err := r.copyImageOnce(ctx, images[index].Digest)
+		return ignoreAbsence(err)
+	})
+	if err != nil {
+		return err
+	}
+	var tags []listedTag
+	for _, image := range images {
+		for _, tag := range image.Tags {
+			tags = append(tags, listedTag{tag, image.Digest})
+		}
+	}
+	slices.SortStableFunc(tags, func(a, b listedTag) int { return a.Modified.Compare(b.Modified) })
+	tagRecords := make([]record, len(tags))
+	for index, tag := range tags {
+		if tagRecords[index].Tag, err = r.copyTag(ctx, tag); ignoreAbsence(err) != nil {
+			return err
+		}
+	}
+	slices.SortFunc(r.records, func(a, b record) int {
+		return cmp.Or(cmp.Compare(a.Image.Height, b.Image.Height), strings.Compare(a.Image.Digest, b.Image.Digest))
+	})
+	return r.segments.addRecords(ctx, append(r.records, tagRecords...))
+}
+
+// ignoreAbsence accepts an image that was deleted after its listing, or that copyImageOnce has reported as lost.
+func ignoreAbsence(err error) error {
+	if errors.Is(err, client.ErrNotFound) || isLost(err) {
+		return nil
+	}
+	return err
+}
+
+// copyTag follows a tag that has moved, if its listed image is gone.
+func (r *repositoryCopier) copyTag(ctx context.Context, tag listedTag) (*tagRecord, error) {
+	image, err := r.copyImageOnce(ctx, tag.digest)
+	for attemptCount := 1; errors.Is(err, client.ErrNotFound); attemptCount++ {
+		if attemptCount == maxReadAttempts {
+			return nil, fmt.Errorf("%d successive images of %s:%s were deleted during their copy", attemptCount, r.name, tag.Name)
+		}
+		var current client.File
+		if current, _, err = r.readManifest(ctx, tag.Name); err != nil {
+			return nil, err
+		}
+		image, err = r.copyImageOnce(ctx, "sha256:"+current.SHA256)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &tagRecord{Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType, content: image.content}, nil
+}
+
+// copyImageOnce returns client.ErrNotFound for a deleted image. It may be pushed again, so a later call retries.
+func (r *repositoryCopier) copyImageOnce(ctx context.Context, manifestDigest string) (*imageRecord, error) {
+	r.imagesMu.Lock()
+	if r.images[manifestDigest] == nil {
+		r.images[manifestDigest] = sync.OnceValues(func() (*imageRecord, error) {
+			image, err := r.copyImage(ctx, manifestDigest)
+			r.recordResult(manifestDigest, image, err)
+			return image, err
+		})
+	}
+	getResult := r.images[manifestDigest]
+	r.imagesMu.Unlock()
+	return getResult()
+}
+
+func (r *repositoryCopier) recordResult(manifestDigest string, image *imageRecord, err error) {
+	r.imagesMu.Lock()
+	defer r.imagesMu.Unlock()
+	switch {
+	case err == nil:
+		r.records = append(r.records, record{Image: image})
+		r.reportProgress(record{Image: image})
+	case isLost(err):
+		r.reportFailure(r.name+"@"+manifestDigest, err)
+	default:
+		delete(r.images, manifestDigest)
+	}
+}
+
+func (r *repositoryCopier) readManifest(ctx context.Context, reference string) (client.File, []byte, error) {
+	reader, err := r.remote.GetManifest(ctx, r.name, reference)
+	if err != nil {
+		return client.File{}, nil, err
+	}
+	defer reader.Close()
+	data, err := io.ReadAll(reader)
+	return reader.File, data, err
+}
+
+func (r *repositoryCopier) copyImage(ctx context.Context, manifestDigest string) (*imageRecord, error) {
+	file, data, err := r.readManifest(ctx, manifestDigest)
+	if err != nil {
+		return nil, err
+	}
+	image := &imageRecord{Repository: r.name, Digest: manifestDigest, MediaType: file.ContentType, content: getContent(&file)}
+	err = r.copyReferences(ctx, image, data)
+	if errors.Is(err, client.ErrNotFound) || isLost(err) {
+		// References outlive their manifest. So either that was deleted, and perhaps pushed again, or they are lost.
+		if _, _, err := r.readManifest(ctx, manifestDigest); err != nil {
+			return nil, err
+		}
+		image.Blobs = nil
+		if err = r.copyReferences(ctx, image, data); errors.Is(err, client.ErrNotFound) {
+			err = fmt.Errorf("%w: %s", client.ErrContentMissing, err.Error())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return image, storeBytes(ctx, r.Store, data)
+}
+
+func (r *repositoryCopier) copyReferences(ctx context.Context, image *imageRecord, data []byte) error {
+	var manifest struct {
+		Config            imagespec.Descriptor
+		Layers, Manifests []imagespec.Descriptor
+	}
+	if err := json.Unmarshal(data, &manifest); err != nil {
+		return err
+	}
+	if manifest.Config.Digest != "" {
+		manifest.Layers = append(manifest.Layers, manifest.Config)
+	}
+	for _, blob := range manifest.Layers {
+		err := r.copyBlob(ctx, image, blob)
+		if isOmitted := descriptor.IsForeign(blob) && errors.Is(err, client.ErrContentMissing); err != nil && !isOmitted {
+			return err
+		}
+	}
+	for _, item := range manifest.Manifests {
+		if err := r.copyItem(ctx, image, item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyItem copies what an index lists. An item of unknown media type is a manifest, a blob or both.
+func (r *repositoryCopier) copyItem(ctx context.Context, index *imageRecord, item imagespec.Descriptor) error {
+	child, childErr := r.copyImageOnce(ctx, item.Digest.String())
+	if childErr == nil {
+		index.Height = max(index.Height, child.Height+1)
+	}
+	if descriptor.HasManifestType(item) || childErr != nil && !errors.Is(childErr, client.ErrNotFound) {
+		return childErr
+	}
+	err := r.copyBlob(ctx, index, item)
+	if childErr == nil && errors.Is(err, client.ErrContentMissing) {
+		return nil
+	}
+	return err
+}
+
+func (r *repositoryCopier) copyBlob(ctx context.Context, image *imageRecord, blob imagespec.Descriptor) error {
+	open := func() (*client.Reader, error) { return r.remote.GetBlob(ctx, r.name, blob.Digest.String()) }
+	item := content{SHA256: blob.Digest.Encoded(), Size: blob.Size}
+	// Only a response has the SHA-256 for another algorithm, or shows that a foreign layer was pushed.
+	if blob.Digest.Algorithm() != digest.SHA256 || descriptor.IsForeign(blob) {
+		reader, err := open()
+		if err != nil {
+			return err
+		}
+		item = getContent(&reader.File)
+		_ = reader.Close()
+	}
+	if _, err := r.copyContent(ctx, item, open); err != nil {
+		return err
+	}
+	image.Blobs = append(image.Blobs, blobRecord{Digest: blob.Digest.String(), content: item})
+	return nil
+}

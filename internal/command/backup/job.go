@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+)
+
+const (
+	// A transfer of more than maxSmallSize needs buffers, so a run makes at most maxLargeTransfers at once.
+	maxSmallSize      = 1 << 20
+	maxLargeTransfers = 8
+	// recentContentCount bounds the contents that a run remembers as stored or verified.
+	recentContentCount = 500_000
+)
+
+// Options holds the parameters of Create, Restore and Verify.
+type Options struct {
+	Store Store
+	// Prefix selects files and repositories, and the policies whose own prefixes start with it.
+	Prefix      string
+	Parallelism int
+	// OnRecord receives the logical size of each finished file and image. Calls are concurrent.
+	OnRecord func(size int64)
+	// OnWarning receives each problem after which the run continues. Calls are sequential.
+	OnWarning func(error)
+}
+
+// job is the state that all kinds of run share.
+type job struct {
+	Options
+	largeTransfers *semaphore.Weighted
+
+	mu           sync.Mutex
+	failureCount int64
+}
+
+func newJob(options Options) *job {
+	return &job{Options: options, largeTransfers: semaphore.NewWeighted(maxLargeTransfers)}
+}
+
+// reportFailure records that the run leaves out the item name.
+func (j *job) reportFailure(name string, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.failureCount++
+	j.OnWarning(fmt.Errorf("%q: %w", name, err))
+}
+
+func (j *job) reportProgress(r record) {
+	var counts Counts
+	if counts.addRecord(r); r.Tag == nil {
+		j.OnRecord(counts.LogicalBytes)
+	}
+}
+
+func (j *job) runTransfer(ctx context.Context, size int64, transfer func() error) error {
+	if size > maxSmallSize {
+		if err := j.largeTransfers.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer j.largeTransfers.Release(1)
+	}
+	return transfer()
+}
+
+// runParallel calls action for each index below count, until one call fails.
+func (j *job) runParallel(ctx context.Context, count int, action func(ctx context.Context, index int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(j.Parallelism)
+	for index := 0; index < count && running.Err() == nil; index++ {
+		group.Go(func() error { return action(running, index) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// visitSegments passes the selected records of each segment to visit, and reports damaged segments.
+func (j *job) visitSegments(ctx context.Context, summary *Summary, visit func(context.Context, []record) error) error {
+	for index, segment := range summary.Segments {
+		records, err := readSegment(ctx, j.Store, segment, j.Prefix)
+		if errors.Is(err, errDamaged) {
+			j.reportFailure(fmt.Sprintf("segment %d, of up to %d records", index, segmentLength), err)
+			continue
+		}
+		if err == nil {
+			err = visit(ctx, records)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasAdminGrant(ctx context.Context, remote *client.Client) (bool, error) {
+	var token schema.Token
+	err := remote.CallJSON(ctx, http.MethodGet, "/v1/token", nil, &token)
+	return slices.Contains(token.Grants, "admin"), err
+}

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	summaryDirectory = "backups"
+	// idHashLength is the number of hexadecimal digits of the summary's SHA-256 with which its ID ends.
+	idHashLength = 12
+)
+
+var summaryNamePattern = regexp.MustCompile(`^\d{8}T[\d.]+Z-[0-9a-f]+\.json$`)
+
+func formatSummaryName(id string) string { return summaryDirectory + "/" + id + ".json" }
+
+// commitSummary sets summary.ID, and makes the backup visible and durable.
+func commitSummary(ctx context.Context, store Store, summary *Summary) error {
+	data, err := json.Marshal(summary)
+	if err != nil {
+		return err
+	}
+	summary.ID = summary.Started.Format("20060102T150405.000Z") + "-" + describeBytes(data).SHA256[:idHashLength]
+	// A power loss must not keep the summary and lose content that it names.
+	if err := store.syncObjects(); err != nil {
+		return err
+	}
+	if err := store.writeObject(ctx, formatSummaryName(summary.ID), bytes.NewReader(data), int64(len(data))); err != nil {
+		return err
+	}
+	return store.syncObjects()
+}
+
+// ListIDs returns the IDs of the finished backups, oldest first.
+func ListIDs(ctx context.Context, store Store) (ids []string, _ error) {
+	names, err := store.listNames(ctx, summaryDirectory)
+	for _, name := range names {
+		if summaryNamePattern.MatchString(name) {
+			ids = append(ids, strings.TrimSuffix(name, ".json"))
+		}
+	}
+	return ids, err
+}
+
+// ReadSummary returns the verified summary of one of ListIDs.
+func ReadSummary(ctx context.Context, store Store, id string) (*Summary, error) {
+	name := formatSummaryName(id)
+	size, err := store.getSize(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	err = useObject(ctx, store, name, size, func(source io.Reader) (err error) {
+		data, err = io.ReadAll(source)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	summary := &Summary{ID: id}
+	if !strings.HasSuffix(id, describeBytes(data).SHA256[:idHashLength]) || json.Unmarshal(data, summary) != nil {
+		return nil, fmt.Errorf("%w: %s does not match the hash in its name", errDamaged, name)
+	}
+	if summary.Version != formatVersion {
+		return nil, fmt.Errorf("backup %s has format %d, expected %d", id, summary.Version, formatVersion)
+	}
+	return summary, nil
+}
+
+// SelectBackup returns the backup id or, if that is empty, the latest one that can have paths under prefix.
+func SelectBackup(ctx context.Context, store Store, id, prefix string) (*Summary, error) {
+	ids, err := ListIDs(ctx, store)
+	switch {
+	case err != nil:
+		return nil, err
+	case slices.Contains(ids, id):
+		return ReadSummary(ctx, store, id)
+	case id != "":
+		return nil, fmt.Errorf("the target has no backup with the ID %q", id)
+	}
+	for _, id := range slices.Backward(ids) {
+		summary, err := ReadSummary(ctx, store, id)
+		if err != nil || strings.HasPrefix(prefix, summary.Prefix) || strings.HasPrefix(summary.Prefix, prefix) {
+			return summary, err
+		}
+	}
+	return nil, fmt.Errorf("the target has no finished backup that covers the prefix %q", prefix)
+}
