@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { chromium } from "playwright-core";
 
-const BASE_PORT = 14000;
+const BASE_PORT = Number(process.env.BASE_PORT ?? 14000);
 const ORIGIN = `http://127.0.0.1:${BASE_PORT}`;
 const MARKUP = `<img src=x onerror="document.title='injected'">&amp;`;
 const SCRIPT = "document.title = 'injected'";
@@ -37,6 +37,7 @@ async function signIn(page, token = rootToken, fragment = "") {
 }
 
 const clickLink = (page, name) => page.getByRole("link", { name, exact: true }).click();
+const killNode = (number) => process.kill(Number(readFileSync(join(clusterDirectory, `node-${number}/pid`), "utf8")), "SIGKILL");
 const waitForText = (page, text) => page.getByText(text).first().waitFor();
 
 /** Also fails on a script error, a policy violation, a foreign URL or a secret in a URL. */
@@ -81,23 +82,87 @@ testPage("overview shows health, savings and traffic", async (page) => {
   await waitForText(page, /Write p99\s*\d/).finally(() => clearInterval(writer));
 });
 
-testPage("most shared content links to a path", async (page) => {
+testPage("most shared content links to all its paths", async (page) => {
   await signIn(page, rootToken, "#shared");
-  await page.getByRole("row", { name: /120 1 KiB 119 KiB/ }).getByRole("link").click();
+  await page.getByRole("row", { name: /120 1 KiB 119 KiB/ }).getByRole("link", { name: /^builds/ }).click();
   await page.getByRole("button", { name: /Download builds/ }).waitFor();
   await page.goBack();
-  await waitForText(page, "119 KiB");
+  await clickLink(page, "All 120");
+  await page.getByRole("columnheader", { name: "Path or image" }).waitFor();
+  assert.equal(await page.getByRole("link", { name: /^builds/ }).count(), 120);
+});
+
+testPage("usage shows sizes and quotas, and keeps its order on reload", async (page) => {
+  await saveFile("archive/small", "x");
+  runCommand("quota", "set", "builds/", "240KiB");
+  await signIn(page, rootToken, "#usage");
+  const getFirstRow = () => page.locator("tbody tr").first().innerText();
+  assert.match(await getFirstRow(), /builds\/\s+120 KiB\s+120\s+50% of 240 KiB/);
+  await page.getByRole("button", { name: "Size" }).click();
+  await page.reload();
+  assert.match(await getFirstRow(), /archive\/\s+1 B\s+1\s+none/);
+  await page.getByLabel("Filter").fill("build");
+  await page.reload();
+  await waitForText(page, "1–1 of 1");
+  await waitForText(page, "All quotas");
+});
+
+testPage("a token with several prefixes starts at their list", async (page) => {
+  await signIn(page, runCommand("token", "create", "--grants", "read", "--prefix", "builds/", "--prefix", "team/a/", "two"));
+  await page.getByRole("link", { name: "team/a/" }).waitFor();
+  assert.deepEqual(await page.getByRole("navigation").getByRole("link").allInnerTexts(), ["Files", "Usage", "Find"]);
+  await clickLink(page, "Usage");
+  await page.getByRole("row", { name: /builds\/ 120 KiB/ }).waitFor();
+  assert.equal(await page.getByRole("alert").count(), 0);
+});
+
+testPage("downloads on a phone keep their name and report failures", async (page) => {
+  const name = "torch-2.1%2Bcu118+a b-cp311-cp311-manylinux_2_28_x86_64.whl";
+  await page.setViewportSize({ width: 360, height: 700 });
+  await signIn(page, rootToken, "#files?prefix=wheels%2F");
+  await waitForText(page, "No path starts");
+  await saveFile(`wheels/${name}`, "wheel");
+  await page.getByRole("button", { name: "List" }).click();
+  const button = page.getByRole("button", { name: "Download" });
+  const { x, width } = await button.boundingBox();
+  assert.ok(x + width <= 360, `the button ends at ${x + width}`);
+  const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
+  assert.equal(download.suggestedFilename(), name);
+  runCommand("rm", `wheels/${name}`);
+  await button.click();
+  await page.getByRole("alert").getByText("The download failed: not found").waitFor();
+  assert.equal(page.context().pages().length, 1);
+});
+
+testPage("the latency plot shows an outlier and keeps its readout", async (page) => {
+  let refreshCount = 0;
+  await page.route("**/v1/traffic", (route) => {
+    const latencies = [0.005, 0.02, 30, 0.005, refreshCount++ ? 0.021 : 0.02, 0.005, 0.02, 0.005, 0.005];
+    const periods = latencies.map((p99_seconds) => {
+      const rates = { requests_per_second: 1, errors_per_second: 0, bytes_per_second: 1 };
+      return { reads: { ...rates, p99_seconds }, writes: rates };
+    });
+    return route.fulfill({ json: { period_seconds: 15, periods } });
+  });
+  await signIn(page);
+  const plot = page.getByRole("img", { name: "Latency" });
+  await plot.hover();
+  await waitForText(page, /Read p99\s*21 ms/);
+  const heights = (await plot.locator("path.reads:not(.dashed)").getAttribute("d")).match(/[\d.]+(?=h0)/g).map(Number);
+  assert.ok(heights[1] - heights[2] > 0.1, `5 ms and 20 ms are at ${heights[1]} and ${heights[2]}`);
 });
 
 testPage("a token sees its own files until it is revoked", async (page) => {
   const token = runCommand("token", "create", "--grants", "read", "--prefix", "builds/", "reader");
   await signIn(page, ` ${token} `);
-  await waitForText(page, "outside the prefixes");
-  await page.getByLabel("Path prefix").fill("builds/");
-  await page.keyboard.press("Enter");
   await clickLink(page, "Next page");
   await page.getByRole("cell", { name: "1119", exact: true }).waitFor();
   assert.equal(await page.locator("tbody tr").count(), 20);
+  await clickLink(page, "Previous page");
+  await page.getByRole("cell", { name: "1000", exact: true }).waitFor();
+  await page.getByLabel("Path prefix").fill("other/");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "outside the prefixes");
   runCommand("token", "revoke", token.split(".")[0]);
   await page.reload();
   await page.getByLabel("Token").waitFor();
@@ -165,9 +230,29 @@ testPage("an unreachable server is not shown as healthy", async (page) => {
 
 testPage("a killed node appears with the action to take", async (page) => {
   await signIn(page);
-  process.kill(Number(readFileSync(join(clusterDirectory, "node-3/pid"), "utf8")), "SIGKILL");
+  killNode(3);
   await waitForText(page, /host \S*3 does not answer/);
   await waitForText(page, "check its process");
   await clickLink(page, "Nodes");
   await page.getByRole("row", { name: /3 suspect/ }).waitFor();
+});
+
+testPage("figures of unreachable nodes are unknown", async (page) => {
+  killNode(2);
+  await signIn(page, rootToken, "#nodes");
+  await page.getByRole("row", { name: /2 suspect.* unknown unknown unknown unknown/ }).waitFor();
+  await clickLink(page, "Overview");
+  await waitForText(page, /Free space\s*≥ .*no report from 2 nodes/);
+});
+
+testPage("the death of the serving node leads to the others", async (page) => {
+  const endpoints = [{ url: ORIGIN }, { url: `http://127.0.0.1:${BASE_PORT + 2}` }, { url: `javascript:${SCRIPT}` }];
+  await page.route("**/v1/endpoints", (route) => route.fulfill({ json: { endpoints } }));
+  await signIn(page, rootToken, "#overview");
+  await page.locator(".health").waitFor();
+  killNode(1);
+  await waitForText(page, `127.0.0.1:${BASE_PORT} does not answer. Sign in on another node`);
+  assert.equal(await page.getByRole("alert").getByRole("link").getAttribute("href"), `${endpoints[1].url}/-/ui/#overview`);
+  assert.ok(await page.locator(".health").isHidden());
+  assert.doesNotMatch(await page.locator("body").innerText(), /TypeError/);
 });

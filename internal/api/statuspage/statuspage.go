@@ -10,9 +10,10 @@ import (
 	"fmt"
 	"html/template"
 	"io"
-	"mime"
 	"net/http"
+	"net/url"
 	"path"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -38,7 +39,8 @@ func NewHandler(volume api.Volume, tokens auth.TokenSource) http.Handler {
 	mux.Handle("GET /-/ui/assets/{name}", http.StripPrefix("/-/ui", http.FileServerFS(files)))
 	mux.HandleFunc("POST /-/ui/download", func(w http.ResponseWriter, r *http.Request) {
 		if err := serveDownload(w, r, volume, tokens); err != nil {
-			api.WriteError(w, err)
+			// A browser may show this response as a page.
+			http.Error(w, "The download failed: "+err.Error(), api.PrepareError(w, err).Status)
 		}
 	})
 	return mux
@@ -80,6 +82,11 @@ func serveDownload(w http.ResponseWriter, r *http.Request, volume api.Volume, to
 	return api.ServeFile(w, r, volume, filePath, func(header http.Header, _ core.File) {
 		header.Del("Content-Encoding") // the browser would decode the stored bytes
 		header.Set("Content-Type", "application/octet-stream")
-		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(string(filePath))}))
+		header.Set("Content-Disposition", formatDisposition(path.Base(string(filePath))))
 	})
+}
+
+// formatDisposition always uses the encoding of RFC 8187, because browsers decode "%2B" in a plain filename too.
+func formatDisposition(name string) string {
+	return "attachment; filename*=UTF-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
 }

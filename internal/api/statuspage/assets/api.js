@@ -18,6 +18,9 @@
  * @typedef {{sha256: string, size: number, ref_count: number, example_path?: string}} SharedContent
  * @typedef {{path: string, size: number, sha256: string, modified: string}} StoredFile
  * @typedef {{files: StoredFile[], prefixes: string[], next: string}} Listing
+ * @typedef {{grants: string[], prefixes: string[]}} Access
+ * @typedef {{prefix: string, file_count: number, logical_bytes: number, quota_bytes?: number}} Usage
+ * @typedef {{kind: string, path?: string, repository?: string, digest?: string, tags?: string[], modified: string}} Match
  */
 
 const TOKEN_KEY = "dedupvol-token";
@@ -36,18 +39,41 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
 /** @param {string} token Empty to sign out. */
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
+/** The serving node refused the connection, broke it or timed out. */
+export class ConnectionError extends Error {}
+
+/** @returns {never} */
+function throwConnectionError() {
+  throw new ConnectionError(`${location.host} does not answer.`);
+}
+
+/** @param {string} url @param {RequestInit} options */
+const sendRequest = (url, options) =>
+  fetch(url, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS), cache: "no-store" }).catch(throwConnectionError);
+
 /** @param {string} route */
 async function fetchJSON(route) {
-  const response = await fetch(route, {
-    // The encoding changes no valid token, and lets the server refuse one that is not Latin-1.
-    headers: { Authorization: `Bearer ${encodeURIComponent(getToken())}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    cache: "no-store",
-  });
-  if (response.ok) return response.json();
+  // The encoding changes no valid token, and lets the server refuse one that is not Latin-1.
+  const response = await sendRequest(route, { headers: { Authorization: `Bearer ${encodeURIComponent(getToken())}` } });
+  if (response.ok) return response.json().catch(throwConnectionError);
   const body = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
   throw new ResponseError(response.status, body.message);
 }
+
+/** @returns {Promise<Access>} */
+export const fetchAccess = () => fetchJSON("/v1/token");
+
+/** @returns {Promise<{endpoints: {url: string}[]}>} */
+export const fetchEndpoints = () => fetchJSON("/v1/endpoints");
+
+/** @param {string} prefix @param {string} after @returns {Promise<Usage & {children: Usage[], next?: string}>} */
+export const fetchUsage = (prefix, after) => fetchJSON(`/v1/usage?${new URLSearchParams({ prefix, after })}`);
+
+/** @returns {Promise<{quotas: Usage[]}>} */
+export const fetchQuotas = () => fetchJSON("/v1/quotas");
+
+/** @param {string} sha256 @param {string} after @returns {Promise<{matches: Match[], next: string}>} */
+export const fetchMatches = (sha256, after) => fetchJSON(`/v1/find?${new URLSearchParams({ sha256, after })}`);
 
 /** @returns {Promise<Status>} */
 export const fetchStatus = () => fetchJSON("/v1/status");
@@ -63,13 +89,17 @@ export const fetchListing = (prefix, after) =>
   fetchJSON(`/v1/files?${new URLSearchParams({ prefix, after, delimiter: "/", limit: "100" })}`);
 
 /**
- * Submits a form, so that the browser streams the file to disk. An error opens in a new tab. The
- * path is in the query, because a form field would have its line breaks normalized.
+ * Submits a form, so that the browser streams the file to disk. The page cannot see that response, so it
+ * first starts the same download itself. The path is in the query, because a form field would have its
+ * line breaks normalized.
  * @param {string} path
  */
-export function downloadFile(path) {
+export async function downloadFile(path) {
   const action = `download?${new URLSearchParams({ path })}`;
-  const form = Object.assign(document.createElement("form"), { method: "post", action, target: "_blank" });
+  const response = await sendRequest(action, { method: "POST", body: new URLSearchParams({ token: getToken() }) });
+  if (!response.ok) throw new ResponseError(response.status, await response.text());
+  await response.body?.cancel();
+  const form = Object.assign(document.createElement("form"), { method: "post", action });
   form.append(Object.assign(document.createElement("input"), { type: "hidden", name: "token", value: getToken() }));
   document.body.append(form);
   form.submit();

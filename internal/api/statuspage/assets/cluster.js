@@ -27,6 +27,10 @@ function createDiskUsage(node) {
   return createElement("span", "usage", createBar(usage, usage < HIGH_DISK_USAGE ? "info" : "critical"), formatPercent(usage));
 }
 
+/** Shows no value for a node that has not reported one. @param {Column<Member>} column @returns {Column<Member>} */
+const requireReport = (column) =>
+  ({ ...column, render: (node) => (node.liveness === "alive" ? column.render?.(node) : createElement("span", "muted", "unknown")) });
+
 /** @param {URLSearchParams} parameters @returns {View} */
 export function createNodeView(parameters) {
   /** @type {Column<Member>[]} */
@@ -36,19 +40,19 @@ export function createNodeView(parameters) {
     { title: "Zone", getValue: (node) => node.zone },
     { title: "Node", className: "identifier", getValue: (node) => node.id },
     { title: "Address", className: "identifier", getValue: (node) => node.address },
-    { title: "Disk", getValue: getDiskUsage, render: createDiskUsage },
-    { title: "Stored", className: "number", getValue: (node) => node.physical_bytes, render: (node) => formatBytes(node.physical_bytes) },
-    { title: "Free", className: "number", getValue: (node) => node.free_bytes, render: (node) => formatBytes(node.free_bytes) },
-    { title: "Blobs", className: "number", getValue: (node) => node.blob_count },
+    requireReport({ title: "Disk", getValue: getDiskUsage, render: createDiskUsage }),
+    requireReport({ title: "Stored", className: "number", getValue: (node) => node.physical_bytes, render: (node) => formatBytes(node.physical_bytes) }),
+    requireReport({ title: "Free", className: "number", getValue: (node) => node.free_bytes, render: (node) => formatBytes(node.free_bytes) }),
+    requireReport({ title: "Blobs", className: "number", getValue: (node) => node.blob_count }),
     { title: "Shards", className: "number", getValue: (node) => node.replica_count },
     { title: "Leads", className: "number", getValue: (node) => node.leader_count },
   ];
-  const table = createPagedTable(columns, parameters.get("filter") ?? "");
+  const table = createPagedTable(columns, parameters);
   return { element: table.element, update: (status) => table.setRows(status.nodes) };
 }
 
-/** @returns {View} */
-export function createShardView() {
+/** @param {URLSearchParams} parameters @returns {View} */
+export function createShardView(parameters) {
   /** @type {Map<string, Member>} */
   let nodes = new Map();
   const getHost = (/** @type {string} */ id) => nodes.get(id)?.host ?? id;
@@ -71,7 +75,7 @@ export function createShardView() {
     { title: "Voters", getValue: (shard) => shard.voters.map(getHost).sort().join(", ") },
     { title: "Rows", className: "number", getValue: (shard) => shard.row_count },
   ];
-  const table = createPagedTable(columns, "");
+  const table = createPagedTable(columns, parameters);
   return {
     element: table.element,
     update(status) {

@@ -1,53 +1,68 @@
-// The views of files and of the most shared content.
+// The views of files, of the most shared content, and of all that holds one content.
 
-import { downloadFile, fetchListing, fetchMostShared } from "./api.js";
-import { createBar, createCard, createElement, createFingerprint, formatLocation } from "./dom.js";
-import { formatBytes, formatNumber } from "./format.js";
+import { downloadFile, fetchListing, fetchMatches, fetchMostShared } from "./api.js";
+import { createBar, createCard, createElement, createFingerprintLink, createNote, formatLocation } from "./dom.js";
+import { formatBytes, formatNumber, formatTime } from "./format.js";
+import {
+  createBreadcrumbs, createPager, createPrefixLink, createSearchForm, getCursor, getDirectory, listScopesUnder, selectPrefix,
+} from "./navigation.js";
 import { createTable } from "./table.js";
 
-/** @import {SharedContent, StoredFile} from "./api.js" */
+/** @import {Access, Match, SharedContent, StoredFile} from "./api.js" */
 /** @import {View} from "./dom.js" */
 /** @import {Column} from "./table.js" */
 
-/** @param {string} prefix @param {string} text */
-const createPrefixLink = (prefix, text) => createElement("a", { href: formatLocation("files", { prefix }) }, text);
-
-/** @param {string} directory Empty, or ends with a slash. */
-function createBreadcrumbs(directory) {
-  const links = [...directory.matchAll(/[^/]*\//g)].map(({ 0: name, index }) => createPrefixLink(directory.slice(0, index) + name, name));
-  return createElement("p", "breadcrumbs path", createPrefixLink("", "All files"), ...links);
-}
-
-/** @param {StoredFile} file */
-const createDownloadButton = ({ path }) => createElement("button", { ariaLabel: `Download ${path}`, onclick: () => downloadFile(path) }, "Download");
-
-/** @param {URLSearchParams} parameters @returns {View} */
-export function createFileView(parameters) {
-  const prefix = parameters.get("prefix") ?? "";
-  const directory = prefix.slice(0, prefix.lastIndexOf("/") + 1);
+/** @param {URLSearchParams} parameters @param {Access} access @param {(error?: unknown) => void} showError @returns {View} */
+export function createFileView(parameters, access, showError) {
+  const prefix = selectPrefix(parameters, access);
+  const [directory, scopes] = [getDirectory(prefix), listScopesUnder(prefix, access)];
   const getName = (/** @type {string} */ path) => path.slice(directory.length) || "(empty name)";
+  const createDownloadButton = (/** @type {string} */ path) =>
+    createElement("button", { ariaLabel: `Download ${path}`, onclick: () => downloadFile(path).then(() => showError(), showError) }, "Download");
   /** @type {Column<{path: string, file?: StoredFile}>[]} */
   const columns = [
-    { title: "Name", className: "path", render: ({ path, file }) => (file ? getName(path) : createPrefixLink(path, getName(path))) },
+    { title: "Name", className: "path", render: ({ path, file }) => (file ? getName(path) : createPrefixLink("files", path, getName(path))) },
     { title: "Size", className: "number", render: ({ file }) => file && formatBytes(file.size) },
-    { title: "Modified", render: ({ file }) => file && new Date(file.modified).toLocaleString() },
-    { title: "SHA-256", render: ({ file }) => file && createFingerprint(file.sha256) },
-    { title: "", className: "number", render: ({ file }) => file && createDownloadButton(file) },
+    { title: "Modified", className: "optional", render: ({ file }) => file && formatTime(file.modified) },
+    { title: "SHA-256", className: "optional", render: ({ file }) => file && createFingerprintLink(file.sha256) },
+    { title: "", className: "number", render: ({ file }) => file && createDownloadButton(file.path) },
   ];
-  const input = createElement("input", { type: "search", placeholder: "Path prefix", ariaLabel: "Path prefix", value: prefix });
-  const form = createElement("form", "toolbar", input, createElement("button", {}, "List"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    location.hash = formatLocation("files", { prefix: input.value });
-  };
-  const element = createElement("section", "card", form, createBreadcrumbs(directory));
+  const form = createSearchForm({ view: "files", parameter: "prefix", value: prefix, label: "Path prefix", action: "List" });
+  const element = createElement("section", "card", form, createBreadcrumbs("files", directory));
   return {
     element,
     async load() {
-      const { prefixes, files, next } = await fetchListing(prefix, parameters.get("after") ?? "");
+      const { prefixes, files, next } =
+        scopes.length > 0 ? { prefixes: scopes, files: [], next: "" } : await fetchListing(prefix, getCursor(parameters));
       const rows = [...prefixes.map((path) => ({ path })), ...files.map((file) => ({ path: file.path, file }))];
-      element.append(createTable(columns, rows, "No path starts with this prefix."));
-      if (next) element.append(createElement("a", { href: formatLocation("files", { prefix, after: next }) }, "Next page"));
+      element.append(createTable(columns, rows, "No path starts with this prefix."), createPager("files", parameters, next));
+    },
+  };
+}
+
+/** @param {Match} match */
+function createMatchName({ path, repository, digest, tags = [] }) {
+  if (path) return createPrefixLink("files", path, path);
+  return [...tags.map((tag) => `${repository}:${tag}`), `${repository}@${digest}`].join("\n");
+}
+
+/** @param {URLSearchParams} parameters @returns {View} */
+export function createFindView(parameters) {
+  const sha256 = (parameters.get("sha256") ?? "").trim().toLowerCase().replace(/^sha256:/, "");
+  /** @type {Column<Match>[]} */
+  const columns = [
+    { title: "Path or image", className: "path", render: createMatchName },
+    { title: "Kind", getValue: (match) => match.kind },
+    { title: "Modified", className: "optional", getValue: (match) => formatTime(match.modified) },
+  ];
+  const form = createSearchForm({ view: "find", parameter: "sha256", value: sha256, label: "SHA-256", action: "Find" });
+  const element = createElement("section", "card", form);
+  return {
+    element,
+    async load() {
+      if (!sha256) return element.append(createNote("Enter the SHA-256 of a file or a layer to list the paths and images that hold it."));
+      const { matches, next } = await fetchMatches(sha256, getCursor(parameters));
+      element.append(createTable(columns, matches, "Nothing that this token can read holds this content."), createPager("find", parameters, next));
     },
   };
 }
@@ -61,14 +76,15 @@ export function createSharedView() {
       const { contents } = await fetchMostShared();
       /** @type {Column<SharedContent>[]} */
       const columns = [
-        { title: "SHA-256", render: (content) => createFingerprint(content.sha256) },
+        { title: "SHA-256", className: "optional", render: (content) => createFingerprintLink(content.sha256) },
         {
           title: "One of its paths", className: "path",
-          render: ({ example_path: path }) => (path ? createPrefixLink(path, path) : createElement("span", "muted", "registry blob or multipart part")),
+          render: ({ example_path: path }) => (path ? createPrefixLink("files", path, path) : createElement("span", "muted", "registry blob or multipart part")),
         },
         {
           title: "References",
-          render: ({ ref_count: count }) => createElement("span", "usage", createBar(count / contents[0].ref_count), formatNumber(count)),
+          render: ({ sha256, ref_count: count }) => createElement("span", "usage", createBar(count / contents[0].ref_count),
+            createElement("a", { href: formatLocation("find", { sha256 }) }, `All ${formatNumber(count)}`)),
         },
         { title: "Size", className: "number", getValue: (content) => formatBytes(content.size) },
         { title: "Saved", className: "number", getValue: (content) => formatBytes(content.size * (content.ref_count - 1)) },

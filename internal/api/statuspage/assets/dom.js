@@ -32,7 +32,8 @@ export const createNote = (text) => createElement("p", "muted", text);
 export const createBadge = ({ label, severity }) => createElement("span", `badge ${severity}`, label);
 
 /** @param {string} sha256 */
-export const createFingerprint = (sha256) => createElement("code", { className: "fingerprint", title: sha256 }, sha256);
+export const createFingerprintLink = (sha256) =>
+  createElement("a", { className: "fingerprint identifier", title: sha256, href: formatLocation("find", { sha256 }) }, sha256);
 
 /** @param {number} fraction @param {Severity} severity */
 export function createBar(fraction, severity = "info") {
@@ -41,7 +42,7 @@ export function createBar(fraction, severity = "info") {
   return createElement("span", "bar", fill);
 }
 
-/** @param {string} view @param {Record<string, string>} parameters */
+/** @param {string} view @param {Record<string, string> | string[][]} parameters */
 export const formatLocation = (view, parameters) => `#${view}?${new URLSearchParams(parameters)}`;
 
 /**

@@ -22,3 +22,6 @@ export function formatDuration(seconds) {
   if (seconds < 1) return `${formatNumber(seconds * 1000)} ms`;
   return seconds < 120 ? `${formatNumber(seconds)} s` : `${formatNumber(seconds / 60)} min`;
 }
+
+/** @param {string} timestamp */
+export const formatTime = (timestamp) => new Date(timestamp).toLocaleString();

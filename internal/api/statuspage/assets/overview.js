@@ -2,7 +2,7 @@ import { fetchTraffic } from "./api.js";
 import { getNodeState } from "./cluster.js";
 import { createBadge, createBar, createCard, createElement, createNote, formatLocation, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
-import { createPlot } from "./plot.js";
+import { createPlot, fitLinearAxis, fitLogarithmicAxis } from "./plot.js";
 
 /** @import {Problem, Status} from "./api.js" */
 /** @import {Severity, View} from "./dom.js" */
@@ -39,26 +39,46 @@ function createHealthCard(status) {
 /** @param {string} title @param {string} value @param {string} note */
 const createFigure = (title, value, note) => createCard(title, createElement("p", "figure", value), createNote(note));
 
+/** Totals leave out the nodes that do not answer, and the shards that only those hold. @param {Status} status */
+function countUnreported({ nodes, shards }) {
+  const aliveIDs = new Set(nodes.filter((node) => node.liveness === "alive").map((node) => node.id));
+  const unreportedShards = shards.filter((shard) => !shard.voters.some((id) => aliveIDs.has(id)));
+  return { nodeCount: nodes.length - aliveIDs.size, shardCount: unreportedShards.length };
+}
+
+/** @param {string} total @param {number} unreportedCount */
+const markPartial = (total, unreportedCount) => (unreportedCount > 0 ? `≥ ${total}` : total);
+
+/** Returns nothing if all have reported. @param {number} unreportedCount @param {string} noun */
+const explainPartial = (unreportedCount, noun) => (unreportedCount > 0 ? `no report from ${formatCount(unreportedCount, noun)}` : undefined);
+
 /** @param {Status} status */
-function createFigures({
-  logical_bytes, distinct_bytes, reclaimable_bytes, physical_bytes, capacity_bytes, free_bytes, file_count, content_count,
-}) {
+function createFigures(status) {
+  const { logical_bytes, distinct_bytes, reclaimable_bytes, physical_bytes, capacity_bytes, free_bytes, file_count, content_count } = status;
+  const { nodeCount, shardCount } = countUnreported(status);
+  const [nodeNote, shardNote] = [explainPartial(nodeCount, "node"), explainPartial(shardCount, "shard")];
   // The index learns of a delete after the namespace, so the difference can briefly be negative.
   const savedBytes = Math.max(logical_bytes - (distinct_bytes - reclaimable_bytes), 0);
-  const formatRatio = (/** @type {number} */ byteCount) => (distinct_bytes ? `${(byteCount / distinct_bytes).toFixed(2)}×` : "–");
+  const ratio = distinct_bytes && !nodeNote ? `${(physical_bytes / distinct_bytes).toFixed(2)}×` : "–";
   return createElement("div", "columns narrow",
-    createFigure("Space saved", formatBytes(savedBytes), `${formatPercent(savedBytes / logical_bytes)} of the logical bytes`),
-    createFigure("Files", formatNumber(file_count), `with ${formatCount(content_count, "distinct content")}`),
-    createFigure("Replication", formatRatio(physical_bytes), "physical bytes per distinct byte"),
-    createFigure("Free space", formatBytes(free_bytes), `${formatPercent(free_bytes / capacity_bytes)} of ${formatBytes(capacity_bytes)}`));
+    createFigure("Space saved", shardNote ? "–" : formatBytes(savedBytes),
+      shardNote ?? `${formatPercent(savedBytes / logical_bytes)} of the logical bytes`),
+    createFigure("Files", markPartial(formatNumber(file_count), shardCount),
+      shardNote ?? `with ${formatCount(content_count, "distinct content")}`),
+    createFigure("Replication", ratio, nodeNote ?? "physical bytes per distinct byte"),
+    createFigure("Free space", markPartial(formatBytes(free_bytes), nodeCount),
+      nodeNote ?? `${formatPercent(free_bytes / capacity_bytes)} of ${formatBytes(capacity_bytes)}`));
 }
 
 /** @param {Status} status */
 function createSpaceCard(status) {
+  const { nodeCount, shardCount } = countUnreported(status);
   const sizes = { Logical: status.logical_bytes, Distinct: status.distinct_bytes, Physical: status.physical_bytes };
   const maximum = Math.max(...Object.values(sizes));
-  const cells = Object.entries(sizes).flatMap(([label, size]) =>
-    [createElement("span", "muted", label), createBar(size / maximum), createElement("b", "number", formatBytes(size))]);
+  const cells = Object.entries(sizes).flatMap(([label, size]) => {
+    const text = markPartial(formatBytes(size), label === "Physical" ? nodeCount : shardCount);
+    return [createElement("span", "muted", label), createBar(size / maximum), createElement("b", "number", text)];
+  });
   return createCard("Space", createElement("div", "sizes", ...cells));
 }
 
@@ -98,13 +118,13 @@ const createPlots = () => [
   createPlot("Throughput", [
     { label: "Reads", className: "reads", getValue: ({ reads }) => reads.bytes_per_second },
     { label: "Writes", className: "writes", getValue: ({ writes }) => writes.bytes_per_second },
-  ], (rate) => `${formatBytes(rate)}/s`, 1024),
+  ], (rate) => `${formatBytes(rate)}/s`, (rates) => fitLinearAxis(rates, 1024)),
   createPlot("Latency", [
     { label: "Read p99", className: "reads", getValue: ({ reads }) => reads.p99_seconds },
     { label: "Write p99", className: "writes", getValue: ({ writes }) => writes.p99_seconds },
     { label: "Read p50", className: "reads dashed", getValue: ({ reads }) => reads.p50_seconds },
     { label: "Write p50", className: "writes dashed", getValue: ({ writes }) => writes.p50_seconds },
-  ], formatDuration),
+  ], formatDuration, fitLogarithmicAxis),
 ];
 
 /** @returns {View} */
@@ -119,9 +139,9 @@ export function createOverview() {
       try {
         const traffic = await fetchTraffic();
         for (const plot of plots) plot.setTraffic(traffic);
-        plotRow.replaceChildren(...plots.map((plot) => plot.element));
+        updateChildren(plotRow, ...plots.map((plot) => plot.element));
       } catch (error) {
-        plotRow.replaceChildren(createCard("Traffic", createNote(String(error))));
+        plotRow.replaceChildren(createCard("Traffic", createNote(/** @type {Error} */ (error).message)));
       }
     },
   };

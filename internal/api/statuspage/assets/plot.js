@@ -22,12 +22,37 @@ function roundAxisMaximum(value, unitBase) {
 }
 
 /**
+ * @typedef {object} Axis
+ * @property {number[]} ticks Evenly spaced, from the top down.
+ * @property {(value: number) => number} getHeight From 0 to 1.
+ */
+
+/** @param {number[]} values @returns {Axis} */
+export function fitLinearAxis(values, unitBase = 1000) {
+  const maximum = roundAxisMaximum(Math.max(0, ...values) || 1, unitBase);
+  return { ticks: [maximum, maximum / 2, 0], getHeight: (value) => value / maximum };
+}
+
+/** Keeps ordinary values apart beside an outlier. @param {number[]} values Positive. @returns {Axis} */
+export function fitLogarithmicAxis(values) {
+  const exponents = values.length > 0 ? values.map(Math.log10) : [-3];
+  const lowest = Math.floor(Math.min(...exponents));
+  const decadeCount = Math.max(Math.ceil(Math.max(...exponents)) - lowest, 2);
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, index) => 10 ** (lowest + decadeCount - index)),
+    getHeight: (value) => (Math.log10(value) - lowest) / decadeCount,
+  };
+}
+
+/**
  * Creates a line plot whose legend shows the latest values, or those under the pointer.
  * @param {string} title @param {Line[]} lines @param {(value: number) => string} formatValue
+ * @param {(values: number[]) => Axis} fitAxis
  */
-export function createPlot(title, lines, formatValue, unitBase = 1000) {
+export function createPlot(title, lines, formatValue, fitAxis = fitLinearAxis) {
   /** @type {Traffic} */
   let traffic = { period_seconds: 0, periods: [] };
+  let selectedAge = 0;
   const canvas = createShape("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", role: "img", "aria-label": title });
   const cursor = createShape("path", { class: "cursor" });
   const [valueAxis, timeAxis, legend] = ["value-axis", "time-axis", "legend"].map((className) => createElement("div", className));
@@ -35,6 +60,7 @@ export function createPlot(title, lines, formatValue, unitBase = 1000) {
 
   /** @param {number} age The number of periods before the latest. */
   function selectPeriod(age) {
+    selectedAge = age;
     const period = traffic.periods.at(-1 - age);
     const formatAge = (/** @type {number} */ count) => (count ? `${formatDuration(count * traffic.period_seconds)} ago` : "");
     cursor.setAttribute("d", age ? `M${1 - age / countIntervals()} 0v1` : "");
@@ -57,16 +83,17 @@ export function createPlot(title, lines, formatValue, unitBase = 1000) {
     setTraffic(newTraffic) {
       traffic = newTraffic;
       const series = lines.map((line) => traffic.periods.map(line.getValue).reverse());
-      const maximum = roundAxisMaximum(Math.max(0, ...series.flat().map((value) => value ?? 0)) || 1, unitBase);
+      const { ticks, getHeight } = fitAxis(series.flat().filter((value) => value !== undefined));
       const paths = series.map((values, index) => {
         // A missing value is a gap. "h0" makes an isolated value a dot.
         const segments = values.map((value, age) =>
-          value === undefined ? "" : `${values[age - 1] === undefined ? "M" : "L"}${1 - age / countIntervals()} ${1 - value / maximum}h0`);
+          value === undefined ? "" : `${values[age - 1] === undefined ? "M" : "L"}${1 - age / countIntervals()} ${1 - getHeight(value)}h0`);
         return createShape("path", { class: `line ${lines[index].className}`, d: segments.join("") });
       });
-      canvas.replaceChildren(createShape("path", { class: "gridlines", d: "M0 0h1M0 .5h1M0 1h1" }), cursor, ...paths.reverse());
-      valueAxis.replaceChildren(...[maximum, maximum / 2, 0].map((value) => createElement("span", {}, value ? formatValue(value) : "0")));
-      selectPeriod(0);
+      const gridlines = ticks.map((_, index) => `M0 ${index / (ticks.length - 1)}h1`).join("");
+      canvas.replaceChildren(createShape("path", { class: "gridlines", d: gridlines }), cursor, ...paths.reverse());
+      valueAxis.replaceChildren(...ticks.map((value) => createElement("span", {}, value ? formatValue(value) : "0")));
+      selectPeriod(selectedAge);
     },
   };
 }

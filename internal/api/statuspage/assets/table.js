@@ -1,5 +1,6 @@
 import { createElement, createNote, updateChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
+import { saveParameters } from "./navigation.js";
 
 /**
  * @template Row
@@ -35,14 +36,22 @@ export function createTable(columns, rows, emptyText) {
 
 /**
  * Creates a table that filters, sorts and renders one page at a time, for thousands of rows.
- * @template Row @param {Column<Row>[]} columns @param {string} filterText
+ * Its state is in the parameters filter and sort, which is a column's title, after "-" for descending order.
+ * @template Row @param {Column<Row>[]} columns @param {URLSearchParams} parameters
  */
-export function createPagedTable(columns, filterText) {
+export function createPagedTable(columns, parameters, defaultSort = "") {
   /** @type {Row[]} */
   let rows = [];
-  let [offset, sortIndex, direction] = [0, -1, 1];
+  let offset = 0;
+  const initialSort = parameters.get("sort") ?? defaultSort;
+  let sortIndex = columns.findIndex((column) => column.title === initialSort.replace(/^-/, ""));
+  let direction = initialSort.startsWith("-") ? -1 : 1;
 
-  const filter = createElement("input", { type: "search", placeholder: "Filter", ariaLabel: "Filter", value: filterText, oninput: () => showPage(0) });
+  const filter = createElement("input", { type: "search", placeholder: "Filter", ariaLabel: "Filter", value: parameters.get("filter") ?? "" });
+  filter.oninput = () => {
+    saveParameters({ filter: filter.value });
+    showPage(0);
+  };
   const range = createElement("span", "muted");
   const previous = createElement("button", { onclick: () => showPage(offset - PAGE_SIZE) }, "Previous");
   const next = createElement("button", { onclick: () => showPage(offset + PAGE_SIZE) }, "Next");
@@ -53,9 +62,14 @@ export function createPagedTable(columns, filterText) {
   /** @param {number} columnIndex */
   function sortRows(columnIndex) {
     [sortIndex, direction] = [columnIndex, columnIndex === sortIndex ? -direction : 1];
-    for (const heading of headings) heading.ariaSort = null;
-    headings[sortIndex].ariaSort = direction > 0 ? "ascending" : "descending";
+    saveParameters({ sort: (direction > 0 ? "" : "-") + columns[sortIndex].title });
+    markSortedColumn();
     showPage(0);
+  }
+
+  function markSortedColumn() {
+    for (const heading of headings) heading.ariaSort = null;
+    if (sortIndex >= 0) headings[sortIndex].ariaSort = direction > 0 ? "ascending" : "descending";
   }
 
   function selectRows() {
@@ -82,6 +96,7 @@ export function createPagedTable(columns, filterText) {
     next.disabled = end === selected.length;
   }
 
+  markSortedColumn();
   return {
     element: createElement("section", "card", createElement("div", "toolbar", filter, range, previous, next), assembleTable(headings, body)),
     /** @param {Row[]} newRows */
