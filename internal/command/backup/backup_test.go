@@ -1,0 +1,232 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/opencontainers/go-digest"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// newOptions returns options for a sequential run, and the text of its warnings.
+func newOptions(store Store) (Options, *strings.Builder) {
+	warnings := &strings.Builder{}
+	return Options{
+		Store: store, Prefix: "team/", Parallelism: 1,
+		OnRecord: func(int64) {}, OnWarning: func(err error) { fmt.Fprintln(warnings, err) },
+	}, warnings
+}
+
+func (c testCluster) createBackup(options Options) *Summary {
+	summary, err := Create(c.t.Context(), c.remote, options)
+	require.NoError(c.t, err)
+	return summary
+}
+
+func (c testCluster) restoreLatest(options Options, mode RestoreMode) error {
+	summary, err := SelectBackup(c.t.Context(), options.Store, "", options.Prefix)
+	if err == nil {
+		_, err = Restore(c.t.Context(), c.remote, summary, options, mode)
+	}
+	return err
+}
+
+// hookedStore calls beforeLookup whenever a run asks whether it has a content.
+type hookedStore struct {
+	Store
+	beforeLookup func(name string) error
+}
+
+func (s hookedStore) getSize(ctx context.Context, name string) (int64, error) {
+	if err := s.beforeLookup(name); err != nil {
+		return 0, err
+	}
+	return s.Store.getSize(ctx, name)
+}
+
+func formatNameOf(text string) string {
+	name, _ := describeBytes([]byte(text)).formatObjectName()
+	return name
+}
+
+func TestRoundTrip(t *testing.T) {
+	ctx, source := t.Context(), startCluster(t)
+	large := strings.Repeat("large", maxSinglePartSize/5+1)
+	for path, text := range map[string]string{"team/a": large, "team/b": large, "team/empty": "", "team/../\n": "layer", "other": "x"} {
+		source.saveFile(path, text)
+	}
+	attributes := client.WriteOptions{
+		ContentType: "text/plain", Metadata: map[string]string{"commit": "é"},
+		Headers: map[string]string{"cache-control": "max-age=1, private"}, Modified: time.UnixMilli(1e12 + 1).UTC(),
+	}
+	saved, err := source.remote.Put(ctx, "team/attributes", strings.NewReader("layer"), &attributes)
+	require.NoError(t, err)
+	require.Equal(t, attributes.Modified, saved.Modified)
+	require.Equal(t, attributes.Headers, saved.Headers)
+
+	image := source.pushImage("config", "image")
+	foreign := imagespec.Descriptor{Digest: digest.FromString("absent"), Size: 6, URLs: []string{"https://example.invalid"}}
+	layers := []imagespec.Descriptor{source.pushBlob(digest.SHA512, "layer"), foreign}
+	source.pushManifest(imagespec.MediaTypeImageManifest, map[string]any{"subject": image, "layers": layers})
+	inner := source.pushManifest(imagespec.MediaTypeImageIndex, map[string]any{"manifests": []any{image, layers[0]}})
+	source.pushManifest(imagespec.MediaTypeImageIndex, map[string]any{"manifests": []any{inner}}, "latest", "v1")
+	for _, route := range []string{
+		"/v1/retention?prefix=team/cache/&max_age=30d&keep_last=3&since_read=true",
+		"/v1/quotas?prefix=team/&quota_bytes=10000000",
+		"/v1/protections?prefix=team/&immutable=true&trash_age=7d",
+	} {
+		require.NoError(t, source.remote.CallJSON(ctx, http.MethodPut, route, nil, nil))
+	}
+
+	t.Setenv("AWS_ACCESS_KEY_ID", source.RootToken.ID)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", source.RootToken.Secret)
+	for _, target := range []string{t.TempDir(), "s3://backups/nightly"} {
+		store, err := OpenStore(target, source.url)
+		require.NoError(t, err)
+		options, warnings := newOptions(store)
+		options.Parallelism = 8
+		first := source.createBackup(options)
+		require.Equal(t, [3]int64{5, 4, 3}, [3]int64{first.FileCount, first.ImageCount, first.TagCount})
+		require.EqualValues(t, len(large+"layer"+"config"), first.CopiedBytes)
+		require.Zero(t, source.createBackup(options).CopiedCount)
+		require.NoError(t, Verify(ctx, first, options))
+
+		destination := startCluster(t)
+		for range 2 {
+			require.NoError(t, destination.restoreLatest(options, RestoreMode{}), warnings)
+			require.Equal(t, source.readState(), destination.readState())
+		}
+		require.Empty(t, warnings.String())
+	}
+}
+
+func TestInterruptedRunResumes(t *testing.T) {
+	source, store := startCluster(t), directoryStore{t.TempDir()}
+	for _, name := range []string{"a", "b", "c"} {
+		source.saveFile("team/"+name, name)
+	}
+	options, _ := newOptions(hookedStore{store, func(name string) error {
+		if name == formatNameOf("c") {
+			return io.ErrClosedPipe
+		}
+		return nil
+	}})
+	_, err := Create(t.Context(), source.remote, options)
+	require.ErrorIs(t, err, io.ErrClosedPipe)
+	options.Store = store
+	require.ErrorContains(t, source.restoreLatest(options, RestoreMode{}), "no finished backup")
+	require.EqualValues(t, 1, source.createBackup(options).CopiedCount)
+}
+
+func TestChangesAfterTheListing(t *testing.T) {
+	ctx, source, store := t.Context(), startCluster(t), directoryStore{t.TempDir()}
+	for _, path := range []string{"team/deleted", "team/overwritten", "team/unchanged"} {
+		source.saveFile(path, "old")
+	}
+	oldImage := source.pushImage("old config", "latest")
+	changes := map[string]func() error{
+		formatNameOf("old"): func() error {
+			source.saveFile("team/overwritten", "new content")
+			return source.remote.Delete(ctx, "team/deleted", nil)
+		},
+		formatNameOf("old config"): func() error {
+			source.pushImage("new config", "latest")
+			return errors.Join(
+				source.remote.CallJSON(ctx, http.MethodDelete, "/v2/team/app/manifests/"+oldImage.Digest.String(), nil, nil),
+				source.remote.CallJSON(ctx, http.MethodDelete, "/v2/team/app/blobs/"+digest.FromString("old config").String(), nil, nil))
+		},
+	}
+	options, _ := newOptions(hookedStore{store, func(name string) error {
+		change := changes[name]
+		if delete(changes, name); change == nil {
+			return nil
+		}
+		return change()
+	}})
+	source.createBackup(options)
+	require.Empty(t, changes)
+	destination := startCluster(t)
+	require.NoError(t, destination.restoreLatest(options, RestoreMode{}))
+	require.Equal(t, source.readState(), destination.readState())
+}
+
+func TestDamagedBackup(t *testing.T) {
+	source, destination, store := startCluster(t), startCluster(t), directoryStore{t.TempDir()}
+	for _, name := range []string{"corrupt", "intact", "missing"} {
+		source.saveFile("team/"+name, name)
+	}
+	source.pushImage("corrupt", "latest")
+	options, warnings := newOptions(store)
+	summary := source.createBackup(options)
+	require.NoError(t, os.WriteFile(store.joinPath(formatNameOf("corrupt")), []byte("CORRUPT"), 0o600))
+	require.NoError(t, os.Remove(store.joinPath(formatNameOf("missing"))))
+
+	require.ErrorContains(t, destination.restoreLatest(options, RestoreMode{}), "left out 4 items")
+	require.Regexp(t, `(?s)"team/corrupt".*hash mismatch.*"team/missing".*"team/app@.*"team/app:latest"`, warnings.String())
+	state := destination.readState()
+	require.Equal(t, source.readState().files[1:2], state.files)
+	require.Empty(t, state.tagsByDigest)
+	require.ErrorContains(t, Verify(t.Context(), summary, options), "3 damaged items")
+
+	require.NoError(t, os.WriteFile(store.joinPath(formatSummaryName(summary.ID)), []byte(`{"version": 1}`), 0o600))
+	require.ErrorIs(t, destination.restoreLatest(options, RestoreMode{}), errDamaged)
+}
+
+func TestLostContentIsReportedAndTheRestIsKept(t *testing.T) {
+	source := startCluster(t)
+	source.saveFile("team/lost", "lost")
+	source.pushImage("lost", "latest")
+	source.saveFile("team/stored", "stored")
+	for _, node := range source.Nodes {
+		infos, err := node.Blobs.Scan(blob.Key{}, 100)
+		require.NoError(t, err)
+		for _, info := range infos {
+			if info.Key.Fingerprint.String() == describeBytes([]byte("lost")).SHA256 {
+				require.NoError(t, node.Blobs.Delete([]blob.Key{info.Key}))
+			}
+		}
+	}
+	options, warnings := newOptions(directoryStore{t.TempDir()})
+	summary, err := Create(t.Context(), source.remote, options)
+	require.ErrorContains(t, err, "lacks 2 files or images")
+	require.Contains(t, warnings.String(), `"team/lost"`)
+	require.Equal(t, Counts{FileCount: 1, LogicalBytes: 6}, summary.Counts)
+}
+
+func TestRestoreKeepsOtherVersionsUnlessItOverwrites(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.saveFile("team/file", "old")
+	oldImage := cluster.pushImage("old", "latest").Digest.String()
+	scoped := cluster
+	token := cluster.CreateToken(auth.Read|auth.Write, "team/")
+	var err error
+	scoped.remote, err = client.New(client.Config{Endpoints: []string{cluster.url}, Token: token.FormatBearer()})
+	require.NoError(t, err)
+	_, err = scoped.remote.Put(t.Context(), "team/file", strings.NewReader(""), &client.WriteOptions{Modified: time.Now()})
+	require.ErrorIs(t, err, client.ErrForbidden)
+
+	options, warnings := newOptions(directoryStore{t.TempDir()})
+	scoped.createBackup(options)
+	require.Contains(t, warnings.String(), "policies are left out")
+	cluster.saveFile("team/file", "newer")
+	cluster.pushImage("newer", "latest")
+	expected := cluster.readState()
+	require.ErrorContains(t, scoped.restoreLatest(options, RestoreMode{}), "left out 2 items")
+	require.Equal(t, expected, cluster.readState())
+	require.NoError(t, scoped.restoreLatest(options, RestoreMode{Overwrites: true}))
+	restored := cluster.readState()
+	require.EqualValues(t, len("old"), restored.files[0].Size)
+	require.Equal(t, []string{"latest"}, restored.tagsByDigest[oldImage])
+}

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/opencontainers/go-digest"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin"
+	"github.com/wutong-build/dedupvol/internal/api/gateway"
+	"github.com/wutong-build/dedupvol/internal/api/native"
+	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/api/s3"
+	"github.com/wutong-build/dedupvol/internal/command/registry"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+const testRepository = "team/app"
+
+// testCluster serves all front ends on one of its nodes.
+type testCluster struct {
+	*nodetest.Cluster
+	t      *testing.T
+	url    string
+	remote *client.Client
+}
+
+func startCluster(t *testing.T) testCluster {
+	cluster, logger := nodetest.Start(t, 3), slog.New(slog.DiscardHandler)
+	node := cluster.Nodes[0]
+	server := httptest.NewServer(gateway.New(gateway.Config{
+		Native: native.NewHandler(node.Volume, node.Mirror),
+		OCI:    oci.NewHandler(oci.Config{Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger}),
+		S3:     s3.NewHandler(s3.Config{Volume: node.Volume, Tokens: node.Mirror, Logger: logger}),
+		Admin: admin.NewHandler(admin.Config{
+			Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume, Logger: logger,
+		}),
+		CheckReady: node.CheckReady, Registry: prometheus.NewRegistry(), Logger: logger,
+	}))
+	t.Cleanup(server.Close)
+	remote, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: cluster.RootToken.FormatBearer()})
+	require.NoError(t, err)
+	t.Cleanup(remote.Close)
+	return testCluster{Cluster: cluster, t: t, url: server.URL, remote: remote}
+}
+
+func (c testCluster) saveFile(path, text string) {
+	_, err := c.remote.Put(c.t.Context(), path, strings.NewReader(text), nil)
+	require.NoError(c.t, err)
+}
+
+func (c testCluster) pushBlob(algorithm digest.Algorithm, text string) imagespec.Descriptor {
+	blob := imagespec.Descriptor{MediaType: imagespec.MediaTypeImageLayer, Digest: algorithm.FromString(text), Size: int64(len(text))}
+	require.NoError(c.t, c.remote.PutBlob(c.t.Context(), testRepository, blob.Digest.String(), strings.NewReader(text)))
+	return blob
+}
+
+func (c testCluster) pushManifest(mediaType string, fields map[string]any, tags ...string) imagespec.Descriptor {
+	fields["schemaVersion"] = 2
+	data, err := json.Marshal(fields)
+	require.NoError(c.t, err)
+	manifest := client.Manifest{Digest: digest.FromBytes(data).String(), MediaType: mediaType, Data: data}
+	require.NoError(c.t, c.remote.PutManifest(c.t.Context(), testRepository, manifest, tags...))
+	return imagespec.Descriptor{MediaType: mediaType, Digest: digest.FromBytes(data), Size: int64(len(data))}
+}
+
+func (c testCluster) pushImage(config string, tags ...string) imagespec.Descriptor {
+	return c.pushManifest(imagespec.MediaTypeImageManifest, map[string]any{"config": c.pushBlob(digest.SHA256, config)}, tags...)
+}
+
+// clusterState is all that a restore must reproduce under the prefix "team/".
+type clusterState struct {
+	files        []client.File
+	tagsByDigest map[string][]string
+	policies     [][]policy
+}
+
+func (c testCluster) readState() clusterState {
+	ctx, state := c.t.Context(), clusterState{tagsByDigest: map[string][]string{}}
+	for entry, err := range c.remote.List(ctx, client.ListOptions{Prefix: "team/"}) {
+		require.NoError(c.t, err)
+		state.files = append(state.files, entry.File)
+	}
+	for images, err := range registry.WalkRepositories(ctx, c.remote, "team/") {
+		require.NoError(c.t, err)
+		for _, image := range images {
+			state.tagsByDigest[image.Digest] = image.ListTagNames()
+		}
+	}
+	for _, kind := range policyKinds {
+		policies, err := kind.listPolicies(ctx, c.remote, "team/")
+		require.NoError(c.t, err)
+		state.policies = append(state.policies, policies)
+	}
+	return state
+}
