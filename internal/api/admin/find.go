@@ -3,10 +3,9 @@ package admin
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
@@ -16,7 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-// findPageSize is the number of readable paths at which a page takes no further refs.
+// findPageSize is the number of readable refs at which a page ends.
 const findPageSize = 1000
 
 // findContent lists what holds a content within the token's prefixes.
@@ -32,14 +31,14 @@ func (h *Handler) findContent(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	search := contentSearch{config: &h.config, token: getToken(r), fingerprint: fingerprint, paths: map[core.Path]bool{}}
+	search := contentSearch{config: &h.config, token: getToken(r), fingerprint: fingerprint}
 	// An acquisition leaves its outbox only after the index has its ref, so this order misses no link.
 	if after == (core.RefID{}) {
-		if err := search.addQueuedPaths(r.Context()); err != nil {
+		if err := search.addQueuedRefs(r.Context()); err != nil {
 			return nil, err
 		}
 	}
-	next, err := search.addIndexedPaths(r.Context(), after)
+	next, err := search.addIndexedRefs(r.Context(), after)
 	if err != nil {
 		return nil, err
 	}
@@ -56,56 +55,68 @@ func parseRefCursor(text string) (id core.RefID, _ error) {
 	return id, nil
 }
 
-// contentSearch collects the paths that the token can read and that have a ref of one content.
+// contentSearch collects the refs of one content whose paths the token can read.
 type contentSearch struct {
 	config      *Config
 	token       *auth.Token
 	fingerprint core.Fingerprint
-	paths       map[core.Path]bool
+	refs        []index.Ref
 }
 
-func (s *contentSearch) addPath(path core.Path) {
-	if policyPath, isCovered := path.GetPolicyPath(); isCovered && s.token.Authorize(auth.Read, policyPath) == nil {
-		s.paths[path] = true
+func (s *contentSearch) addRef(ref index.Ref) {
+	if policyPath, isCovered := ref.Path.GetPolicyPath(); isCovered && s.token.Authorize(auth.Read, policyPath) == nil {
+		s.refs = append(s.refs, ref)
 	}
 }
 
-func (s *contentSearch) addQueuedPaths(ctx context.Context) error {
+func (s *contentSearch) addQueuedRefs(ctx context.Context) error {
 	for records, err := range namespace.Acquisitions.ScanShards(ctx, s.config.Router) {
 		if err != nil {
 			return err
 		}
 		for _, record := range records {
 			if record.Value.Content.Fingerprint == s.fingerprint {
-				s.addPath(core.Path(record.Key))
+				s.addRef(index.Ref{ID: record.ID, Path: core.Path(record.Key)})
 			}
 		}
 	}
 	return nil
 }
 
-// addIndexedPaths counts only readable paths toward the page, or its cursor would reveal the others.
-func (s *contentSearch) addIndexedPaths(ctx context.Context, after core.RefID) (next string, _ error) {
+// addIndexedRefs counts only readable paths toward the page, or its cursor would reveal the others.
+func (s *contentSearch) addIndexedRefs(ctx context.Context, after core.RefID) (next string, _ error) {
 	for ref, err := range index.NewClient(s.config.Router).ListRefs(ctx, s.fingerprint, after) {
 		if err != nil {
 			return "", err
 		}
-		if s.addPath(ref.Path); len(s.paths) >= findPageSize {
+		if s.addRef(ref); len(s.refs) >= findPageSize {
 			return hex.EncodeToString(ref.ID[:]), nil
 		}
 	}
 	return "", nil
 }
 
-// resolveMatches reads the links, because a ref outlives its link until its release is delivered.
+// resolveMatches reads the links, because a ref outlives its link in the trash, or until its release is delivered.
 func (s *contentSearch) resolveMatches(ctx context.Context) ([]schema.Match, error) {
-	resolutions, err := namespace.NewClient(s.config.Router).ResolveAll(ctx, slices.Collect(maps.Keys(s.paths)))
+	var paths []core.Path
+	for _, ref := range s.refs {
+		paths = append(paths, ref.Path)
+	}
+	resolutions, err := namespace.NewClient(s.config.Router).ResolveAll(ctx, paths)
 	if err != nil {
 		return nil, err
 	}
 	matches, linksByRepository := []schema.Match{}, map[string][]core.File{}
-	for _, resolution := range resolutions {
-		file := resolution.File
+	for position, ref := range s.refs {
+		file := resolutions[position].File
+		if file.Ref != ref.ID {
+			trashed, err := s.config.Volume.StatTrashed(ctx, ref.Path, ref.ID)
+			if err == nil {
+				matches = append(matches, oci.MatchTrashedLink(trashed))
+			} else if !errors.Is(err, core.ErrNotFound) {
+				return nil, err
+			}
+		}
 		if file.Fingerprint != s.fingerprint {
 			continue
 		}
@@ -122,6 +133,5 @@ func (s *contentSearch) resolveMatches(ctx context.Context) ([]schema.Match, err
 		}
 		matches = append(matches, found...)
 	}
-	slices.SortFunc(matches, schema.CompareMatches)
-	return matches, nil
+	return schema.SortMatches(matches), nil
 }

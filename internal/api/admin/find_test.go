@@ -67,6 +67,13 @@ func TestFind(t *testing.T) {
 		require.Len(t, paths, copyCount+2)
 		require.Equal(t, 2, pageCount)
 
+		f.requireCode(http.StatusNoContent, "PUT /v1/protections?prefix=b/&trash_age=1h")
+		f.saveFile("b/secret", "secret")
+		f.saveFile("b/secret", "redacted")
+		page := fetchJSON[schema.MatchList](f, fmt.Sprintf("GET /v1/find?sha256=%x", sha256.Sum256([]byte("secret"))))
+		require.Len(t, page.Matches, 1)
+		require.Equal(t, "trash b/secret", page.Matches[0].Kind+" "+page.Matches[0].Path)
+
 		f.bearer = new(f.CreateToken(auth.Read, "a/")).FormatBearer()
 		paths, pageCount = f.findPaths("leaked")
 		require.Equal(t, []string{"a/kept"}, paths)

@@ -46,6 +46,17 @@ func MatchLinks(ctx context.Context, volume api.Volume, name string, links []cor
 	return matches, nil
 }
 
+// MatchTrashedLink returns the path, or the image, to which a link in the trash belongs.
+func MatchTrashedLink(link core.File) schema.Match {
+	match := schema.Match{Kind: schema.TrashMatch, Modified: link.Modified.Time()}
+	if name, _, isInRepository := link.Path.SplitRepository(); isInRepository {
+		match.Repository, match.Digest = name, getDigest(link).String()
+	} else {
+		match.Path = string(link.Path)
+	}
+	return match
+}
+
 func (graph inventory) addWithAncestors(node *manifestNode) {
 	if node == nil || graph[node.digest] != nil {
 		return

@@ -9,7 +9,6 @@ import (
 	"io"
 	"mime"
 	"slices"
-	"strings"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"

@@ -23,8 +23,9 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 	}
 	kept := keptSet{}
 	for _, tag := range tags {
+		// Reads are recorded on the manifest, and a rewrite of it replaces that record with a later write.
 		file := tag.file
-		file.LastRead = max(file.LastRead, tag.manifest.file.LastRead) // A pull by digest counts for all tags.
+		file.LastRead = tag.manifest.file.GetLastUse()
 		if rule.IsUntaggedOnly || rule.ComputeExpiry(&file) > now {
 			kept.addTag(tag)
 		}

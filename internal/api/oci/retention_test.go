@@ -87,6 +87,12 @@ func TestPlanRetention(t *testing.T) {
 	}
 }
 
+func TestRewriteOfManifestKeepsTagsUnderReadRule(t *testing.T) {
+	graph, _ := buildInventory(t, "manifests/sha256:A A 99 0", "tags/old A 1 0")
+	rule := core.Policy{MaxAge: 10 * time.Hour, IsSinceRead: true}
+	require.Empty(t, planRetention(graph, &rule, convertHours(100)).tags)
+}
+
 // applyRule makes one pass at a time when everything is old, so that no age can hide a race.
 func (i testImage) applyRule(rule core.Policy) error {
 	rule.MaxAge = time.Second
@@ -123,11 +129,32 @@ func TestRetentionFreesOnlyTheLayersOfExpiredImages(t *testing.T) {
 	require.Empty(t, listing.Files)
 }
 
+func (i testImage) setRule(rule core.Policy) {
+	rule.Prefix, rule.MaxAge, rule.CoversImages = core.Path(i.name), time.Second, true
+	require.NoError(i.t, i.cluster.Nodes[0].Control.UpdatePolicy(i.t.Context(), control.RetentionPart, rule))
+	for _, node := range i.cluster.Nodes {
+		require.NoError(i.t, node.Mirror.Refresh(i.t.Context()))
+	}
+}
+
+func TestPullDuringRetentionKeepsImage(t *testing.T) {
+	image := prepareImage(startCluster(t), "app")
+	rule := core.Policy{IsSinceRead: true}
+	image.setRule(rule)
+	image.pushUntagged()
+	time.Sleep(150 * time.Millisecond) // A read within a tenth of the age is not recorded.
+	url := formatManifestURL("app", image.manifest)
+	paused, _ := image.withInterruption(0, func() error {
+		image.sendRequest("GET", url, nil)
+		return nil
+	})
+	require.NoError(t, paused.applyRule(rule))
+	image.requireContent(url, image.manifest)
+}
+
 func TestRetentionKeepsBlobThatPushHasFound(t *testing.T) {
 	image := prepareImage(startCluster(t), "app")
-	node, rule := image.cluster.Nodes[0], core.Policy{Prefix: "app/", MaxAge: time.Hour, CoversImages: true}
-	require.NoError(t, node.Control.UpdatePolicy(t.Context(), control.RetentionPart, rule))
-	require.NoError(t, node.Mirror.Refresh(t.Context()))
+	image.setRule(core.Policy{})
 	image.pushUntagged()
 	time.Sleep(2 * time.Millisecond) // Modification times have a resolution of 1 ms.
 	image.requireStatus(200, "HEAD", formatBlobURL("app", image.layer), nil)

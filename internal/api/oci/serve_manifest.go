@@ -52,8 +52,11 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 			}
 			continue
 		}
+		if err = c.volume.RecordRead(ctx, file); err == nil {
+			err = c.serveFile(file, getDigest(file))
+		}
 		// If the manifest was deleted since it was resolved, a tag may name another by now.
-		if err := c.serveFile(file, getDigest(file)); !errors.Is(err, core.ErrNotFound) {
+		if !errors.Is(err, core.ErrNotFound) {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,9 +40,7 @@ func runFind(ctx context.Context, command *cli.Command, remote *client.Client) e
 		}
 		query.Set("after", page.Next)
 	}
-	slices.SortFunc(matches, schema.CompareMatches)
-	matches = slices.CompactFunc(matches, func(a, b schema.Match) bool { return schema.CompareMatches(a, b) == 0 })
-	return printRecords(command, "", matches, printMatch)
+	return printRecords(command, "", schema.SortMatches(matches), printMatch)
 }
 
 func printMatch(w io.Writer, match schema.Match) {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -39,6 +40,8 @@ const (
 	ImageMatch = "image"
 	// BlobMatch is a blob of a repository in which no manifest references it.
 	BlobMatch = "blob"
+	// TrashMatch is a file or an image in the trash.
+	TrashMatch = "trash"
 )
 
 // Match is a path, an image or a repository that holds a content.
@@ -51,9 +54,17 @@ type Match struct {
 	Modified   time.Time `json:"modified"`
 }
 
-// CompareMatches orders files by path, and then images by repository and digest.
-func CompareMatches(a, b Match) int {
-	return cmp.Or(cmp.Compare(a.Repository, b.Repository), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Digest, b.Digest))
+// SortMatches orders files by path, and then images by repository and digest. It removes duplicates.
+func SortMatches(matches []Match) []Match {
+	slices.SortFunc(matches, compareMatches)
+	return slices.CompactFunc(matches, func(a, b Match) bool { return compareMatches(a, b) == 0 })
+}
+
+func compareMatches(a, b Match) int {
+	return cmp.Or(
+		cmp.Compare(a.Repository, b.Repository), cmp.Compare(a.Path, b.Path),
+		cmp.Compare(a.Digest, b.Digest), cmp.Compare(a.Kind, b.Kind),
+	)
 }
 
 // MatchList is the response to GET /v1/find. Next is the parameter after of the next page, if there is one.
