@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
@@ -80,14 +79,12 @@ var codesByRegistryCode = map[string]string{
 
 // decodeRegistryError returns an empty Error unless body has the registry's format.
 func decodeRegistryError(body []byte) *Error {
-	var response struct{ Errors []Error }
+	var response struct {
+		Errors []struct{ Code, Message, Detail string } // The Detail of a 5xx is its native code.
+	}
 	if json.Unmarshal(body, &response) != nil || len(response.Errors) == 0 {
 		return &Error{}
 	}
-	failure := &response.Errors[0]
-	failure.Code = cmp.Or(codesByRegistryCode[failure.Code], strings.ToLower(failure.Code))
-	if failure.Code == "unavailable" { // The registry uses this code for unknown outcomes too.
-		failure.Code = "registry_unavailable"
-	}
-	return failure
+	first := response.Errors[0]
+	return &Error{Code: cmp.Or(first.Detail, codesByRegistryCode[first.Code], first.Code), Message: first.Message}
 }

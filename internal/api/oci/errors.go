@@ -65,5 +65,9 @@ func writeError(w http.ResponseWriter, err error) {
 	if class.Status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", `Basic realm="dedupvol"`)
 	}
-	api.WriteJSON(w, class.Status, map[string][]api.ErrorBody{"errors": {{Code: code, Message: err.Error()}}})
+	body := map[string]string{"code": code, "message": err.Error()}
+	if class.Status >= http.StatusInternalServerError { // The specification has no codes for these.
+		body["detail"] = class.Code
+	}
+	api.WriteJSON(w, class.Status, map[string]any{"errors": []any{body}})
 }

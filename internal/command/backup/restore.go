@@ -113,7 +113,7 @@ func (r *restorer) restoreSequence(ctx context.Context, records []record) error 
 			r.mu.Unlock()
 		case errors.Is(err, client.ErrHashMismatch), errors.Is(err, client.ErrContentMissing):
 			r.reportFailure(item.getName(), fmt.Errorf("%w: %w", errDamaged, err))
-		case errors.Is(err, errDamaged), errors.Is(err, errDiffers):
+		case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, client.ErrImmutable):
 			r.reportFailure(item.getName(), err)
 		default:
 			return err
