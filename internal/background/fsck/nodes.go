@@ -132,7 +132,7 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 	return report, maintenance.VisitBlobs(c.config.Blobs.Scan, func(infos []blob.Info) error {
 		for _, info := range infos {
 			report.BlobCount++
-			report.PhysicalBytes += info.Size
+			report.PhysicalBytes += info.StoredSize
 		}
 		orphaned, err := selectByOutcome(infos, index.BlobResolver.Inspect(ctx, c.config.Router, maintenance.ListBlobItems(infos)), fence.Absent)
 		for _, info := range orphaned {

@@ -71,7 +71,11 @@ func shrinkBuffer(b *buffer) *buffer {
 		return b
 	}
 	defer b.release()
-	shrunk := newBuffer(len(b.data))
-	copy(shrunk.data, b.data)
-	return shrunk
+	return copyBuffer(b)
+}
+
+func copyBuffer(b *buffer) *buffer {
+	copied := newBuffer(len(b.data))
+	copy(copied.data, b.data)
+	return copied
 }

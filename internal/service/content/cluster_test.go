@@ -204,7 +204,9 @@ func (c *testCluster) requireReplica(location core.Location, expected []byte) {
 	for index := range reader.Layout().CountBlocks() {
 		encoded, err := reader.ReadBlock(index, newBuffer(testBlockSize).data)
 		require.NoError(c.t, err)
-		actual = append(actual, encoded[:reader.Layout().GetDataSize(index)]...)
+		data, err := reader.Layout().DecodeBlock(index, encoded, make([]byte, testBlockSize))
+		require.NoError(c.t, err)
+		actual = append(actual, data...)
 	}
 	require.True(c.t, bytes.Equal(expected, actual))
 }
@@ -244,6 +246,7 @@ func (c *testCluster) sumUsage() (total blob.Usage) {
 	for _, node := range c.nodes {
 		usage := node.store.GetUsage()
 		total.ContentBytes += usage.ContentBytes
+		total.SavedBytes += usage.SavedBytes
 		total.UploadCount += usage.UploadCount
 		total.CorruptCount += usage.CorruptCount
 	}

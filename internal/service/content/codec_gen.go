@@ -838,8 +838,8 @@ func (z *pullSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Fingerprint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fingerprint")
@@ -855,6 +855,7 @@ func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Source.IsPaced)
 	o = msgp.AppendString(o, z.ExpectedHost)
+	o = msgp.AppendInt(o, z.RawSize)
 	return
 }
 
@@ -925,6 +926,14 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RawSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RawSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -939,7 +948,7 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putRequest) Msgsize() (s int) {
-	s = 1 + z.Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.ExpectedHost)
+	s = 1 + z.Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.IntSize
 	return
 }
 
@@ -1007,8 +1016,8 @@ func (z *putResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
 	// array header, size 2
@@ -1031,6 +1040,7 @@ func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsFinal)
 	return
 }
 
@@ -1129,6 +1139,14 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFinal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFinal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1143,7 +1161,7 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Digest.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Digest.Msgsize() + msgp.BoolSize
 	return
 }
 

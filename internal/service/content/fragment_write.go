@@ -70,7 +70,9 @@ func (w *fragmentWriter) appendCells(ctx context.Context, cells [][]byte) error 
 	return w.forEachUpload(func(upload *fragmentUpload) error {
 		cell := cells[upload.fragment]
 		upload.digest.Write(cell)
-		command := uploadCommand{Kind: commandAppend, Checkpoint: blob.GetCheckpoint(upload.digest), IsNew: true}
+		command := uploadCommand{
+			Kind: commandAppend, Checkpoint: blob.GetCheckpoint(upload.digest), Size: int64(len(cell)), IsNew: true,
+		}
 		_, err := upload.session.callOperation(ctx, operation{command: command, block: &buffer{data: cell}})
 		return err
 	})

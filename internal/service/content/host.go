@@ -2,6 +2,7 @@ package content
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -69,6 +70,12 @@ func (h *host) readLocalBlock(request *blockRequest) (*buffer, error) {
 		return nil, err
 	}
 	return block, nil
+}
+
+func (h *host) closeUnsealed(upload io.Closer) {
+	if err := upload.Close(); err != nil {
+		h.logger.Warn("unsealed upload was not removed", "error", err)
+	}
 }
 
 // vetoSeal passes on the result of a seal, unless the removal of this node has begun. The check follows

@@ -43,6 +43,8 @@ type putRequest struct {
 	Source      pullSource
 	// ExpectedHost must be the Config.Host of the receiver.
 	ExpectedHost string
+	// RawSize is the size of the content. Data is a zstd frame if it is shorter.
+	RawSize int
 }
 
 type putResponse struct {
@@ -71,7 +73,7 @@ type commandKind uint8
 
 const (
 	commandPing         commandKind = iota
-	commandAppend                   // has Checkpoint and IsNew; a data frame follows; there is no response
+	commandAppend                   // has Checkpoint, Size, IsNew and IsFinal; a stored block follows; no response
 	commandPull                     // has Source
 	commandSeal                     // has Key and Size
 	commandSealFragment             // has Key, Size and Digest
@@ -82,11 +84,14 @@ type uploadCommand struct {
 	Checkpoint [32]byte
 	Source     pullSource
 	Key        blob.Key
-	Size       int64
+	// Size counts the content bytes of the block or of the blob.
+	Size int64
 	// IsNew means that the upload is expected to be sealed.
 	IsNew bool
 	// Digest is the SHA-256 of a fragment's own bytes.
 	Digest core.Fingerprint
+	// IsFinal is that of blob.StoredBlock.
+	IsFinal bool
 }
 
 type blockRequest struct {

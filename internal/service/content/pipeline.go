@@ -14,27 +14,28 @@ import (
 )
 
 // pipelineBlockCount is the number of blocks that a pipeline holds beside the one being read: one
-// before the hash, one in it, the sessions' queues, and one being written.
+// before the hash, one in it, the sessions' queues, and one being written. The queued blocks are
+// compressed in parallel.
 const pipelineBlockCount = sessionQueueLength + 3
 
 // streamBody sends the body to the sessions: one block at a time, until there is memory for a
 // pipeline. first is a block that was already read, or nil.
 func (u *Upload) streamBody(ctx context.Context, source *bodyReader, first *buffer) (err error) {
 	digest := sha256.New()
-	sendBlock := func(block *buffer) error { return u.sendBlock(ctx, digest, block) }
+	consume := func(block *buffer) error { return u.hashAndStoreBlock(ctx, digest, source.declaredSize, block) }
 	if first != nil {
-		err = sendBlock(first)
+		err = consume(first)
 	}
 	pipelineCost := pipelineBlockCount * getBufferCost(source.blockSize)
 	if source.declaredSize != core.UnknownSize {
 		pipelineCost = min(pipelineCost, source.declaredSize)
 	}
 	for err == nil && !source.isAtEnd {
-		if u.reservation.TryGrow(pipelineCost) {
+		if u.hasPipeline = u.reservation.TryGrow(pipelineCost); u.hasPipeline {
 			err = u.runPipeline(ctx, source, digest)
 		} else {
 			u.waitForAppends(ctx)
-			err = u.forwardBlock(ctx, source, sendBlock)
+			err = u.forwardBlock(ctx, source, consume)
 		}
 	}
 	u.fingerprint, u.size = core.Fingerprint(digest.Sum(nil)), source.size
@@ -49,7 +50,7 @@ func (u *Upload) runPipeline(ctx context.Context, source *bodyReader, digest has
 	go func() {
 		defer close(hashed)
 		for block := range blocks {
-			if err := u.sendBlock(ctx, digest, block); err != nil {
+			if err := u.hashAndStoreBlock(ctx, digest, source.declaredSize, block); err != nil {
 				cancel(err)
 			}
 		}
@@ -81,15 +82,44 @@ func (u *Upload) forwardBlock(ctx context.Context, source *bodyReader, consume f
 	return consume(block)
 }
 
-// sendBlock hashes block, queues it on every session and releases it. It drops the sessions that have
-// failed or stalled, which Seal replaces, and returns an error if none remains.
-func (u *Upload) sendBlock(ctx context.Context, digest hash.Hash, block *buffer) error {
+// hashAndStoreBlock hashes block, passes it to the sessions or to the spool, and releases it.
+func (u *Upload) hashAndStoreBlock(ctx context.Context, digest hash.Hash, declaredSize int64, block *buffer) error {
+	hashBlock := func() blob.Checkpoint {
+		digest.Write(block.data)
+		return blob.GetCheckpoint(digest)
+	}
+	if !u.hasSpooled && u.mayWasteCompression(block) {
+		u.openSpool(declaredSize)
+	}
+	if u.spool != nil {
+		return u.spoolBlock(ctx, block, hashBlock)
+	}
+	return u.sendBlock(ctx, block, hashBlock())
+}
+
+// mayWasteCompression reports whether block is slow to compress and may belong to a duplicate.
+func (u *Upload) mayWasteCompression(block *buffer) bool {
+	return !u.isNew && hasCompressibleSample(block.data)
+}
+
+// prepareAppend starts the compression of block, unless that could delay a duplicate. The store then
+// compresses the block after the seal.
+func (u *Upload) prepareAppend(block *buffer, end blob.Checkpoint) operation {
+	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, IsNew: u.isNew, Size: int64(len(block.data))}}
+	if compressor := u.uploader.compressor; compressor.hasSpareCore() || !u.mayWasteCompression(block) {
+		op.command.IsFinal, op.compressed = true, compressor.startCompression(block)
+	}
+	return op
+}
+
+// sendBlock queues block on every session and releases it. It drops the sessions that have failed or
+// stalled, which Seal replaces, and returns an error if none remains.
+func (u *Upload) sendBlock(ctx context.Context, block *buffer, end blob.Checkpoint) error {
 	defer block.release()
-	digest.Write(block.data)
-	command := uploadCommand{Kind: commandAppend, Checkpoint: blob.GetCheckpoint(digest), IsNew: u.isNew}
+	op := u.prepareAppend(block, end)
 	for index := 0; index < len(u.sessions); {
 		target := u.sessions[index]
-		op := operation{command: command, block: block.retain(), result: make(chan core.Epoch, 1)}
+		op.block, op.result = block.retain(), make(chan core.Epoch, 1)
 		select {
 		case target.queue <- op:
 			target.lastAppend = op.result

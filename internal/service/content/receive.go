@@ -30,7 +30,8 @@ func (r *receiver) executeOperation(
 		if command.IsNew {
 			writer.BypassPageCache()
 		}
-		return 0, writer.AppendBlock(op.block.data, command.Checkpoint)
+		block := blob.StoredBlock{Data: op.block.data, RawSize: int(command.Size), IsFinal: command.IsFinal}
+		return 0, writer.AppendStoredBlock(block, command.Checkpoint)
 	case commandSeal, commandSealFragment:
 		if err := writer.FlushBlocks(reportProgress); err != nil {
 			return 0, err
@@ -52,13 +53,19 @@ func (r *receiver) executeOperation(
 	}
 }
 
-// pullBlocks calls consume with each verified block of source, in order. It bypasses the cache.
+// pullBlocks calls consume with each verified block of source, in order and final. It bypasses the cache.
 func (r *receiver) pullBlocks(
 	ctx context.Context, source pullSource, consume func(block blob.StoredBlock, end blob.Checkpoint) error,
 ) error {
 	layout := r.store.GetLayout(source.Content.Fingerprint, source.Content.Size)
+	output := newBuffer(layout.GetDataSize(0))
+	defer output.release()
 	return r.pullEncodedBlocks(ctx, source, func(index int64, encoded []byte) error {
-		return consume(layout.SplitBlock(index, encoded))
+		block, end := layout.SplitBlock(index, encoded)
+		if !block.IsFinal {
+			block = blob.CompressBlock(block.Data, output.data)
+		}
+		return consume(block, end)
 	})
 }
 
@@ -91,12 +98,6 @@ func (r *receiver) pullEncodedBlocks(
 	return nil
 }
 
-func (r *receiver) closeWriter(writer *blob.Writer) {
-	if err := writer.Close(); err != nil {
-		r.logger.Warn("unsealed upload was not removed", "error", err)
-	}
-}
-
 func (r *receiver) runLocalSession(local *session, request *uploadRequest) error {
 	if err := r.checkName(request.ExpectedHost); err != nil {
 		return err
@@ -105,7 +106,7 @@ func (r *receiver) runLocalSession(local *session, request *uploadRequest) error
 	if err != nil {
 		return err
 	}
-	defer r.closeWriter(writer)
+	defer r.closeUnsealed(writer)
 	return local.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
 		return r.executeOperation(local.ctx, writer, op, reportProgress)
 	})

@@ -29,6 +29,10 @@ func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) 
 	if u.size == 0 {
 		return nil, u.uploader.endpoint.Epochs().Now(), nil
 	}
+	u.isNew = true
+	if err := u.flushSpool(ctx); err != nil {
+		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
+	}
 	sealBlobs := u.sealSessions
 	if u.memory != nil {
 		sealBlobs = u.sealMemory
@@ -60,6 +64,10 @@ func (u *uploader) checkDistinctHosts(first, second sealedBlob) error {
 
 func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 	memory := u.memory
+	if !u.isMemoryFinal { // an attempt of an earlier Seal may still read memory
+		compressInPlace(memory)
+		u.isMemoryFinal = true
+	}
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	defer u.uploader.sealLatency.recordSince(time.Now())
@@ -76,7 +84,7 @@ func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 		},
 		attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
 			defer memory.release()
-			return u.uploader.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.data})
+			return u.uploader.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.data, RawSize: int(u.size)})
 		},
 	}.runAttempts(ctx, u.uploader.peers)
 }

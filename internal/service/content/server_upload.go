@@ -19,7 +19,8 @@ func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putRes
 		return err
 	}
 	if len(request.Data) > 0 {
-		return &response, putBlob(blob.NewRawBlock(request.Data), blob.Checkpoint{})
+		block := blob.StoredBlock{Data: request.Data, RawSize: request.RawSize, IsFinal: true}
+		return &response, putBlob(block, blob.Checkpoint{})
 	}
 	if size := request.Source.Content.Size; !s.isSmall(size) {
 		return nil, fmt.Errorf("%w: content of %d bytes exceeds SmallLimit %d",
@@ -46,7 +47,7 @@ func (s *peerServer) serveUpload(ctx context.Context, request *uploadRequest, st
 	if err != nil {
 		return err
 	}
-	defer s.receiver.closeWriter(writer)
+	defer s.closeUnsealed(writer)
 	// The next blocks are received and decrypted while this goroutine waits for the disk.
 	operations := make(chan operation, 1)
 	go func() {

@@ -66,7 +66,7 @@ func New(config Config) *Service {
 	}
 	repairLimiter := rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize())
 	writes := &receiver{host: local, downloader: downloads, repairLimiter: repairLimiter}
-	uploads := &uploader{host: local, receiver: writes, bulk: bulk}
+	uploads := &uploader{host: local, receiver: writes, bulk: bulk, compressor: newCompressor()}
 	server := &peerServer{
 		host: local, receiver: writes, cache: cache, redirector: newRedirector(),
 		memory: peerMemory{admission.New(peerLimits)},

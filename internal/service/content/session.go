@@ -13,7 +13,7 @@ import (
 )
 
 // sessionQueueLength is the number of blocks by which a host may lag behind the hash.
-const sessionQueueLength = 4
+const sessionQueueLength = 6
 
 var (
 	errSessionClosed  = fmt.Errorf("%w: upload session was closed", core.ErrUnavailable)
@@ -36,6 +36,8 @@ type operation struct {
 	command uploadCommand
 	block   *buffer         // for commandAppend
 	result  chan core.Epoch // nil, or has room for one
+	// compressed, if set, is closed once block may be read.
+	compressed <-chan struct{}
 	// releaseMemory, if set, ends the reservation of a block from a peer.
 	releaseMemory func()
 }
@@ -152,6 +154,9 @@ func (s *session) runOperations(execute executor) error {
 		case <-keepalive.C:
 			op.command.Kind = commandPing
 		case op = <-s.queue:
+		}
+		if op.compressed != nil {
+			<-op.compressed
 		}
 		watchdog.Reset(progressTimeout)
 		epoch, err := execute(&op, reportProgress)

@@ -18,6 +18,7 @@ type uploader struct {
 	*host
 	receiver    *receiver
 	bulk        *bulkGate
+	compressor  *compressor
 	sealLatency latencyEstimator
 }
 
@@ -27,21 +28,27 @@ type Upload struct {
 	fingerprint core.Fingerprint
 	size        int64
 	isNew       bool
-	// A small body is in memory, and a large one in sessions.
+	// A small body is in memory, and a large one in sessions and then in spool, which may be nil.
 	memory   *buffer
 	sessions []*session
+	spool    *spool
+	// isMemoryFinal means that memory holds the stored form of the body.
+	isMemoryFinal bool
+	hasSpooled    bool
+	// hasPipeline means that reservation covers pipelineBlockCount blocks.
+	hasPipeline bool
 	// reservation covers memory, or the sessions and the blocks on their way to them.
 	reservation admission.Reservation
 }
 
 // Stage reads body to io.EOF and hashes it. size is its length, or core.UnknownSize. A small body
-// stays in memory; a large one streams to two hosts, unsealed. The caller must close the Upload.
+// stays in memory; a large one streams to two hosts, unsealed, or to a spool. The caller must close the Upload.
 func (u *uploader) Stage(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
 	return u.stageBody(ctx, &Upload{uploader: u}, body, size)
 }
 
-// StageNew is Stage for a body that the index was just seen to lack. A large one goes straight to
-// the disks, whereas Stage hopes to discard a duplicate in the page cache.
+// StageNew is Stage for a body that the index was just seen to lack. A large one is compressed at
+// once and goes straight to the disks, whereas Stage hopes to discard a duplicate in the page cache.
 func (u *uploader) StageNew(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
 	return u.stageBody(ctx, &Upload{uploader: u, isNew: true}, body, size)
 }
@@ -96,6 +103,7 @@ func (u *Upload) Size() int64 { return u.size }
 // remain. It may be called more than once.
 func (u *Upload) Close() {
 	u.memory.release()
+	u.closeSpool()
 	closeSessions(u.sessions)
 	u.memory, u.sessions = nil, nil
 	u.reservation.Release()

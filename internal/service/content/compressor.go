@@ -1,0 +1,58 @@
+package content
+
+import (
+	"runtime"
+
+	"github.com/wutong-build/dedupvol/internal/platform/compression"
+)
+
+// sampleSize is the part of a block that predicts whether compressing all of it is expensive.
+const sampleSize = 16 << 10
+
+// compressor compresses the blocks of all the node's large uploads. It leaves a quarter of the cores,
+// and of the encoders, to small saves.
+type compressor struct {
+	slots chan struct{}
+	// Blocks that may be duplicates are compressed only while fewer than spareSlotCount slots are in use.
+	spareSlotCount int
+}
+
+func newCompressor() *compressor {
+	coreCount := runtime.GOMAXPROCS(0)
+	// An upload needs about four cores to receive, hash, encrypt and write.
+	return &compressor{slots: make(chan struct{}, max(coreCount*3/4, 1)), spareSlotCount: (coreCount - 4) / 2}
+}
+
+func (c *compressor) hasSpareCore() bool { return len(c.slots) < c.spareSlotCount }
+
+// startCompression waits for a slot, and then runs compressInPlace in the background. Nobody may
+// access block.data until the result is closed.
+func (c *compressor) startCompression(block *buffer) <-chan struct{} {
+	c.slots <- struct{}{}
+	finished := make(chan struct{})
+	block.retain()
+	go func() {
+		compressInPlace(block)
+		block.release()
+		close(finished)
+		<-c.slots
+	}()
+	return finished
+}
+
+// compressInPlace replaces the bytes of block with a shorter zstd frame, unless they are incompressible.
+func compressInPlace(block *buffer) {
+	output := newBuffer(len(block.data))
+	defer output.release()
+	if frame := compression.CompressBlock(block.data, output.data); frame != nil {
+		block.data = append(block.data[:0], frame...)
+	}
+}
+
+// hasCompressibleSample tests the middle of data. A wrong prediction costs only time.
+func hasCompressibleSample(data []byte) bool {
+	size := min(len(data), sampleSize)
+	output := newBuffer(size)
+	defer output.release()
+	return compression.CompressBlock(data[(len(data)-size)/2:][:size], output.data) != nil
+}

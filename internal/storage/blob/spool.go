@@ -1,0 +1,57 @@
+package blob
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Spool is a temporary file of raw blocks. Nothing sends it to the disk, so it normally stays in the
+// page cache. One goroutine may append while another reads.
+type Spool struct{ upload *Writer }
+
+// SpoolEntry locates a block in a Spool.
+type SpoolEntry struct {
+	offset   int64
+	size     int
+	checksum uint32
+}
+
+// CreateSpool returns an empty Spool, which counts as an unsealed upload.
+func (s *Store) CreateSpool() (*Spool, error) {
+	upload, err := s.CreateWriter(core.UnknownSize)
+	if err != nil {
+		return nil, err
+	}
+	return &Spool{upload: upload}, nil
+}
+
+// AppendBlock writes data. After an error, the earlier blocks stay readable.
+func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
+	w, size := s.upload, int64(len(data))
+	entry := SpoolEntry{offset: w.storedSize, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
+	if err := w.store.admitWrite(size); err != nil {
+		return entry, err
+	}
+	w.storedSize += size
+	w.store.unsealedBytes.Add(size)
+	_, err := w.file.WriteAt(data, entry.offset)
+	return entry, classifyWriteError(err)
+}
+
+// ReadBlock returns the block of entry in buffer. It verifies the checksum, because the block becomes
+// the source of all replicas without being hashed again.
+func (s *Spool) ReadBlock(entry SpoolEntry, buffer []byte) ([]byte, error) {
+	data := buffer[:entry.size]
+	if _, err := s.upload.file.ReadAt(data, entry.offset); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(data, castagnoli) != entry.checksum {
+		return nil, fmt.Errorf("%w: spooled block at offset %d does not match its checksum", core.ErrCorrupt, entry.offset)
+	}
+	return data, nil
+}
+
+// Close removes the file. It must be called exactly once, after all other calls have returned.
+func (s *Spool) Close() error { return s.upload.Close() }
