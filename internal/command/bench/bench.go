@@ -26,6 +26,9 @@ type Parameters struct {
 	// BulkRate adds this many bytes per second of large new uploads to an open loop.
 	BulkRate int64  `json:"bulk_rate,omitempty"`
 	Seed     uint64 `json:"seed"`
+	// Corpus, if not empty, replaces incompressible bytes. CorpusName labels it in the report.
+	Corpus     Corpus `json:"-"`
+	CorpusName string `json:"corpus,omitempty"`
 	// KeepsFiles leaves the saved files in the store.
 	KeepsFiles bool `json:"-"`
 	// ServerPIDs, if not empty, names the store's processes on this machine, whose Cost is reported.
@@ -72,7 +75,7 @@ func Run(ctx context.Context, store Store, name string, parameters Parameters) (
 
 func newRun(store Store, prefix string, parameters Parameters) *run {
 	random := rand.New(rand.NewPCG(parameters.Seed, 0))
-	return &run{Parameters: parameters, store: store, prefix: prefix, generator: newGenerator(), random: random}
+	return &run{Parameters: parameters, store: store, prefix: prefix, generator: newGenerator(parameters.Corpus), random: random}
 }
 
 func (r *run) executeAndVerify(ctx context.Context, execute func(context.Context, *run) error) (*Report, error) {

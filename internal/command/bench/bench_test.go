@@ -67,7 +67,7 @@ func TestWorkloads(t *testing.T) {
 		"small-new: lost":      func(*io.SectionReader) *io.SectionReader { return nil },
 		"list: lost":           func(*io.SectionReader) *io.SectionReader { return nil },
 		"small-new: truncated": func(body *io.SectionReader) *io.SectionReader { return io.NewSectionReader(body, 0, 99) },
-		"read: other bytes":    func(*io.SectionReader) *io.SectionReader { return newGenerator().openContent(file{size: 100}) },
+		"read: other bytes":    func(*io.SectionReader) *io.SectionReader { return newGenerator(nil).openContent(file{size: 100}) },
 	} {
 		workload, _, _ := strings.Cut(fault, ":")
 		_, err := Run(t.Context(), faultyStore{store, alter}, workload, Parameters{Count: 2, Size: 100})
@@ -91,7 +91,7 @@ func TestRateSearchFindsLimitDespiteOneStall(t *testing.T) {
 }
 
 func TestContentIsIndependentOfReadSize(t *testing.T) {
-	g, f := newGenerator(), file{contentID: 1, size: 100}
+	g, f := newGenerator(nil), file{contentID: 1, size: 100}
 	require.NoError(t, g.verifyContent(f, iotest.OneByteReader(g.openContent(f))))
 }
 

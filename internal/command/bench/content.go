@@ -26,12 +26,15 @@ type file struct {
 }
 
 // generator defines content as an AES-CTR key stream: incompressible, seekable, and several times
-// faster to produce than to hash.
-type generator struct{ block cipher.Block }
+// faster to produce than to hash. With a corpus, that supplies nearly all bytes instead.
+type generator struct {
+	block  cipher.Block
+	corpus Corpus
+}
 
-func newGenerator() generator {
+func newGenerator(corpus Corpus) generator {
 	block, _ := aes.NewCipher([]byte(rand.Text()[:16])) // Only a wrong key length can fail.
-	return generator{block}
+	return generator{block, corpus}
 }
 
 func (g generator) openKeyStream(contentID uint64, offset int64) cipher.Stream {
@@ -43,19 +46,27 @@ func (g generator) openKeyStream(contentID uint64, offset int64) cipher.Stream {
 	return stream
 }
 
-type contentReader struct {
+type keyStreamReader struct {
 	generator
 	contentID uint64
 }
 
-func (r contentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+func (r keyStreamReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	clear(buffer)
 	r.openKeyStream(r.contentID, offset).XORKeyStream(buffer, buffer)
 	return len(buffer), nil
 }
 
+// openSource returns the endless bytes with which the content starts.
+func (g generator) openSource(contentID uint64) io.ReaderAt {
+	if len(g.corpus) > 0 {
+		return corpusReader{corpus: g.corpus, stamps: keyStreamReader{g, contentID}}
+	}
+	return keyStreamReader{g, contentID}
+}
+
 func (g generator) openContent(f file) *io.SectionReader {
-	return io.NewSectionReader(contentReader{g, f.contentID}, 0, f.size)
+	return io.NewSectionReader(g.openSource(f.contentID), 0, f.size)
 }
 
 func (g generator) hashContent(f file) string {
@@ -64,19 +75,19 @@ func (g generator) hashContent(f file) string {
 	return hex.EncodeToString(hash.Sum(nil))
 }
 
-var verifyBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+var verifyBuffers = sync.Pool{New: func() any { return new([2][128 << 10]byte) }}
 
 // verifyContent compares every byte of body with the content of f.
 func (g generator) verifyContent(f file, body io.Reader) error {
-	buffer := verifyBuffers.Get().(*[128 << 10]byte)
-	defer verifyBuffers.Put(buffer)
-	stream := g.openKeyStream(f.contentID, 0)
+	buffers := verifyBuffers.Get().(*[2][128 << 10]byte)
+	defer verifyBuffers.Put(buffers)
+	source, actual, expected := g.openSource(f.contentID), buffers[0][:], buffers[1][:]
 	for offset := int64(0); ; {
-		count, err := body.Read(buffer[:])
-		stream.XORKeyStream(buffer[:count], buffer[:count])
+		count, err := body.Read(actual)
+		_, _ = source.ReadAt(expected[:count], offset) // It cannot fail.
 		offset += int64(count)
 		switch {
-		case bytes.Count(buffer[:count], []byte{0}) != count:
+		case !bytes.Equal(actual[:count], expected[:count]):
 			return fmt.Errorf("%w: bytes differ before offset %d", ErrWrongAnswer, offset)
 		case err == io.EOF && offset != f.size:
 			return fmt.Errorf("%w: read %d bytes, expected %d", ErrWrongAnswer, offset, f.size)

@@ -36,6 +36,7 @@ func newBenchCommand() *cli.Command {
 			&cli.DurationFlag{Name: "duration", Usage: "length of an open loop", HideDefault: true, Validator: requirePositive[time.Duration]},
 			&cli.FloatFlag{Name: "rate", Usage: "mean saves per second of an open loop", HideDefault: true, Validator: requirePositive[float64]},
 			&cli.StringFlag{Name: "bulk-rate", Value: "0", Usage: "add `SIZE` per second of new 32 MiB files to mixed or peak", HideDefault: true},
+			&cli.StringFlag{Name: "corpus", Usage: "cut the files from those under `DIR`, instead of random bytes", TakesFile: true},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "seed of the operations, sizes and schedule"},
 			&cli.BoolFlag{Name: "keep", Usage: "do not delete the saved files"},
 			&cli.IntSliceFlag{Name: "server-pids", Usage: "report the CPU time and disk writes of these local `PIDS` (Linux)"},
@@ -72,6 +73,13 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		Clients: command.Int("clients"), Count: command.Int("count"), Size: size, Duration: command.Duration("duration"),
 		Rate: command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"), KeepsFiles: command.Bool("keep"),
 		ServerPIDs: command.IntSlice("server-pids"),
+	}
+	if command.IsSet("corpus") {
+		var err error
+		parameters.CorpusName = command.String("corpus")
+		if parameters.Corpus, err = bench.LoadCorpus(os.DirFS(parameters.CorpusName)); err != nil {
+			return fmt.Errorf("--corpus %q: %w", parameters.CorpusName, err)
+		}
 	}
 	growDescriptorTable()
 	store, err := openBenchStore(ctx, command)
