@@ -104,10 +104,20 @@ func (w *Workload) WaitForWrites(count int64) {
 type Content struct {
 	Seed uint64
 	Size int
+	// IsCompressible replaces half of every KiB with zeros, except in the second MiB.
+	IsCompressible bool
 }
 
 // Generate returns the bytes.
-func (c Content) Generate() []byte { return testcluster.GenerateContent(fmt.Sprint(c.Seed), c.Size) }
+func (c Content) Generate() []byte {
+	data := testcluster.GenerateContent(fmt.Sprint(c.Seed), c.Size)
+	for offset := 512; c.IsCompressible && offset < len(data); offset += 1024 {
+		if offset>>20 != 1 {
+			clear(data[offset:min(offset+512, len(data))])
+		}
+	}
+	return data
+}
 
 // Hash returns the fingerprint of the bytes.
 func (c Content) Hash() core.Fingerprint { return testcluster.HashContent(c.Generate()) }
@@ -124,7 +134,7 @@ func newContent(seed uint64) Content {
 	case percentile < 7:
 		size += 1 << 20
 	}
-	return Content{seed, size}
+	return Content{Seed: seed, Size: size, IsCompressible: random.IntN(2) == 0}
 }
 
 func (w *Workload) getGeneration() int { return int(w.operationCount.Load() / generationLength) }

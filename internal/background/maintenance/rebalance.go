@@ -28,7 +28,7 @@ func (s *Service) rebalanceBlobs(ctx context.Context) {
 			}
 			count := 0
 			for ; count < len(infos) && excessBytes > 0; count++ {
-				excessBytes, after = excessBytes-infos[count].Size, infos[count].Key
+				excessBytes, after = excessBytes-infos[count].StoredSize, infos[count].Key
 			}
 			s.config.Repairer.RepairAll(ctx, listFingerprints(infos[:count]), s.self)
 		}

@@ -5,11 +5,15 @@ import (
 	"hash/crc32"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // Spool is a temporary file of raw blocks. Nothing sends it to the disk, so it normally stays in the
 // page cache. One goroutine may append while another reads.
-type Spool struct{ upload *Writer }
+type Spool struct {
+	file *uploadFile
+	size int64
+}
 
 // SpoolEntry locates a block in a Spool.
 type SpoolEntry struct {
@@ -20,23 +24,23 @@ type SpoolEntry struct {
 
 // CreateSpool returns an empty Spool, which counts as an unsealed upload.
 func (s *Store) CreateSpool() (*Spool, error) {
-	upload, err := s.CreateWriter(core.UnknownSize)
+	file, err := s.data.createUploadFile(1, disk.Foreground)
 	if err != nil {
 		return nil, err
 	}
-	return &Spool{upload: upload}, nil
+	return &Spool{file: file}, nil
 }
 
 // AppendBlock writes data. After an error, the earlier blocks stay readable.
 func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
-	w, size := s.upload, int64(len(data))
-	entry := SpoolEntry{offset: w.storedSize, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
-	if err := w.store.admitWrite(size); err != nil {
+	m, size := s.file.mount, int64(len(data))
+	entry := SpoolEntry{offset: s.size, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
+	if err := m.admitWrite(size); err != nil {
 		return entry, err
 	}
-	w.storedSize += size
-	w.store.unsealedBytes.Add(size)
-	_, err := w.file.WriteAt(data, entry.offset)
+	s.size += size
+	m.store.unsealedBytes.Add(size)
+	_, err := s.file.WriteAt(data, entry.offset)
 	return entry, classifyWriteError(err)
 }
 
@@ -44,7 +48,7 @@ func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
 // the source of all replicas without being hashed again.
 func (s *Spool) ReadBlock(entry SpoolEntry, buffer []byte) ([]byte, error) {
 	data := buffer[:entry.size]
-	if _, err := s.upload.file.ReadAt(data, entry.offset); err != nil {
+	if _, err := s.file.ReadAt(data, entry.offset); err != nil {
 		return nil, err
 	}
 	if crc32.Checksum(data, castagnoli) != entry.checksum {
@@ -54,4 +58,7 @@ func (s *Spool) ReadBlock(entry SpoolEntry, buffer []byte) ([]byte, error) {
 }
 
 // Close removes the file. It must be called exactly once, after all other calls have returned.
-func (s *Spool) Close() error { return s.upload.Close() }
+func (s *Spool) Close() error {
+	s.file.mount.store.unsealedBytes.Add(-s.size)
+	return s.file.Close()
+}

@@ -69,7 +69,7 @@ func readFile(t *testing.T, disk vfs.FS, path string) []byte {
 	return data
 }
 
-// describeBlobStore returns the files and catalog rows of a store with one small and one large blob.
+// describeBlobStore returns the files and catalog rows of a store with small and large blobs, raw and compressed.
 func describeBlobStore(t *testing.T) []string {
 	const blockSize = 64
 	disk, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
@@ -82,19 +82,18 @@ func describeBlobStore(t *testing.T) []string {
 	require.NoError(t, err)
 	defer store.Close()
 
-	small, large := []byte("small"), bytes.Repeat([]byte("L"), blockSize+1)
-	_, err = store.Put(blob.Key{Fingerprint: sha256.Sum256(small), ID: core.BlobID{1}}, small)
-	require.NoError(t, err)
-	writer, err := store.CreateWriter(core.UnknownSize)
-	require.NoError(t, err)
-	digest := sha256.New()
-	for block := range slices.Chunk(large, blockSize) {
-		digest.Write(block)
-		require.NoError(t, writer.AppendBlock(block, blob.GetCheckpoint(digest)))
+	for index, data := range [][]byte{[]byte("small"), bytes.Repeat([]byte("L"), blockSize+1)} {
+		writeBlob(t, store, core.BlobID{byte(index)}, data, blob.NewRawBlock)
 	}
-	_, err = writer.Seal(blob.Key{Fingerprint: sha256.Sum256(large), ID: core.BlobID{0xab}}, int64(len(large)))
+	// The frame of 64 times "Z" is literal, because another version of the encoder may choose other bytes.
+	frame := []byte("\x28\xb5\x2f\xfd\x20\x40\x03\x02\x00Z")
+	getFrame := func([]byte) blob.StoredBlock { return blob.StoredBlock{Data: frame, RawSize: blockSize, IsFinal: true} }
+	for _, size := range []int{blockSize, 2 * blockSize} {
+		writeBlob(t, store, core.BlobID{0xab}, bytes.Repeat([]byte("Z"), size), getFrame)
+	}
+	report, err := store.Audit(t.Context(), true)
 	require.NoError(t, err)
-	require.NoError(t, writer.Close())
+	require.Zero(t, report)
 
 	lines := describeTree(t, disk, "/blobs")
 	require.NoError(t, database.Scan(db, nil, nil, func(key, value []byte) error {
@@ -102,6 +101,25 @@ func describeBlobStore(t *testing.T) []string {
 		return nil
 	}))
 	return lines
+}
+
+func writeBlob(t *testing.T, store *blob.Store, id core.BlobID, data []byte, encodeBlock func([]byte) blob.StoredBlock) {
+	key := blob.Key{Fingerprint: sha256.Sum256(data), ID: id}
+	if len(data) <= store.SmallLimit() {
+		_, err := store.PutBlock(key, encodeBlock(data))
+		require.NoError(t, err)
+		return
+	}
+	writer, err := store.CreateWriter(core.UnknownSize)
+	require.NoError(t, err)
+	digest := sha256.New()
+	for block := range slices.Chunk(data, store.BlockSize()) {
+		digest.Write(block)
+		require.NoError(t, writer.AppendStoredBlock(encodeBlock(block), blob.GetCheckpoint(digest)))
+	}
+	_, err = writer.Seal(key, int64(len(data)))
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
 }
 
 func describeTree(t *testing.T, disk vfs.FS, path string) []string {

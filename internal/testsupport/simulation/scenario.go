@@ -90,6 +90,12 @@ func drawFaults(hasOperatorFaults bool) (enabled []fault) {
 func (s *scenario) createContent(size int) []byte {
 	content := make([]byte, size)
 	cryptorand.Read(content)
+	compressibleFraction := choose(0, 0.5, 1)
+	for block := range slices.Chunk(content, blockSize) {
+		if len(block) >= blockSize/4 && drawBool(compressibleFraction) {
+			clear(block[len(block)/3:])
+		}
+	}
 	s.allContents[sha256.Sum256(content)] = content
 	return content
 }

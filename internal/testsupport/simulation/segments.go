@@ -1,9 +1,9 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -12,8 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 )
 
-// blobHeaderPrefix is the magic number, version and encoding of a blob, and the high bytes of its size.
-var blobHeaderPrefix = []byte("DV\x01\x00\x00\x00")
+// blobHeaderPattern matches the magic number, version and encoding of a blob, and the high bytes of its size.
+var blobHeaderPattern = regexp.MustCompile(`DV\x01[\x00-\x07]\x00\x00`)
 
 // checkRescan requires that crashes alone never make the blob catalog differ from the segments. A
 // rescan would repair the difference, and so hide a missing fsync.
@@ -34,7 +34,7 @@ func (s *simulation) checkErasure() error {
 				continue // Their removal is not synced, because every start repeats it.
 			}
 			data := must(durable.files.UnsafeGetFileDataBuffer(path))
-			headerCount += int64(bytes.Count(data, blobHeaderPrefix))
+			headerCount += int64(len(blobHeaderPattern.FindAll(data, -1)))
 			paths = append(paths, path)
 		}
 		err := i.callNode(func(_ context.Context, n *node.Node) error {
@@ -70,5 +70,9 @@ func (d *mountedDisk) checkErasureDurability(path string, offset int64) {
 
 func hasBlobHeader(files *vfs.MemFS, path string, offset int64) bool {
 	data, err := files.UnsafeGetFileDataBuffer(path)
-	return err == nil && offset < int64(len(data)) && bytes.HasPrefix(data[offset:], blobHeaderPrefix)
+	if err != nil || offset >= int64(len(data)) {
+		return false
+	}
+	match := blobHeaderPattern.FindIndex(data[offset:])
+	return match != nil && match[0] == 0
 }
