@@ -16,7 +16,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} nodes are silent. Content with both replicas on them is unreadable."
+          summary: "{{ $value }} nodes are silent. New content with both replicas on them is unreadable."
           action: Bring one back, and erase no disk. Remove dead nodes whose data has been copied.
       - alert: DedupvolRepairStalled
         expr: dedupvol_node_repairs_queued > 0 and increase(dedupvol_node_repair_failures_total[5m]) > 0
@@ -33,6 +33,15 @@ groups:
         annotations:
           summary: "The status has listed {{ $labels.code }} for 10 minutes, so one more failure may lose data."
           action: Stop no node. Run `dedupvol status`, and add a host if the repair queue does not shrink.
+      - alert: DedupvolToleranceReduced
+        expr: >-
+          min by (job) (dedupvol_cluster_tolerated_host_failures{scope="converged"})
+          < min by (job) (dedupvol_cluster_tolerated_host_failures{scope="expected"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster tolerates only {{ $value }} further host failures."
+          action: Stop no node. Run `dedupvol status`, and restart or replace the hosts that it names.
       - alert: DedupvolSavesRefused
         expr: >-
           sum by (job) (rate(dedupvol_http_requests_total{status="507"}[5m])) > 0
@@ -128,10 +137,11 @@ groups:
       - alert: DedupvolSurplusBytes
         # Two replicas are the norm. Raise the limit toward 3 if most bytes have 100 or more refs.
         expr: >-
-          max by (job) (dedupvol_cluster_physical_bytes - 2.5 * dedupvol_cluster_distinct_bytes) > 2^30
+          max by (job) (dedupvol_cluster_physical_bytes) - max by (job) (dedupvol_cluster_distinct_bytes)
+          * clamp_min(1.5 + max by (job) (dedupvol_cluster_tolerated_host_failures{scope="expected"}), 2.5) > 2^30
           and max by (job) (dedupvol_cluster_healthy) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A healthy cluster stores more than 2.5 bytes for each distinct byte.
+          summary: A healthy cluster stores half a copy more than any scheme needs.
           action: Run `dedupvol fsck`, and look for orphaned blobs and surplus replicas.

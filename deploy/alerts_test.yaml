@@ -10,9 +10,11 @@ tests:
       - {series: 'dedupvol_cluster_problems{code="content_misplaced"}', values: _x31 1x30}
       - {series: 'dedupvol_cluster_problems{code="metadata_damaged"}', values: _x31 1x30}
       - {series: 'dedupvol_cluster_problems{code="cleanup_failing"}', values: _x31 1x30}
+      - {series: 'dedupvol_cluster_tolerated_host_failures{scope="converged"}', values: 2x30 1x30}
+      - {series: 'dedupvol_cluster_tolerated_host_failures{scope="expected"}', values: 2x61}
       - {series: dedupvol_cluster_healthy, values: 1x61}
       - {series: dedupvol_cluster_distinct_bytes, values: 1e12x61}
-      - {series: dedupvol_cluster_physical_bytes, values: 2.1e12x30 3e12x30}
+      - {series: dedupvol_cluster_physical_bytes, values: 3.1e12x30 4e12x30}
       - {series: 'dedupvol_http_requests_total{front_end="s3", status="200"}', values: 0+1000x61}
       - {series: 'dedupvol_http_requests_total{front_end="s3", status="507"}', values: 0x30 0+100x30}
       - {series: 'dedupvol_http_requests_total{front_end="probe", status="503"}', values: 0+1000x61}
@@ -32,4 +34,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]

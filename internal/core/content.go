@@ -51,6 +51,22 @@ type Location struct {
 	Blob BlobID
 }
 
+// SubtractLocations returns a new slice with those of locations that are not among removed.
+func SubtractLocations(locations, removed []Location) []Location {
+	isRemoved := func(location Location) bool { return slices.Contains(removed, location) }
+	return slices.DeleteFunc(slices.Clone(locations), isRemoved)
+}
+
+// Presence is a host's answer to whether it holds a blob.
+type Presence uint8
+
+// The values of Presence.
+const (
+	Unknown Presence = iota // no answer, also if another node has taken the host's address
+	Present
+	Missing // absent or corrupt
+)
+
 // Content describes a distinct byte sequence and where it is stored: in replicas, the canonical copy
 // first, in the fragments of an encoding, or in both.
 type Content struct {
@@ -67,4 +83,17 @@ func (c Content) ListLocations() []Location {
 		return c.Replicas
 	}
 	return slices.Concat(c.Replicas, c.Encoding.Fragments)
+}
+
+// GetScheme returns the scheme of the encoding of c, or else that of its replicas.
+func (c Content) GetScheme() Scheme {
+	if c.Encoding == nil {
+		return NewReplicaScheme(len(c.Replicas))
+	}
+	return c.Encoding.Scheme
+}
+
+// HasSameBlobs reports whether c and other list the same replicas and fragments, in the same order.
+func (c Content) HasSameBlobs(other Content) bool {
+	return slices.Equal(c.ListLocations(), other.ListLocations())
 }

@@ -38,9 +38,11 @@ func (n *Node) measureUsage() control.Usage {
 		RepairCopiedBytes:   repairs.CopiedBytes.Load(),
 		HasDegradedContent:  repairs.DegradedShardCount.Load() > 0 || n.Maintenance.MayLackBlobs() || usage.OfflineCount > 0,
 		HasMisplacedContent: n.Maintenance.HasMisplacedContent(),
-		HasLostContent:      repairs.HasLostContent(),
-		HasFailingRepairs:   repairs.HasFailingRepairs(),
+		HasLostContent:      n.Repairer.HasLostContent(),
+		HasFailingRepairs:   n.Repairer.HasFailingRepairs(),
 		HasFailingCleanup:   n.Maintenance.HasFailingCleanup(),
+		ContentHealth:       n.Repairer.GetHealth(),
+		MayLackBlobs:        usage.CorruptCount > 0 || n.Maintenance.MayLackBlobs(),
 		ReclaimableBytes:    n.Maintenance.GetReclaimableBytes(),
 	}
 }

@@ -64,7 +64,10 @@ func TestBlobSealedAfterTheRemovalOfItsNodeIsNeverListed(t *testing.T) {
 		entry, err := client.Lookup(t.Context(), fingerprint)
 		require.NoError(t, err)
 		extended := append(slices.Clone(entry.Replicas), late)
-		err = client.SetReplicas(t.Context(), entry.ToContent(fingerprint), extended, staying.Endpoint.Epochs().Now())
+		err = client.Relist(t.Context(), index.Relisting{
+			Expected: entry.ToContent(fingerprint), Content: core.Content{Replicas: extended},
+			Epoch: staying.Endpoint.Epochs().Now(),
+		})
 		require.ErrorIs(t, err, core.ErrFenced)
 	})
 }

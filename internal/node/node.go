@@ -140,12 +140,14 @@ func (n *Node) openServices() (err error) {
 	n.quotas = quota.NewGuard(n.Router, n.Mirror.ListPolicies)
 	c.Volume.ListPolicies, c.Volume.Quotas, c.Volume.Logger = n.Mirror.ListPolicies, n.quotas, c.Logger
 	n.Volume = volume.New(c.Volume)
-	n.Fsck = fsck.New(fsck.Config{Router: n.Router, Blobs: n.Blobs, Members: n.Mirror})
+	n.Repairer = repair.New(repair.Config{
+		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),
+	})
+	n.Fsck = fsck.New(fsck.Config{Router: n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology})
 	n.addCloser(n.Fsck.Close)
 
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
-	n.Repairer = repair.New(repair.Config{Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger})
 	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
 	n.Maintenance = maintenance.New(c.Maintenance)
 
@@ -181,6 +183,11 @@ func (n *Node) describeNode() (control.Usage, []shard.Status) {
 
 // ID returns the node's ID, which belongs to its data directory.
 func (n *Node) ID() core.NodeID { return n.Endpoint.Self() }
+
+// LocateContent is repair.Repairer.LocateContent.
+func (n *Node) LocateContent(ctx context.Context, fingerprint core.Fingerprint) (core.Content, int64, error) {
+	return n.Repairer.LocateContent(ctx, fingerprint)
+}
 
 // Drain prepares a graceful stop: it fails readiness and hands over the leadership of all shards.
 // The node keeps serving until Close.

@@ -89,6 +89,7 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 	w.writeGauge("cluster_reclaimable_bytes", "Distinct bytes that no path names.", status.ReclaimableBytes, nil)
 	w.writeGauge("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
 	w.writeGauge("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
+	w.writeRedundancy(&status.Redundancy)
 	nodes, shards, problems := map[string]int64{"alive": 0, "suspect": 0, "dead": 0}, map[string]int64{}, map[string]int64{}
 	for _, member := range status.Nodes {
 		nodes[member.Liveness]++
@@ -102,6 +103,15 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 	w.writeCounts("cluster_nodes", "Members.", "liveness", nodes)
 	w.writeCounts("cluster_shards", "Shards.", "kind", shards)
 	w.writeCounts("cluster_problems", "Problems that the status lists.", "code", problems)
+}
+
+func (w metricWriter) writeRedundancy(status *schema.Redundancy) {
+	w.writeGauge("cluster_encodings_queued", "Contents that await their final scheme.", status.EncodingQueuedCount, nil)
+	w.writeCounts("cluster_tolerated_host_failures", "Further hosts that can be lost.", "scope", map[string]int64{
+		"all":       int64(status.ToleratedHostFailures),
+		"converged": int64(status.ConvergedToleratedHostFailures),
+		"expected":  int64(status.ExpectedToleratedHostFailures),
+	})
 }
 
 func (w metricWriter) writeCounts(name, help, label string, counts map[string]int64) {

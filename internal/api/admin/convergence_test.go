@@ -117,12 +117,10 @@ func TestContentSavedDuringAZoneOutageMovesAfterIt(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		report := fetchJSON[fsck.Report](f, "GET /v1/fsck")
 		require.EqualValues(t, 5, report.Problems[string(fsck.MisplacedReplicas)].Count)
-		f.waitForProblems("node_unreachable", "repair_failing")
+		f.waitForProblems("content_misplaced", "node_unreachable", "repair_failing")
 
 		require.NoError(t, f.StartNode(4, setZone("second")))
-		// The status omits a repair that is not failing, so it can be healthy before the content has moved.
-		time.Sleep(15 * time.Second)
-		require.Empty(t, f.fetchProblems())
+		f.waitForProblems()
 		f.requireSeparation(2, getZone)
 	})
 }

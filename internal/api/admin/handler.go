@@ -24,13 +24,14 @@ import (
 
 const maxBodyBytes = 64 << 10
 
-// Operations is the part of *node.Node that changes the cluster's membership.
+// Operations is the part of *node.Node that changes the cluster's membership, or asks its hosts.
 type Operations interface {
 	DrainMember(ctx context.Context, id core.NodeID) error
 	RemoveMember(ctx context.Context, id core.NodeID) error
 	SetDiskRole(ctx context.Context, owner core.NodeID, id disk.ID, role core.Role) error
 	ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error)
 	ResumeReclamation(ctx context.Context) error
+	LocateContent(ctx context.Context, fingerprint core.Fingerprint) (_ core.Content, storedSize int64, _ error)
 }
 
 // Config holds the dependencies of a Handler.
@@ -68,6 +69,7 @@ func NewHandler(config Config) *Handler {
 		"GET /v1/status":              h.getStatus,
 		"GET /v1/traffic":             h.getTraffic,
 		"GET /v1/shared":              h.listMostShared,
+		"GET /v1/storage/{sha256}":    h.describeContent,
 		"GET /v1/fsck":                h.runFsck,
 		"GET /v1/nodes":               h.listNodes,
 		"PUT /v1/nodes/{id}/drain":    withNodeID(config.Operations.DrainMember),

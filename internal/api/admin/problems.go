@@ -82,14 +82,14 @@ func (b *statusBuilder) diagnoseShards() {
 func (b *statusBuilder) diagnoseContent() {
 	const restoreAction = "run `dedupvol fsck`, then save again or delete the paths that it lists"
 	if b.hasLostContent {
-		b.addProblem("content_lost", "some content has no intact replica", restoreAction)
+		b.addProblem("content_lost", "some content has too few intact replicas or fragments", restoreAction)
 	}
 	if len(b.damage) > 0 {
 		b.addProblem("metadata_damaged", "an audit found inconsistent metadata: "+b.damage[0], restoreAction)
 	}
 	if b.hasDegradedContent {
 		b.addProblem("content_degraded",
-			"some content has lost replicas that repair has not replaced, or a restarted node is still checking its disk",
+			"some content has lost replicas or fragments that repair has not replaced, or a restarted node is still checking its disk",
 			"stop no other node until this clears; if the repair queue does not shrink, run `dedupvol fsck`")
 	}
 	if len(b.failingRepairHosts) > 0 {
@@ -101,7 +101,7 @@ func (b *statusBuilder) diagnoseContent() {
 func (b *statusBuilder) diagnosePlacement() {
 	const action = "they move apart automatically; if this stays, check `dedupvol node ls` or add a host"
 	if len(b.misplacedHosts) > 0 {
-		message := "content on " + formatHosts(b.misplacedHosts) + " may have all replicas on one host or in one zone"
+		message := "content on " + formatHosts(b.misplacedHosts) + " may depend on one host or one zone"
 		b.addProblem("content_misplaced", message, action)
 	}
 	if b.misplacedCount > 0 {

@@ -97,6 +97,7 @@ func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address))
 	})
 	b.misplacedCount = len(balance.ListMisplacedShards(b.mirror, shards))
+	b.addRedundancy(survey, shards)
 	b.addDamage()
 	b.diagnoseProblems()
 	return b

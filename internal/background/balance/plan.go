@@ -155,7 +155,7 @@ func (p *planInput) computeVoterTarget(voterCount int) int {
 	members, target := maps.Values(p.members), SmallClusterVoters
 	hostCount := core.CountHosts(members, max(p.largeClusterHosts, largeClusterVoters), func(member core.Member) bool { return !member.NeedsReplacement() })
 	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool { return member.Role == core.Active })
-	if hostCount >= p.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount > 3*p.largeClusterHosts) {
+	if hostCount >= p.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount >= 3*p.largeClusterHosts) {
 		target = largeClusterVoters
 	}
 	return max(min(target, hostCount), activeCount, 2)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
-	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -24,9 +24,10 @@ import (
 
 // Config holds the dependencies of a Checker.
 type Config struct {
-	Router  *shard.Router
-	Blobs   *blob.Store
-	Members core.Membership
+	Router      *shard.Router
+	Blobs       *blob.Store
+	Members     core.Membership
+	GetTopology func() *redundancy.Topology
 }
 
 // Checker runs audits, and answers those that other nodes run.
@@ -74,7 +75,7 @@ type audit struct {
 	// isReachable has the nodes that answered in checkNodes.
 	isReachable map[core.NodeID]bool
 	// topology is renewed for each page of entries.
-	topology repair.Topology
+	topology *redundancy.Topology
 }
 
 func (a *audit) checkLinks(ctx context.Context) error {

@@ -164,7 +164,9 @@ func TestFindsPlantedDamage(t *testing.T) {
 					replicas = append(replicas, core.Location{Node: n.ID()})
 				}
 			}
-			return f.index.SetReplicas(f.Context(), f.entry.ToContent(f.ref.Fingerprint), replicas, f.ref.Epoch)
+			return f.index.Relist(f.Context(), index.Relisting{
+				Expected: f.entry.ToContent(f.ref.Fingerprint), Content: core.Content{Replicas: replicas}, Epoch: f.ref.Epoch,
+			})
 		}, []fsck.Problem{fsck.SurplusReplicas, fsck.PendingBlobs}},
 
 		"one blob deleted": {func(f *fixture) error {

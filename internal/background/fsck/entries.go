@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 
-	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -21,10 +21,10 @@ func (a *audit) checkEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.topology = repair.NewTopology(a.config.Members)
+		a.topology = a.config.GetTopology()
 		keysByNode := map[core.NodeID][]blob.Key{}
 		for _, entry := range entries {
-			for _, location := range entry.Value.Replicas {
+			for _, location := range entry.Value.ListLocations() {
 				keysByNode[location.Node] = append(keysByNode[location.Node], blob.Key{Fingerprint: index.DecodeKey(entry.Key), ID: location.Blob})
 			}
 		}
@@ -45,7 +45,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 }
 
 func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool) {
-	report, members := a.report, a.config.Members
+	report := a.report
 	report.EntryCount++
 	report.DistinctBytes += entry.Size
 	if refCount != entry.RefCount {
@@ -55,24 +55,40 @@ func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, ref
 		report.recordProblem(AwaitingReclaims, 1, "SHA-256 %s", fingerprint)
 		return
 	}
-	var intact []core.Location
-	for _, location := range entry.Replicas {
-		if isIntact[location.Blob] {
-			intact = append(intact, location)
-		} else if a.isReachable[location.Node] {
-			report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s", location.Blob, fingerprint, location.Node)
+	probed := redundancy.NewProbeResult(entry.ToContent(fingerprint), func(location core.Location) core.Presence {
+		switch {
+		case isIntact[location.Blob]:
+			return core.Present
+		case a.isReachable[location.Node]:
+			return core.Missing
 		}
+		return core.Unknown
+	})
+	for _, location := range probed.SelectLocations(core.Missing) {
+		report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s", location.Blob, fingerprint, location.Node)
 	}
-	hostCount, requiredCount := len(repair.SelectDistinctHosts(members, intact)), entry.CountRequiredReplicas(repair.CountUsableHosts(members))
-	switch {
-	case hostCount == 0:
+	if probed.CombinePresence() != core.Present {
 		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
-	case hostCount < requiredCount:
-		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is on %d of %d hosts", fingerprint, hostCount, requiredCount)
-	case len(entry.Replicas) > requiredCount:
-		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d replicas, not %d", fingerprint, len(entry.Replicas), requiredCount)
-	case a.topology.IsMisplaced(entry.Replicas):
-		report.recordProblem(MisplacedReplicas, 1, "SHA-256 %s is in one zone", fingerprint)
+		return
+	}
+	a.checkRedundancy(probed, a.topology.ChooseScheme(entry.GetClass()))
+}
+
+// checkRedundancy records the most serious difference between readable content and its target scheme.
+func (a *audit) checkRedundancy(probed redundancy.ProbeResult, target core.Scheme) {
+	report, fingerprint, scheme := a.report, probed.Fingerprint, probed.GetScheme()
+	tolerance := probed.CountToleratedFailures(a.topology)
+	requiredTolerance := max(min(scheme.ParityCount, target.ParityCount), 1)
+	switch {
+	case tolerance < requiredTolerance:
+		report.recordProblem(UnderReplicated, 1, "SHA-256 %s survives %d host failures, not %d",
+			fingerprint, tolerance, requiredTolerance)
+	case a.topology.PlanStep(probed, target, 0).Action == redundancy.Trim:
+		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d blobs for %s", fingerprint, len(probed.Presence), target)
+	case scheme != target || len(probed.Presence) != target.CountBlobs():
+		report.recordProblem(AwaitingEncoding, 1, "SHA-256 %s has %s, and will have %s", fingerprint, scheme, target)
+	case a.topology.AssessPlacement(probed.Content) == redundancy.Misplaced:
+		report.recordProblem(MisplacedReplicas, 1, "SHA-256 %s depends on one zone", fingerprint)
 	}
 }
 

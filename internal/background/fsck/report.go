@@ -17,8 +17,8 @@ type Problem string
 const (
 	DanglingLinks    Problem = "dangling_links"    // a link whose ref the index lacks
 	WrongRefCounts   Problem = "wrong_ref_counts"  // an entry whose count differs from its refs
-	LostEntries      Problem = "lost_entries"      // referenced content without a reachable replica
-	UnderReplicated  Problem = "under_replicated"  // fewer replicas on distinct hosts than required
+	LostEntries      Problem = "lost_entries"      // referenced content with too few reachable blobs
+	UnderReplicated  Problem = "under_replicated"  // fewer blobs on distinct hosts than the scheme has
 	MissingBlobs     Problem = "missing_blobs"     // a listed or cataloged blob that is not intact on disk
 	CorruptBlobs     Problem = "corrupt_blobs"     // a blob that fails verification
 	UnreachableNodes Problem = "unreachable_nodes" // a node that is not dead and could not be audited
@@ -30,13 +30,14 @@ const (
 	OrphanedBlobs     Problem = "orphaned_blobs"     // a blob that no entry lists
 	OrphanedFiles     Problem = "orphaned_files"     // a file that the blob catalog does not know
 	SurplusReplicas   Problem = "surplus_replicas"   // an entry with more replicas than required
-	MisplacedReplicas Problem = "misplaced_replicas" // an entry in one zone, although another is usable
+	MisplacedReplicas Problem = "misplaced_replicas" // an entry that depends on one zone, although another is usable
 	MisplacedVoters   Problem = "misplaced_voters"   // a shard whose voters share a host, or a zone without need
 	PendingRefs       Problem = "pending_refs"       // a ref of format 1 that is not resolved yet
 	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
 	UnmovedBlobs      Problem = "unmoved_blobs"      // a large blob that has yet to move to a disk, or off a draining one
 	GarbageBytes      Problem = "garbage_bytes"      // a byte of a deleted small blob that is not erased yet
 	OutboxRows        Problem = "outbox_rows"        // a queued acquisition, release or deletion
+	AwaitingEncoding  Problem = "awaiting_encoding"  // an entry that does not have its final scheme
 	AwaitingReclaims  Problem = "awaiting_reclaim"   // an entry without refs
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -46,9 +47,12 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 			if err != nil && !errors.Is(err, core.ErrContentMissing) {
 				return err
 			}
-			isInherited := slices.ContainsFunc(entry.Replicas, func(location core.Location) bool {
+			isInherited := slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool {
 				return location.Blob == info.Key.ID && location.Node != s.self
 			})
+			if isInherited && info.Fragment {
+				return s.relistInheritedFragment(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
+			}
 			if isInherited {
 				return s.replaceInheritedBlob(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
 			}
@@ -63,27 +67,52 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 
 // replaceInheritedBlob handles a local blob that stored lists under another node: the ID that this
 // directory had before it lost its metadata. No reader looks for the blob here, but it may be the last
-// copy. It is therefore the source of new replicas, and is removed once two hosts confirm theirs (rule 9).
+// copy. It is therefore the source of new replicas, and is removed once the listed ones are durable (rule 9).
 func (s *Service) replaceInheritedBlob(ctx context.Context, key blob.Key, stored core.Content) error {
-	for range index.MinReplicaCount + 1 {
-		present := repair.FindPresent(ctx, s.config.Content, s.config.Members, stored, len(stored.Replicas))
-		if len(present) >= index.MinReplicaCount {
-			if s.config.IsReclaimSuspended() {
-				return errSuspended
-			}
-			return s.config.Blobs.Delete([]blob.Key{key})
+	for range redundancy.MinReplicaCount + 1 {
+		probed := repair.ProbeDurability(ctx, s.config.Content, stored)
+		if probed.IsDurable(s.config.Members) {
+			return s.deleteInheritedBlob(key)
 		}
+		present := s.config.Repairer.GetTopology().PlanSecondReplica(probed).Keep
 		source := stored
 		source.Replicas = append([]core.Location{{Node: s.self, Blob: key.ID}}, present...)
 		added, epoch, err := s.config.Content.ReplicateInBackground(ctx, source, present)
 		if err != nil {
 			return err
 		}
-		replicas := append(slices.Clone(stored.Replicas), added)
-		if err := s.index.SetReplicas(ctx, stored, replicas, epoch); err != nil {
+		change := index.Relisting{Expected: stored, Content: stored, Epoch: epoch}
+		change.Content.Replicas = append(slices.Clone(stored.Replicas), added)
+		if err := s.index.Relist(ctx, change); err != nil {
 			return err
 		}
-		stored.Replicas = replicas
+		stored = change.Content
 	}
 	return errUnresolved
+}
+
+// relistInheritedFragment is replaceInheritedBlob for a fragment, which is no source by itself. The entry
+// lists it under this node from now on, unless the former node still confirms its own copy.
+func (s *Service) relistInheritedFragment(ctx context.Context, key blob.Key, stored core.Content) error {
+	encoding := *stored.Encoding
+	fragmentIndex := slices.IndexFunc(encoding.Fragments, func(location core.Location) bool { return location.Blob == key.ID })
+	former := core.Content{Fingerprint: key.Fingerprint, Replicas: encoding.Fragments[fragmentIndex:][:1]}
+	if repair.ProbeDurability(ctx, s.config.Content, former).CombinePresence() == core.Present {
+		return s.deleteInheritedBlob(key)
+	}
+	encoding.Fragments = slices.Clone(encoding.Fragments)
+	encoding.Fragments[fragmentIndex].Node = s.self
+	change := index.Relisting{Expected: stored, Content: stored, Epoch: s.epochs.Now()}
+	change.Content.Encoding = &encoding
+	if err := s.index.Relist(ctx, change); err != nil {
+		return err
+	}
+	return s.config.Blobs.Confirm([]blob.Key{key})
+}
+
+func (s *Service) deleteInheritedBlob(key blob.Key) error {
+	if s.config.IsReclaimSuspended() {
+		return errSuspended
+	}
+	return s.config.Blobs.Delete([]blob.Key{key})
 }

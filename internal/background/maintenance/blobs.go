@@ -54,7 +54,12 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 	var confirmed, removed []blob.Key
 	for _, info := range fence.Select(infos, inspected, fence.Present) {
 		// A leader with another view of the zones may drop the repair, so a misplaced blob comes up again.
-		if info.Pending && !slices.Contains(misplaced, info.Key.Fingerprint) {
+		switch {
+		case !info.Pending:
+		case slices.Contains(misplaced, info.Key.Fingerprint):
+			s.placement.pendingFindingCount.Add(1)
+			s.placement.hasPendingFindings.Store(true)
+		default:
 			confirmed = append(confirmed, info.Key)
 		}
 	}
@@ -111,10 +116,14 @@ func (s *Service) watchBlobs(ctx context.Context) {
 		}
 		if usage.PendingCount == 0 {
 			s.resolution.setFailing(false)
+			s.placement.hasPendingFindings.Store(false)
 		} else if isNewEpoch {
 			err := s.resolvePendingBlobs(ctx, dueEpoch)
 			s.logFailure(ctx, "resolve pending blobs", err)
 			s.resolution.setFailing(err != nil)
+			if s.placement.pendingFindingCount.Swap(0) == 0 && err == nil {
+				s.placement.hasPendingFindings.Store(false)
+			}
 		}
 		s.erasure.setFailing(usage.GarbageBytes >= max(garbageBytes, 1))
 		resolvedEpoch, reportedCount, garbageBytes = dueEpoch, usage.CorruptCount, usage.GarbageBytes

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// Each node checks that its own blobs lie apart from the other replicas of their content: a new blob
+// Each node checks that its own blobs lie apart from the other blobs of their content: a new blob
 // before it is confirmed, and all of them after every start, since only a start changes a host or a
 // zone. The cost therefore follows the node's data, and no index leader needs to witness the change.
 
@@ -21,8 +21,36 @@ type placementAudit struct {
 	auditedDomain atomic.Pointer[failureDomain]
 	// hasFindings holds from an audit's first misplaced entry until the last has been repaired.
 	hasFindings atomic.Bool
-	// hadOneZone means that, since the last audit began, replicas were accepted in a single zone.
-	hadOneZone atomic.Bool
+	// hasPendingFindings holds from a misplaced pending blob until a pass over them finds none.
+	// pendingFindingCount counts those blobs in the current pass.
+	hasPendingFindings  atomic.Bool
+	pendingFindingCount atomic.Int64
+	// confinements receives a value when content is confined under a further topology.
+	confinements chan struct{}
+
+	// confinedUnder is the topology under which content was last left dependent on one zone, for lack of a
+	// destination. hasNewDestinations means that an earlier one, since the last audit began, differed.
+	confinedUnder      atomic.Pointer[redundancy.Topology]
+	hasNewDestinations atomic.Bool
+	// isReassessing holds during the audit that follows such a change.
+	isReassessing atomic.Bool
+}
+
+func (p *placementAudit) recordConfinement(topology *redundancy.Topology) {
+	previous := p.confinedUnder.Swap(topology)
+	if previous != nil && topology.HasSeveralZones() && !topology.HasSameDestinations(previous) {
+		p.hasNewDestinations.Store(true)
+	}
+	if previous != topology {
+		core.Notify(p.confinements)
+	}
+}
+
+// mayMoveConfined reports whether content that was confined to its zones may have a destination in current.
+func (p *placementAudit) mayMoveConfined(current *redundancy.Topology) bool {
+	previous := p.confinedUnder.Load()
+	hasChanged := previous != nil && current.HasSeveralZones() && !current.HasSameDestinations(previous)
+	return hasChanged || p.hasNewDestinations.Load()
 }
 
 type failureDomain struct{ host, zone string }
@@ -33,38 +61,37 @@ func (s *Service) getFailureDomain() failureDomain {
 	return failureDomain{host: member.Host, zone: member.Zone}
 }
 
-// HasMisplacedContent reports whether local blobs may share a host or a zone with their other replicas.
+// HasMisplacedContent reports whether local blobs may share a host or a zone with other blobs of their
+// content. It holds until their repair is complete.
 func (s *Service) HasMisplacedContent() bool {
 	audited := *s.placement.auditedDomain.Load()
 	hasMoved := audited != failureDomain{} && audited != s.getFailureDomain()
-	return hasMoved || s.placement.hasFindings.Load()
+	awaitsAudit := hasMoved || s.placement.mayMoveConfined(s.config.Repairer.GetTopology()) || s.placement.isReassessing.Load()
+	return awaitsAudit || s.placement.hasFindings.Load() || s.placement.hasPendingFindings.Load()
 }
 
 // watchPlacement audits the placement at its start, when the node's recorded host or zone changes,
-// and when a second zone becomes usable.
+// and when content that depends on one zone may have got a destination in another.
 func (s *Service) watchPlacement(ctx context.Context) {
 	for audited := (failureDomain{}); ctx.Err() == nil; {
 		_, membersChanged := s.config.Members.ListMembers()
 		current := s.getFailureDomain()
-		hasNewZone := s.readTopology().HasSeveralZones() && s.placement.hadOneZone.Swap(false)
-		if current != audited || hasNewZone {
+		mayMoveConfined := s.placement.mayMoveConfined(s.config.Repairer.GetTopology())
+		if current != audited || mayMoveConfined {
+			s.placement.isReassessing.Store(mayMoveConfined)
+			s.placement.confinedUnder.Store(nil)
+			s.placement.hasNewDestinations.Store(false)
 			s.retryAuditStep(ctx, s.auditPlacement)
+			s.placement.isReassessing.Store(false)
 			audited = current
 			s.placement.auditedDomain.Store(&current)
 		}
 		select {
 		case <-membersChanged:
+		case <-s.placement.confinements:
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (s *Service) readTopology() repair.Topology {
-	topology := repair.NewTopology(s.config.Members)
-	if !topology.HasSeveralZones() {
-		s.placement.hadOneZone.Store(true)
-	}
-	return topology
 }
 
 // auditPlacement returns nil once no local blob belongs to a misplaced entry. It requests all repairs
@@ -105,18 +132,21 @@ func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) err
 func (s *Service) inspectBlobs(ctx context.Context, infos []blob.Info) (outcomes []fence.Outcome, misplaced []core.Fingerprint) {
 	outcomes = make([]fence.Outcome, len(infos))
 	entries := s.index.LookupAll(ctx, listFingerprints(infos))
-	topology := s.readTopology()
+	topology := s.config.Repairer.GetTopology()
 	for position, entry := range entries {
 		key := infos[position].Key
 		switch {
 		case entry == nil:
 			outcomes[position] = fence.Unknown
-		case !slices.Contains(entry.Replicas, core.Location{Node: s.self, Blob: key.ID}):
+		case !slices.Contains(entry.ListLocations(), core.Location{Node: s.self, Blob: key.ID}):
 			outcomes[position] = fence.Absent
 		default:
 			outcomes[position] = fence.Present
-			if topology.IsMisplaced(entry.Replicas) {
+			switch topology.AssessPlacement(entry.ToContent(key.Fingerprint)) {
+			case redundancy.Misplaced:
 				misplaced = append(misplaced, key.Fingerprint)
+			case redundancy.Confined:
+				s.placement.recordConfinement(topology)
 			}
 		}
 	}

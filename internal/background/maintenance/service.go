@@ -76,6 +76,7 @@ func New(config Config) *Service {
 	endpoint := config.Router.Endpoint()
 	s := &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
 	s.foundMissingBlobs = make(chan struct{}, 1)
+	s.placement.confinements = make(chan struct{}, 1)
 	_, isRestart := config.Members.GetMember(s.self)
 	s.mayLackBlobs.Store(isRestart)
 	s.placement.auditedDomain.Store(new(s.getFailureDomain()))

@@ -37,12 +37,31 @@ func printStatus(w io.Writer, status *schema.Status) {
 	if status.ReclaimableBytes > 0 {
 		fmt.Fprintf(w, "\nDeleted\t%s, not yet reclaimed", formatSize(status.ReclaimableBytes))
 	}
-	fmt.Fprintf(w, "\nPhysical\t%s, replicas included\nFree\t%s\n", formatSize(status.PhysicalBytes), formatSize(status.FreeBytes))
+	fmt.Fprintf(w, "\nPhysical\t%s, redundancy included\nFree\t%s\n", formatSize(status.PhysicalBytes), formatSize(status.FreeBytes))
+	printRedundancy(w, &status.Redundancy)
 	if status.RepairQueuedCount > 0 {
 		fmt.Fprintf(w, "Repair\t%s queued\n", humanize.Comma(status.RepairQueuedCount))
 	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nProblem\t%s\nAction\t%s\n", problem.Message, problem.Action)
+	}
+}
+
+func printRedundancy(w io.Writer, status *schema.Redundancy) {
+	fmt.Fprintf(w, "Scheme\t%s for large content", status.Scheme)
+	if status.SchemeLimitedByZones {
+		fmt.Fprint(w, ", limited by the zones")
+	}
+	fmt.Fprintf(w, "\nTolerates\t%s", english.Plural(status.ToleratedHostFailures, "host failure", ""))
+	if status.ConvergedToleratedHostFailures > status.ToleratedHostFailures {
+		fmt.Fprintf(w, ", %d for converged content", status.ConvergedToleratedHostFailures)
+	}
+	if status.ConvergedToleratedHostFailures < status.ExpectedToleratedHostFailures {
+		fmt.Fprintf(w, ", REDUCED from %d", status.ExpectedToleratedHostFailures)
+	}
+	fmt.Fprintln(w)
+	if status.EncodingQueuedCount > 0 {
+		fmt.Fprintf(w, "Encoding\t%s queued\n", humanize.Comma(status.EncodingQueuedCount))
 	}
 }
 
@@ -72,7 +91,7 @@ func newFsckCommand() *cli.Command {
 			case report.Problems["lost_entries"].Count > 0 || report.Problems["dangling_links"].Count > 0:
 				return errors.New("some files may be unreadable; start any node that is down, then save again or delete the paths that remain in lost_entries and dangling_links")
 			}
-			return errors.New("the cluster has not converged; pending, queued, misplaced and unreclaimed items clear by themselves")
+			return errors.New("the cluster has not converged; pending, queued, unencoded, misplaced and unreclaimed items clear by themselves")
 		},
 	}
 }

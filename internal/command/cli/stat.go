@@ -3,15 +3,19 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 func newStatCommand() *cli.Command {
@@ -26,8 +30,15 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 	if err != nil {
 		return err
 	}
+	storage, err := fetchStorage(ctx, command, file)
+	if err != nil {
+		return err
+	}
 	if command.Bool("json") {
-		return json.NewEncoder(command.Root().Writer).Encode(file)
+		return json.NewEncoder(command.Root().Writer).Encode(struct {
+			client.File
+			*schema.Storage
+		}{file, storage})
 	}
 	table := tabwriter.NewWriter(command.Root().Writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "path\t%s\nsize\t%d (%s)\nsha256\t%s\nmodified\t%s\ncontent type\t%s\n", quoteUnprintable(file.Path),
@@ -35,5 +46,24 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 	for _, name := range slices.Sorted(maps.Keys(file.Metadata)) {
 		fmt.Fprintf(table, "metadata\t%s=%s\n", name, quoteUnprintable(file.Metadata[name]))
 	}
+	if storage != nil {
+		fmt.Fprintf(table, "scheme\t%s\n", storage.Scheme)
+		if storage.StoredSize > 0 {
+			fmt.Fprintf(table, "stored size\t%d (%s)\n", storage.StoredSize, formatSize(storage.StoredSize))
+		}
+		fmt.Fprintf(table, "hosts\t%s\n", quoteUnprintable(strings.Join(storage.Hosts, ", ")))
+	}
 	return table.Flush()
+}
+
+// fetchStorage returns nil for an empty file, which has no blobs, and for a token without the admin grant.
+func fetchStorage(ctx context.Context, command *cli.Command, file client.File) (storage *schema.Storage, _ error) {
+	if file.Size == 0 {
+		return nil, nil
+	}
+	err := callAPI(ctx, command, http.MethodGet, "/v1/storage/"+file.SHA256, nil, &storage)
+	if errors.Is(err, client.ErrForbidden) {
+		return nil, nil
+	}
+	return storage, err
 }

@@ -1,12 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -15,7 +17,7 @@ import (
 const retryInterval = 3 * time.Second
 
 // RepairAll repairs each of fingerprints in the background, in order, and reports which are done.
-// If evacuated is nonzero, it also moves their replicas off that node.
+// If evacuated is nonzero, it also moves their blobs off that node.
 func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID) (isDone []bool) {
 	queued := &contribution{total: &r.Progress.QueuedCount}
 	defer queued.setValue(0)
@@ -38,8 +40,7 @@ func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint,
 			_, err := r.repairContent(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
 			if isDone[position] = err == nil; err == nil {
 				queued.decrementValue()
-			} else if ctx.Err() == nil {
-				r.Progress.countFailure(err)
+			} else if r.countFailure(ctx, err) {
 				logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(fingerprints), "first_error", err) })
 			}
 		})
@@ -60,8 +61,34 @@ func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
 	return lost, draining
 }
 
-// evacuateNodes is the task that replaces the replicas on dead, draining and removed nodes. A
-// draining node still serves its replicas, so they come last.
+// listContentOnNodes returns the content of the leader's shard that has a blob on one of nodes: first that
+// with the least redundancy left, and of that the most referenced.
+func (r *Repairer) listContentOnNodes(leader *shard.Leader, nodes []core.NodeID) ([]core.Fingerprint, error) {
+	type candidate struct {
+		fingerprint core.Fingerprint
+		tolerance   int
+		refCount    int64
+	}
+	var candidates []candidate
+	topology := r.GetTopology()
+	err := leader.Read(func(reader *shard.Reader) {
+		for fingerprint, entry := range index.ScanEntriesOnNodes(reader, nodes) {
+			tolerance := redundancy.PredictProbe(topology, entry.ToContent(fingerprint)).CountToleratedFailures(topology)
+			candidates = append(candidates, candidate{fingerprint, tolerance, entry.RefCount})
+		}
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.tolerance, b.tolerance), cmp.Compare(b.refCount, a.refCount))
+	})
+	fingerprints := make([]core.Fingerprint, len(candidates))
+	for position := range candidates {
+		fingerprints[position] = candidates[position].fingerprint
+	}
+	return fingerprints, err
+}
+
+// evacuateNodes is the task that replaces the blobs on dead, draining and removed nodes. A
+// draining node still serves its blobs, so they come last.
 func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 	queued, degradedShards := &contribution{total: &r.Progress.QueuedCount}, &contribution{total: &r.Progress.DegradedShardCount}
 	defer queued.setValue(0)
@@ -74,8 +101,8 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 			// A late commit can still put content on such a node.
 			shardChanged = leader.Changed()
 		}
-		degraded, lostErr := index.ListContentOnNodes(leader, lost)
-		moving, drainingErr := index.ListContentOnNodes(leader, draining)
+		degraded, lostErr := r.listContentOnNodes(leader, lost)
+		moving, drainingErr := r.listContentOnNodes(leader, draining)
 		degradedShards.setValue(min(len(degraded), 1))
 		// A pass can take hours, and the content of a node that dies meanwhile must not wait for it.
 		isDone := r.runPass(ctx, slices.Concat(degraded, moving), 0, queued, func() bool {

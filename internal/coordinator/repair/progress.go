@@ -33,14 +33,14 @@ type Progress struct {
 	sourcelessStreak, failureStreak streak
 }
 
-// HasLostContent reports whether queued repairs keep finding every replica missing or corrupt.
-func (p *Progress) HasLostContent() bool {
-	return p.QueuedCount.Load() > 0 && p.sourcelessStreak.isOngoing()
+// HasLostContent reports whether queued repairs keep finding too many blobs missing or corrupt.
+func (r *Repairer) HasLostContent() bool {
+	return r.Progress.sourcelessStreak.isOngoing() && r.Progress.QueuedCount.Load() > 0
 }
 
-// HasFailingRepairs reports whether queued repairs keep failing for another reason.
-func (p *Progress) HasFailingRepairs() bool {
-	return p.QueuedCount.Load() > 0 && p.failureStreak.isOngoing()
+// HasFailingRepairs reports whether queued repairs or conversions keep failing for another reason.
+func (r *Repairer) HasFailingRepairs() bool {
+	return r.Progress.failureStreak.isOngoing() && r.Progress.QueuedCount.Load()+r.GetHealth().QueuedCount > 0
 }
 
 func (p *Progress) countFailure(err error) {

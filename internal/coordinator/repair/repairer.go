@@ -1,36 +1,34 @@
-// Package repair keeps every entry at its required number of replicas: it replaces those that are
-// damaged, unreachable or on departing nodes, and trims surplus ones.
+// Package repair keeps every entry at its target scheme. It executes the plans of package redundancy: it
+// encodes new content, replaces blobs that are damaged, unreachable or on departing nodes, and trims
+// surplus ones.
 //
-// It follows safety rule 9. A copy is a new pending blob, a replica is unlisted only while two
-// freshly verified ones remain, and every change is conditional on the exact list that was verified.
-// Each index leader repairs its own shard, so many hosts share the work.
+// It follows safety rule 9. A copy or a fragment is a new pending blob, a blob is unlisted only while a
+// freshly verified scheme or its own replacement remains, and every change is conditional on the exact
+// list that was verified. Each index leader repairs its own shard, so many hosts share the work.
 package repair
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const (
-	// probeTimeout bounds the wait for hosts of which none answers.
-	probeTimeout = 2 * time.Second
-	// maxSteps bounds the copies and lost races in one repair.
-	maxSteps = 8
 	// maxBackgroundRepairs bounds the background repairs that one node directs at a time.
 	maxBackgroundRepairs = 16
+	// maxEncodings and maxRecodings do the same for the conversions of replicas and of codes.
+	maxEncodings = 16
+	maxRecodings = 1
 )
 
 // Config holds the dependencies of a Repairer.
@@ -39,15 +37,25 @@ type Config struct {
 	Content *content.Service
 	Members core.Membership
 	Logger  *slog.Logger
+	// BlockSize is that of the blob stores.
+	BlockSize int
 }
 
 // Repairer directs the repairs of one node.
 type Repairer struct {
 	Progress Progress
 
-	config          Config
-	index           *index.Client
-	backgroundSlots *semaphore.Weighted
+	config Config
+	index  *index.Client
+	epochs *core.EpochClock
+
+	backgroundSlots, encodingSlots, recodingSlots *semaphore.Weighted
+
+	topology atomic.Pointer[cachedTopology]
+	// active has the core.Fingerprint of each background repair in progress.
+	active sync.Map
+	// measurements maps the *shard.Leader of each led index shard to its last measurement.
+	measurements sync.Map
 	// urgentJobs passes on-demand repairs to a leader's task, which owns their goroutines.
 	urgentJobs chan *job
 
@@ -58,114 +66,52 @@ type Repairer struct {
 // New returns a Repairer.
 func New(config Config) *Repairer {
 	return &Repairer{
-		config: config, index: index.NewClient(config.Router), backgroundSlots: semaphore.NewWeighted(maxBackgroundRepairs),
-		urgentJobs: make(chan *job), jobs: map[core.Fingerprint]*job{},
+		config: config, index: index.NewClient(config.Router), epochs: config.Router.Endpoint().Epochs(),
+		backgroundSlots: semaphore.NewWeighted(maxBackgroundRepairs),
+		encodingSlots:   semaphore.NewWeighted(maxEncodings),
+		recodingSlots:   semaphore.NewWeighted(maxRecodings),
+		urgentJobs:      make(chan *job),
+		jobs:            map[core.Fingerprint]*job{},
 	}
 }
 
 // ListTasks returns the tasks of an index leader.
 func (r *Repairer) ListTasks() []shard.Task {
-	return []shard.Task{r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.requestThirdReplicas}
+	return []shard.Task{
+		r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.convertReplicas, r.convertCodes, r.watchHealth,
+	}
 }
 
-// FindPresent returns the replicas of stored whose hosts confirm them now, one for each host. It
-// stops waiting once it has requiredHostCount.
-func FindPresent(
-	ctx context.Context, service *content.Service, members core.Membership, stored core.Content, requiredHostCount int,
-) []core.Location {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	// The answer of a removed node must not end the wait for the others.
-	isOnRemovedNode := func(location core.Location) bool {
-		member, _ := members.GetMember(location.Node)
-		return member.Role == core.Removed
-	}
-	if slices.ContainsFunc(stored.Replicas, isOnRemovedNode) {
-		stored.Replicas = slices.DeleteFunc(slices.Clone(stored.Replicas), isOnRemovedNode)
-	}
-	present := make([]core.Location, 0, 4)
-	for position, presence := range service.Probe(ctx, stored, requiredHostCount) {
-		if presence == content.Present {
-			present = append(present, stored.Replicas[position])
-		}
-	}
-	return SelectDistinctHosts(members, present)
+// cachedTopology is valid until changed is closed.
+type cachedTopology struct {
+	*redundancy.Topology
+	changed <-chan struct{}
 }
 
-// verifyReplicas is FindPresent for all replicas. Unless a save waits, a node that is alive gets the
-// whole probeTimeout to answer. The repair would otherwise keep replacing the replicas of slow hosts.
-func (r *Repairer) verifyReplicas(ctx context.Context, stored core.Content, isUrgent bool) []core.Location {
-	present := FindPresent(ctx, r.config.Content, r.config.Members, stored, len(stored.Replicas))
-	late := make([][]core.Location, len(stored.Replicas))
-	var probes sync.WaitGroup
-	for position, replica := range stored.Replicas {
-		member, _ := r.config.Members.GetMember(replica.Node)
-		if !isUrgent && member.Liveness == core.Alive && !slices.Contains(present, replica) {
-			single := core.Content{Fingerprint: stored.Fingerprint, Replicas: []core.Location{replica}}
-			probes.Go(func() { late[position] = FindPresent(ctx, r.config.Content, r.config.Members, single, 1) })
-		}
+// GetTopology returns the current members as the planner sees them.
+func (r *Repairer) GetTopology() *redundancy.Topology {
+	members, changed := r.config.Members.ListMembers()
+	cached := r.topology.Load()
+	if cached == nil || cached.changed != changed {
+		cached = &cachedTopology{redundancy.NewTopology(members, r.config.BlockSize), changed}
+		r.topology.Store(cached)
 	}
-	probes.Wait()
-	return SelectDistinctHosts(r.config.Members, append(present, slices.Concat(late...)...))
+	return cached.Topology
 }
 
-// goal describes one repair.
-type goal struct {
-	fingerprint core.Fingerprint
-	// isUrgent means that a save waits: copy at full speed, and stop at two present replicas.
-	isUrgent bool
-	// evacuated, if nonzero, is a node that should give up its replica.
-	evacuated core.NodeID
+// countFailure reports whether err, the result of a background repair, is a failure, and counts it if so.
+func (r *Repairer) countFailure(ctx context.Context, err error) bool {
+	isFailure := err != nil && ctx.Err() == nil && !errors.Is(err, errDeferred)
+	if isFailure {
+		r.Progress.countFailure(err)
+	}
+	return isFailure
 }
 
-// repairContent returns the replicas that the entry lists once it meets the goal.
-func (r *Repairer) repairContent(ctx context.Context, target goal) ([]core.Location, error) {
-	for range maxSteps {
-		entry, err := r.index.Lookup(ctx, target.fingerprint)
-		// An entry without refs is not worth rebalancing. It needs its repair, since it may be linked.
-		if errors.Is(err, core.ErrContentMissing) && !target.isUrgent || err == nil && entry.RefCount == 0 && target.evacuated != 0 {
-			return nil, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		stored := entry.ToContent(target.fingerprint)
-		present := r.verifyReplicas(ctx, stored, target.isUrgent)
-		next := computePlan(r.config.Members, &entry, present, target.evacuated)
-		isComplete := next.missingCount == 0 && len(next.keep) == len(stored.Replicas)
-		if isComplete || (target.isUrgent && len(present) >= index.MinReplicaCount) {
-			return stored.Replicas, nil
-		}
-		err = r.executeStep(ctx, stored, next, target.isUrgent)
-		if err != nil && !errors.Is(err, core.ErrPrecondition) && !errors.Is(err, core.ErrFenced) {
-			return nil, fmt.Errorf("repair %s: %w", target.fingerprint, err)
-		}
-		target.evacuated = 0
+func waitForChange(ctx context.Context, membersChanged, shardChanged <-chan struct{}) {
+	select {
+	case <-membersChanged:
+	case <-shardChanged:
+	case <-ctx.Done():
 	}
-	return nil, fmt.Errorf("%w: the repair of %s did not finish in %d steps", core.ErrUnavailable, target.fingerprint, maxSteps)
-}
-
-// executeStep makes at most one copy and updates the entry. If that fails, the resolver removes the copy.
-func (r *Repairer) executeStep(ctx context.Context, stored core.Content, next plan, isUrgent bool) error {
-	if next.missingCount == 0 {
-		return r.index.SetReplicas(ctx, stored, next.keep, r.config.Router.Endpoint().Epochs().Now())
-	}
-	replicate := r.config.Content.ReplicateInBackground
-	if isUrgent {
-		replicate = r.config.Content.Replicate
-	}
-	added, epoch, err := replicate(ctx, stored, slices.Concat(next.keep, next.excluded))
-	if err != nil {
-		return err
-	}
-	r.Progress.CopiedBytes.Add(stored.Size)
-	// The copy may have taken long, or found a source damaged, so verify again.
-	coverage.Mark("repair copied a blob")
-	remaining := stored
-	remaining.Replicas = append(slices.Clone(next.keep), added)
-	verified := r.verifyReplicas(ctx, remaining, isUrgent)
-	if len(verified) < max(len(remaining.Replicas), index.MinReplicaCount) {
-		remaining.Replicas = append(slices.Clone(stored.Replicas), added)
-	}
-	return r.index.SetReplicas(ctx, stored, remaining.Replicas, epoch)
 }

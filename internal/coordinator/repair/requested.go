@@ -21,10 +21,10 @@ const maxRetriedRequests = 256
 type requestWorker struct {
 	*Repairer
 	running sync.WaitGroup
-	// active has the core.Fingerprint of each request that has a goroutine, and activeCount counts them.
-	active      sync.Map
-	activeCount atomic.Int64
-	warning     rate.Sometimes
+	// started has the core.Fingerprint of each request that has a goroutine, and startedCount counts them.
+	started      sync.Map
+	startedCount atomic.Int64
+	warning      rate.Sometimes
 }
 
 // repairRequested is the task that empties the index's repair queue.
@@ -37,19 +37,19 @@ func (r *Repairer) repairRequested(ctx context.Context, leader *shard.Leader) {
 // startRequests blocks only while all background slots are taken.
 func (w *requestWorker) startRequests(ctx context.Context, requests []index.RepairRequest) {
 	for _, request := range requests {
-		if _, isActive := w.active.LoadOrStore(request.Fingerprint, nil); isActive {
+		if _, isStarted := w.started.LoadOrStore(request.Fingerprint, nil); isStarted {
 			continue
 		}
 		if w.backgroundSlots.Acquire(ctx, 1) != nil {
 			return
 		}
-		w.activeCount.Add(1)
+		w.startedCount.Add(1)
 		w.Progress.QueuedCount.Add(1)
 		w.running.Go(func() {
 			w.runRequest(ctx, request)
 			w.Progress.QueuedCount.Add(-1)
-			w.activeCount.Add(-1)
-			w.active.Delete(request.Fingerprint)
+			w.startedCount.Add(-1)
+			w.started.Delete(request.Fingerprint)
 		})
 	}
 }
@@ -66,37 +66,11 @@ func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequ
 			w.index.FinishRepair(ctx, request)
 			return
 		}
-		w.Progress.countFailure(err)
-		w.warning.Do(func() { w.config.Logger.Warn("repair failed", "error", err) })
-		if !core.Sleep(ctx, retryInterval) || w.activeCount.Load() > maxRetriedRequests || w.backgroundSlots.Acquire(ctx, 1) != nil {
+		if w.countFailure(ctx, err) {
+			w.warning.Do(func() { w.config.Logger.Warn("repair failed", "error", err) })
+		}
+		if !core.Sleep(ctx, retryInterval) || w.startedCount.Load() > maxRetriedRequests || w.backgroundSlots.Acquire(ctx, 1) != nil {
 			return
-		}
-	}
-}
-
-// requestThirdReplicas is the task that requests a repair of the content that became widely shared
-// while only two hosts were usable. It checks at its start, and whenever a third host appears.
-func (r *Repairer) requestThirdReplicas(ctx context.Context, leader *shard.Leader) {
-	for isChecked := false; ctx.Err() == nil; {
-		_, membersChanged := r.config.Members.ListMembers()
-		if CountUsableHosts(r.config.Members) <= index.MinReplicaCount {
-			isChecked = false
-		} else if !isChecked {
-			fingerprints, err := index.ListContentWithoutThirdReplica(leader)
-			if err == nil {
-				err = r.index.RequestRepairs(ctx, fingerprints)
-			}
-			leader.LogFailure(ctx, "request third replicas", err)
-			// After a change of members during the check, the third host may have left and returned.
-			_, latest := r.config.Members.ListMembers()
-			if isChecked = err == nil && latest == membersChanged; !isChecked {
-				core.Sleep(ctx, retryInterval)
-				continue
-			}
-		}
-		select {
-		case <-membersChanged:
-		case <-ctx.Done():
 		}
 	}
 }

@@ -16,12 +16,12 @@ const pollTimeout = time.Second
 type job struct {
 	fingerprint core.Fingerprint
 	done        chan struct{}
-	replicas    []core.Location
+	repaired    core.Content
 	err         error
 }
 
 // PollRepair is index.MachineConfig.PollRepair.
-func (r *Repairer) PollRepair(ctx context.Context, fingerprint core.Fingerprint) ([]core.Location, error) {
+func (r *Repairer) PollRepair(ctx context.Context, fingerprint core.Fingerprint) (core.Content, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	r.mu.Lock()
@@ -40,9 +40,9 @@ func (r *Repairer) PollRepair(ctx context.Context, fingerprint core.Fingerprint)
 	}
 	select {
 	case <-shared.done:
-		return shared.replicas, shared.err
+		return shared.repaired, shared.err
 	case <-ctx.Done():
-		return nil, nil
+		return core.Content{}, nil
 	}
 }
 
@@ -56,8 +56,8 @@ func (r *Repairer) runUrgentJobs(ctx context.Context, _ *shard.Leader) {
 			running.Go(func() {
 				defer r.finishJob(started)
 				// A job that loses its task ends without a result, and the next query starts it again.
-				if replicas, err := r.repairContent(ctx, goal{fingerprint: started.fingerprint, isUrgent: true}); ctx.Err() == nil {
-					started.replicas, started.err = replicas, err
+				if repaired, err := r.repairContent(ctx, goal{fingerprint: started.fingerprint, isUrgent: true}); ctx.Err() == nil {
+					started.repaired, started.err = repaired, err
 				}
 			})
 		case <-ctx.Done():

@@ -28,7 +28,7 @@ const (
 	stepLookUp  step = iota // ask the cache or the index leader, and take the claim after a miss
 	stepRefresh             // read the entry linearizably
 	stepRenew               // get a current epoch to link with, by a log write
-	stepProbe               // have two hosts confirm their replicas
+	stepProbe               // have hosts confirm enough blobs to survive the loss of one
 	stepRepair              // have the index leader copy a replica
 	stepLink                // link stored content
 	stepSeal                // make the upload durable on two hosts
@@ -69,7 +69,7 @@ type save struct {
 	runCounts [stepCount]uint8
 	// entry is the last answer of the index or, after stepSeal, the sealed blobs and their epoch.
 	entry index.Entry
-	// confirmed lists the blobs of entry that stepProbe or stepRepair has found present.
+	// confirmed lists the blobs of entry that stepProbe has found present.
 	confirmed []core.Location
 	result    SaveResult
 }

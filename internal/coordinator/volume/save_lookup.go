@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
@@ -73,28 +74,27 @@ func (s *save) renewEntry(ctx context.Context) (step, error) {
 	return s.acceptEntry(entry, refuseUnknown(err))
 }
 
-func (s *save) probeReplicas(ctx context.Context) (present []core.Location) {
-	stored := s.entry.ToContent(s.claim.Fingerprint)
-	return repair.FindPresent(ctx, s.config.Content, s.config.Members, stored, index.MinReplicaCount)
+func (s *save) probeBlobs(ctx context.Context) redundancy.ProbeResult {
+	return repair.ProbeDurability(ctx, s.config.Content, s.entry.ToContent(s.claim.Fingerprint))
 }
 
 // confirmReplicas precedes the link, because that is a write too: it may replace a good file, and is
-// acknowledged as durable on two hosts.
+// acknowledged as surviving the loss of any host.
 func (s *save) confirmReplicas(ctx context.Context) (step, error) {
-	present := s.probeReplicas(ctx)
-	if len(present) >= index.MinReplicaCount {
-		s.confirmed = present
+	probed := s.probeBlobs(ctx)
+	if probed.IsDurable(s.config.Members) {
+		s.confirmed = probed.SelectLocations(core.Present)
 		return stepLink, nil
 	}
 	switch current, err := s.refreshEntry(ctx, s.claim.Fingerprint); {
 	case errors.Is(err, core.ErrContentMissing):
 		return stepLookUp, nil // to take the claim
-	case err != nil || !slices.Equal(current.Replicas, s.entry.Replicas):
+	case err != nil || !slices.Equal(current.ListLocations(), s.entry.ListLocations()):
 		return s.acceptEntry(current, err)
 	case s.source == bytesStaged:
 		coverage.Mark("duplicate upload healed its content")
 		return stepSeal, nil
-	case len(present) == 0 && s.source != bytesUnavailable:
+	case probed.CombinePresence() != core.Present && s.source != bytesUnavailable:
 		return unconfirmed, nil
 	}
 	return stepRepair, nil
@@ -103,20 +103,21 @@ func (s *save) confirmReplicas(ctx context.Context) (step, error) {
 // awaitRepair also tells lost content from unreachable content.
 func (s *save) awaitRepair(ctx context.Context) (step, error) {
 	coverage.Mark("link waited for a repair")
-	replicas, err := s.index.AwaitRepair(ctx, s.claim.Fingerprint)
+	repaired, err := s.index.AwaitRepair(ctx, s.claim.Fingerprint)
 	if err == nil {
-		s.entry.Replicas, s.confirmed = replicas, replicas
+		s.entry.Replicas, s.entry.Encoding = repaired.Replicas, repaired.Encoding
 		if s.runCounts[stepRepair] == 1 && !s.config.Watermark.IsRecent(s.entry.LinkEpoch) { // the copy took long
 			return stepRenew, nil
 		}
-		return stepLink, nil
+		return stepProbe, nil // the repair is shared, so its confirmations may predate this save
 	}
 	if !errors.Is(err, core.ErrContentMissing) {
 		return 0, refuseUnknown(err)
 	}
 	// The repair is shared and may predate this save, so it may have tried replicas that were replaced.
 	current, err := s.refreshEntry(ctx, s.claim.Fingerprint)
-	if err == nil && slices.Equal(current.Replicas, s.entry.Replicas) && len(s.probeReplicas(ctx)) == 0 {
+	isUnchanged := err == nil && slices.Equal(current.ListLocations(), s.entry.ListLocations())
+	if isUnchanged && s.probeBlobs(ctx).CombinePresence() != core.Present {
 		return notStored, nil
 	}
 	return s.acceptEntry(current, err)

@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -68,7 +69,7 @@ func (v *Volume) List(ctx context.Context, request core.ListRequest) (core.Listi
 // checkPeers fails on a node that has never known another. Its namespace is empty, either because nothing
 // can be saved yet, or because its disk is an image from that time of a cluster that now has files.
 func (v *Volume) checkPeers() error {
-	if members, _ := v.config.Members.ListMembers(); len(members) < index.MinReplicaCount {
+	if members, _ := v.config.Members.ListMembers(); len(members) < redundancy.MinReplicaCount {
 		return fmt.Errorf("%w: the node knows no other member; start one, or check --join", core.ErrUnavailable)
 	}
 	return nil

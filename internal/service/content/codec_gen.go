@@ -9,34 +9,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Presence) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Presence(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Presence) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *blockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -712,7 +684,11 @@ func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
 	for za0001 := range z.Presence {
-		o = msgp.AppendUint8(o, uint8(z.Presence[za0001]))
+		o, err = z.Presence[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Presence", za0001)
+			return
+		}
 	}
 	o = msgp.AppendString(o, z.Host)
 	return
@@ -736,17 +712,13 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Presence) >= int(zb0002) {
 			z.Presence = (z.Presence)[:zb0002]
 		} else {
-			z.Presence = make([]Presence, zb0002)
+			z.Presence = make([]core.Presence, zb0002)
 		}
 		for za0001 := range z.Presence {
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Presence", za0001)
-					return
-				}
-				z.Presence[za0001] = Presence(zb0003)
+			bts, err = z.Presence[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence", za0001)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -774,7 +746,11 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Host)
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Presence {
+		s += z.Presence[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Host)
 	return
 }
 
@@ -1010,6 +986,50 @@ func (z *putResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putResponse) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z storedSizeResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.StoredSize)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedSizeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.StoredSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z storedSizeResponse) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 

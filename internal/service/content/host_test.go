@@ -16,8 +16,8 @@ func TestNodeOnAnotherHostThanRegisteredDoesNotCount(t *testing.T) {
 			earlier, moved := c.saveData(data), c.nodes[movedIndex]
 			moved.name = c.nodes[1-movedIndex].name
 
-			expected := []Presence{Present, Present}
-			expected[movedIndex] = Unknown
+			expected := []core.Presence{core.Present, core.Present}
+			expected[movedIndex] = core.Unknown
 			require.Equal(t, expected, c.nodes[0].Probe(t.Context(), earlier, 2))
 			for _, replica := range c.saveData(data).Replicas {
 				require.NotEqual(t, moved.self, replica.Node)

@@ -6,27 +6,20 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple storedSizeResponse
 
 //msgp:vartuple keysRequest probeResponse putRequest putResponse uploadResponse uploadRequest uploadCommand pullSource blockRequest blockRoute blockResponse pinResponse
 //msgp:vartuple cellRequest lease codingJob codingResult
 
-// Presence is a host's answer to whether it holds a replica.
-type Presence uint8
-
-// The values of Presence.
-const (
-	Unknown Presence = iota // no answer, also if another node has taken the host's address
-	Present
-	Missing // absent or corrupt
-)
-
 type keysRequest struct{ Keys []blob.Key }
 
 type probeResponse struct {
-	Presence []Presence
+	Presence []core.Presence
 	// Host is the Config.Host of the node that answers.
 	Host string
 }
+
+type storedSizeResponse struct{ StoredSize int64 }
 
 // pullSource names the replicas from which a host copies content.
 type pullSource struct {

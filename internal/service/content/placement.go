@@ -41,8 +41,10 @@ func (p *placement) getRegisteredHost(node core.NodeID) string {
 }
 
 // newWriteSelector returns preferred in order, and then nodes for a blob of size bytes. Those never
-// share a host with an active attempt or with keep.
-func (p *placement) newWriteSelector(size int64, preferred []core.NodeID, keep []core.Location) nodeSelector {
+// share a host with an active attempt or with keep, and are not among excluded.
+func (p *placement) newWriteSelector(
+	size int64, preferred []core.NodeID, keep []core.Location, excluded ...core.NodeID,
+) nodeSelector {
 	var tried []core.NodeID
 	return func(active []core.NodeID) (node core.NodeID, ok bool) {
 		if len(tried) < len(preferred) {
@@ -59,7 +61,7 @@ func (p *placement) newWriteSelector(size int64, preferred []core.NodeID, keep [
 			for _, node := range active {
 				holders = append(holders, p.getMember(node))
 			}
-			node, ok = p.chooseNode(size, holders, tried)
+			node, ok = p.chooseNode(size, holders, slices.Concat(tried, excluded))
 		}
 		if ok {
 			tried = append(tried, node)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -18,7 +19,7 @@ const (
 	shortProbeTimeout = 50 * time.Millisecond
 )
 
-// prober asks hosts whether they hold their replicas, in one batch at a time for each host.
+// prober asks hosts whether they hold their blobs, in one batch at a time for each host.
 type prober struct {
 	*host
 
@@ -30,34 +31,41 @@ type prober struct {
 type probeWaiter struct {
 	key   blob.Key
 	index int
-	// answers has room for one answer per replica.
+	// answers has room for one answer per blob.
 	answers chan<- probeAnswer
 }
 
 type probeAnswer struct {
 	index    int
-	presence Presence
+	presence core.Presence
 }
 
-// Probe asks the hosts of content.Replicas whether they hold their blobs, and returns the answers
-// in the same order. Every answer was produced after the call began. It returns once requiredHostCount
-// distinct hosts are Present, or all have answered or failed, or one is Present and the rest stay silent.
-func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCount int) []Presence {
-	presence := make([]Presence, len(content.Replicas))
+// Probe asks the hosts of content.ListLocations whether they hold their blobs, and returns the answers in
+// the same order. Every answer was produced after the call began. A blob on a removed node is Missing.
+//
+// It returns once the loss of the Present blobs would take the failure of requiredHostCount hosts, or all
+// have answered or failed, or the content is readable and the rest stay silent.
+func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCount int) []core.Presence {
+	locations := content.ListLocations()
+	presence := make([]core.Presence, len(locations))
+	result := redundancy.ProbeResult{Content: content, Presence: presence}
 	answers := make(chan probeAnswer, len(presence))
-	silent := make([]int, len(presence))
-	for index := range silent {
-		silent[index] = index
+	silent := make([]int, 0, len(presence))
+	for index, location := range locations {
+		if member, _ := p.placement.members.GetMember(location.Node); member.Role == core.Removed {
+			presence[index] = core.Missing
+		} else {
+			silent = append(silent, index)
+		}
 	}
 	isResponsive := func(index int) bool {
-		node := content.Replicas[index].Node
+		node := locations[index].Node
 		return !p.peers.getState(node).isSilent && p.placement.getMember(node).Liveness == core.Alive
 	}
-	p.enqueueProbes(content, silent, answers)
+	p.enqueueProbes(content.Fingerprint, locations, silent, answers)
 	ticker := time.NewTicker(shortProbeTimeout)
 	defer ticker.Stop()
-	var hosts []string
-	for tickCount := 0; len(silent) > 0 && len(hosts) < requiredHostCount; {
+	for tickCount, hostCount := 0, 0; len(silent) > 0 && hostCount < requiredHostCount; {
 		select {
 		case <-ctx.Done():
 			return presence
@@ -69,41 +77,42 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 				continue
 			}
 			silent, presence[answer.index] = slices.Delete(silent, position, position+1), answer.presence
-			host := p.placement.getMember(content.Replicas[answer.index].Node).Host
-			if answer.presence == Present && !slices.Contains(hosts, host) {
-				hosts = append(hosts, host)
+			if result.CombinePresence() == core.Present {
+				hostCount = max(result.CountToleratedFailures(p.placement.members), 0) + 1
 			}
 		case <-ticker.C:
 			// Counting ticks keeps a pause of this node from being attributed to its peers.
 			tickCount++
 			isExpired := tickCount%int(probeTimeout/shortProbeTimeout) == 0
-			if len(hosts) > 0 && (isExpired || !slices.ContainsFunc(silent, isResponsive)) {
+			if hostCount > 0 && (isExpired || !slices.ContainsFunc(silent, isResponsive)) {
 				for _, index := range silent {
-					p.peers.markSlow(content.Replicas[index].Node)
+					p.peers.markSlow(locations[index].Node)
 					if isExpired {
-						p.peers.setSilent(content.Replicas[index].Node, true)
+						p.peers.setSilent(locations[index].Node, true)
 					}
 				}
 				return presence
 			}
 			if isExpired {
-				p.enqueueProbes(content, silent, answers)
+				p.enqueueProbes(content.Fingerprint, locations, silent, answers)
 			}
 		}
 	}
 	return presence
 }
 
-func (p *prober) enqueueProbes(content core.Content, indexes []int, answers chan<- probeAnswer) {
+func (p *prober) enqueueProbes(
+	fingerprint core.Fingerprint, locations []core.Location, indexes []int, answers chan<- probeAnswer,
+) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, index := range indexes {
-		replica := content.Replicas[index]
-		queue, hasSender := p.queues[replica.Node]
-		key := blob.Key{Fingerprint: content.Fingerprint, ID: replica.Blob}
-		p.queues[replica.Node] = append(queue, probeWaiter{key: key, index: index, answers: answers})
+		location := locations[index]
+		queue, hasSender := p.queues[location.Node]
+		key := blob.Key{Fingerprint: fingerprint, ID: location.Blob}
+		p.queues[location.Node] = append(queue, probeWaiter{key: key, index: index, answers: answers})
 		if !hasSender {
-			go p.runProbeSender(replica.Node)
+			go p.runProbeSender(location.Node)
 		}
 	}
 }
@@ -154,8 +163,8 @@ func (p *prober) sendProbes(node core.NodeID, batch []probeWaiter) {
 			answer.presence = response.Presence[position]
 		}
 		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
-		if answer.presence == Present && response.Host != registeredHost {
-			answer.presence = Unknown
+		if answer.presence == core.Present && response.Host != registeredHost {
+			answer.presence = core.Unknown
 		}
 		select {
 		case waiter.answers <- answer:

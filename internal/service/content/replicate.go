@@ -14,31 +14,31 @@ type replicator struct {
 	uploader *uploader
 }
 
-// Replicate creates one verified, durable, pending copy of content on a host that has none of keep.
-// That host pulls each block from any replica that has it intact. The error is
-// core.ErrContentMissing if every replica definitely lacks some block, and otherwise
+// Replicate creates one verified, durable, pending copy of content on a host that has none of keep, and
+// on none of the nodes excluded. That host pulls each block from any replica that has it intact.
+// The error is core.ErrContentMissing if every replica definitely lacks some block, and otherwise
 // core.ErrNoSpace or core.ErrUnavailable.
 func (r *replicator) Replicate(
-	ctx context.Context, content core.Content, keep []core.Location,
+	ctx context.Context, content core.Content, keep []core.Location, excluded ...core.NodeID,
 ) (core.Location, core.Epoch, error) {
-	return r.replicateContent(ctx, pullSource{Content: content}, keep)
+	return r.replicateContent(ctx, pullSource{Content: content}, keep, excluded)
 }
 
 // ReplicateInBackground is Replicate at a rate that leaves the target's disk to client traffic.
 func (r *replicator) ReplicateInBackground(
-	ctx context.Context, content core.Content, keep []core.Location,
+	ctx context.Context, content core.Content, keep []core.Location, excluded ...core.NodeID,
 ) (core.Location, core.Epoch, error) {
-	return r.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep)
+	return r.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep, excluded)
 }
 
 func (r *replicator) replicateContent(
-	ctx context.Context, source pullSource, keep []core.Location,
+	ctx context.Context, source pullSource, keep []core.Location, excluded []core.NodeID,
 ) (core.Location, core.Epoch, error) {
 	copyBlob := r.copyLargeBlob
 	if r.isSmall(source.Content.Size) {
 		copyBlob = r.copySmallBlob
 	}
-	sealed, err := copyBlob(ctx, source, r.placement.newWriteSelector(source.Content.Size, nil, keep))
+	sealed, err := copyBlob(ctx, source, r.placement.newWriteSelector(source.Content.Size, nil, keep, excluded...))
 	if err != nil {
 		return core.Location{}, 0, fmt.Errorf("replicate content %s: %w", source.Content.Fingerprint, err)
 	}

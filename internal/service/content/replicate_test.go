@@ -36,7 +36,7 @@ func TestReplicasDamagedInDifferentBlocks(t *testing.T) {
 		location, _, err := c.nodes[0].Replicate(t.Context(), content, content.Replicas)
 		require.NoError(t, err)
 		c.requireReplica(location, data)
-		require.Equal(t, []Presence{Missing, Present}, c.nodes[2].Probe(t.Context(), content, 2), "a remote reader reports corruption")
+		require.Equal(t, []core.Presence{core.Missing, core.Present}, c.nodes[2].Probe(t.Context(), content, 2), "a remote reader reports corruption")
 		require.NoError(t, c.nodes[1].verifyRead(content))
 		require.EqualValues(t, 2, c.sumUsage().CorruptCount)
 	})

@@ -36,6 +36,7 @@ type peerServer struct {
 
 func (s *peerServer) registerHandlers() {
 	probeMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveProbe))
+	storedSizeMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveStoredSize))
 	deleteMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveDelete))
 	putMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.servePut))
 	getBlockMethod.Handle(s.endpoint, core.GuardHandler(s.group, s.serveGetBlock))
@@ -50,12 +51,12 @@ func (s *peerServer) registerHandlers() {
 }
 
 func (s *peerServer) serveProbe(_ context.Context, request *keysRequest) (*probeResponse, error) {
-	response := &probeResponse{Presence: make([]Presence, len(request.Keys)), Host: s.name}
+	response := &probeResponse{Presence: make([]core.Presence, len(request.Keys)), Host: s.name}
 	for index, key := range request.Keys {
 		if err := s.store.CheckPresence(key); err == nil {
-			response.Presence[index] = Present
+			response.Presence[index] = core.Present
 		} else if blob.IsLost(err) {
-			response.Presence[index] = Missing
+			response.Presence[index] = core.Missing
 		}
 	}
 	return response, nil

@@ -577,8 +577,8 @@ func (z *Survey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -602,6 +602,12 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.DataFreePercent)
+	o, err = z.ContentHealth.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ContentHealth")
+		return
+	}
+	o = msgp.AppendBool(o, z.MayLackBlobs)
 	return
 }
 
@@ -755,6 +761,22 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ContentHealth.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ContentHealth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayLackBlobs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayLackBlobs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -773,7 +795,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0001 := range z.Disks {
 		s += z.Disks[za0001].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + z.ContentHealth.Msgsize() + msgp.BoolSize
 	return
 }
 

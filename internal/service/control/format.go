@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
@@ -179,6 +180,10 @@ type Usage struct {
 	Disks []disk.Status
 	// DataFreePercent is the free share of the data directory alone.
 	DataFreePercent int64
+	// ContentHealth describes the content of those shards.
+	ContentHealth redundancy.Health
+	// MayLackBlobs means that listed blobs of the node may be missing or corrupt.
+	MayLackBlobs bool
 }
 
 // ReplicaReport describes one shard replica.

@@ -27,15 +27,6 @@ func (c *Client) Lookup(ctx context.Context, fingerprint core.Fingerprint) (Entr
 	return lookupQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
 }
 
-// SetReplicas replaces the replica list of current, or returns core.ErrPrecondition if that is no
-// longer the list. To unlist a replica, the caller must have verified two of those that remain. The
-// epoch must not exceed that of any blob added.
-func (c *Client) SetReplicas(ctx context.Context, current core.Content, replicas []core.Location, epoch core.Epoch) error {
-	header := shard.Header{Key: EncodeKey(current.Fingerprint), ID: core.NewID[core.CommandID](), Epoch: epoch}
-	_, err := setReplicasCommand.Call(ctx, c.router, header, &setReplicasRequest{Expected: current.Replicas, Replicas: replicas})
-	return err
-}
-
 // RestoreRefs adds those of refs that their entries lack. No acquisition of one may be queued.
 func (c *Client) RestoreRefs(ctx context.Context, refs []Ref) error {
 	calls := make([]shard.Call[acquireRequest, codec.Empty], len(refs))
@@ -110,13 +101,13 @@ func (c *Client) FenceShards(ctx context.Context, tracker *watermark.Tracker, ep
 	return err
 }
 
-// AwaitRepair has the index leader restore two replicas of some content, and returns the listed replicas
-// once two hosts have confirmed theirs. It returns core.ErrContentMissing if no source is left.
-func (c *Client) AwaitRepair(ctx context.Context, fingerprint core.Fingerprint) ([]core.Location, error) {
+// AwaitRepair has the index leader make some content durable, and then returns its listed blobs. The
+// repair may have begun before the call. It returns core.ErrContentMissing if no source is left.
+func (c *Client) AwaitRepair(ctx context.Context, fingerprint core.Fingerprint) (core.Content, error) {
 	for {
 		repaired, err := repairQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
-		if err != nil || len(repaired.Replicas) > 0 {
-			return repaired.Replicas, err
+		if err != nil || len(repaired.ListLocations()) > 0 {
+			return repaired, err
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
@@ -42,6 +42,17 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LinkEpoch")
 		return
 	}
+	if z.Encoding == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Encoding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoding")
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.StoredSize)
+	o = msgp.AppendUint64(o, z.ClassPartition)
 	return
 }
 
@@ -157,6 +168,41 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Encoding = nil
+		} else {
+			if z.Encoding == nil {
+				z.Encoding = new(core.Encoding)
+			}
+			bts, err = z.Encoding.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoding")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StoredSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClassPartition, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClassPartition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,6 +222,12 @@ func (z *Entry) Msgsize() (s int) {
 		s += z.Replicas[za0001].Msgsize()
 	}
 	s += msgp.Int64Size + z.ReleaseEpoch.Msgsize() + z.MD5.Msgsize() + 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.MD5Progress.State) + msgp.BoolSize + z.LinkEpoch.Msgsize()
+	if z.Encoding == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Encoding.Msgsize()
+	}
+	s += msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -1013,6 +1065,191 @@ func (z *refValue) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *relistRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExpectedReplicas)))
+	for za0001 := range z.ExpectedReplicas {
+		o, err = z.ExpectedReplicas[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedReplicas", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+	for za0002 := range z.Replicas {
+		o, err = z.Replicas[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0002)
+			return
+		}
+	}
+	if z.ExpectedEncoding == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ExpectedEncoding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedEncoding")
+			return
+		}
+	}
+	if z.Encoding == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Encoding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoding")
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.StoredSize)
+	o = msgp.AppendBool(o, z.IsFinal)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *relistRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedReplicas")
+			return
+		}
+		if cap(z.ExpectedReplicas) >= int(zb0002) {
+			z.ExpectedReplicas = (z.ExpectedReplicas)[:zb0002]
+		} else {
+			z.ExpectedReplicas = make([]core.Location, zb0002)
+		}
+		for za0001 := range z.ExpectedReplicas {
+			bts, err = z.ExpectedReplicas[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedReplicas", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas")
+			return
+		}
+		if cap(z.Replicas) >= int(zb0003) {
+			z.Replicas = (z.Replicas)[:zb0003]
+		} else {
+			z.Replicas = make([]core.Location, zb0003)
+		}
+		for za0002 := range z.Replicas {
+			bts, err = z.Replicas[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ExpectedEncoding = nil
+		} else {
+			if z.ExpectedEncoding == nil {
+				z.ExpectedEncoding = new(core.Encoding)
+			}
+			bts, err = z.ExpectedEncoding.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedEncoding")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Encoding = nil
+		} else {
+			if z.Encoding == nil {
+				z.Encoding = new(core.Encoding)
+			}
+			bts, err = z.Encoding.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoding")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StoredSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFinal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFinal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *relistRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.ExpectedReplicas {
+		s += z.ExpectedReplicas[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Replicas {
+		s += z.Replicas[za0002].Msgsize()
+	}
+	if z.ExpectedEncoding == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ExpectedEncoding.Msgsize()
+	}
+	if z.Encoding == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Encoding.Msgsize()
+	}
+	s += msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z renewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1071,105 +1308,5 @@ func (z *renewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z renewRequest) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.Int64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *setReplicasRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
-	for za0001 := range z.Expected {
-		o, err = z.Expected[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Expected", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
-	for za0002 := range z.Replicas {
-		o, err = z.Replicas[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Replicas", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *setReplicasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Expected")
-			return
-		}
-		if cap(z.Expected) >= int(zb0002) {
-			z.Expected = (z.Expected)[:zb0002]
-		} else {
-			z.Expected = make([]core.Location, zb0002)
-		}
-		for za0001 := range z.Expected {
-			bts, err = z.Expected[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Expected", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Replicas")
-			return
-		}
-		if cap(z.Replicas) >= int(zb0003) {
-			z.Replicas = (z.Replicas)[:zb0003]
-		} else {
-			z.Replicas = make([]core.Location, zb0003)
-		}
-		for za0002 := range z.Replicas {
-			bts, err = z.Replicas[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Replicas", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *setReplicasRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Expected {
-		s += z.Expected[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Replicas {
-		s += z.Replicas[za0002].Msgsize()
-	}
 	return
 }

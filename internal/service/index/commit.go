@@ -75,7 +75,7 @@ func (c *Client) AcquireRefs(ctx context.Context, acquisitions []Acquisition) (i
 }
 
 // applyCommit lists the blobs also if the entry exists. Their link may be acknowledged, and nothing
-// here shows that the other replicas are intact. Repair verifies them all, and trims the surplus.
+// here shows that the other blobs are intact. Repair verifies them all, and trims the surplus.
 func (c *claimTable) applyCommit(tx *shard.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
 	added := omitRetiredNodes(tx, request.Replicas)
 	entry, exists := getEntry(&tx.Reader, key)
@@ -86,7 +86,7 @@ func (c *claimTable) applyCommit(tx *shard.Transaction, key shard.Key, request *
 		tx.Counters().Add(entry.measureCounters())
 		tx.AfterCommit(func() { c.endClaim(key) })
 	}
-	relistReplicas(tx, key, nil, added)
+	relistBlobs(tx, key, nil, added)
 	entry.Replicas = append(entry.Replicas, added...)
 	entry.MD5 = cmp.Or(entry.MD5, request.MD5)
 	postponeReclaim(tx, key, &entry)

@@ -3,33 +3,20 @@ package index
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-const (
-	// MinReplicaCount is the number of hosts that hold any acknowledged content.
-	MinReplicaCount = 2
-	// sharedRefCount is the number of refs from which content has one more replica.
-	sharedRefCount = 100
-)
-
-// CountRequiredReplicas returns the number of replicas that the entry should have in a cluster with
-// hostCount usable hosts.
-func (e *Entry) CountRequiredReplicas(hostCount int) int {
-	if e.RefCount >= sharedRefCount && hostCount > MinReplicaCount {
-		return MinReplicaCount + 1
-	}
-	return MinReplicaCount
-}
-
 // ToContent returns the entry as the data plane sees it.
 func (e *Entry) ToContent(fingerprint core.Fingerprint) core.Content {
-	return core.Content{Fingerprint: fingerprint, Size: e.Size, Replicas: e.Replicas, MD5: e.MD5}
+	return core.Content{Fingerprint: fingerprint, Size: e.Size, Replicas: e.Replicas, MD5: e.MD5, Encoding: e.Encoding}
+}
+
+// ListLocations returns the replicas and fragments of the entry. The caller must not modify them.
+func (e *Entry) ListLocations() []core.Location {
+	return e.ToContent(core.Fingerprint{}).ListLocations()
 }
 
 // EncodeKey returns the shard key of fingerprint.
@@ -52,6 +39,9 @@ func (e *Entry) measureCounters() shard.Counters {
 }
 
 func setEntry(tx *shard.Transaction, key shard.Key, entry *Entry) {
+	if !tx.IsFormat1() { // other voters may have applied the command before their upgrade
+		moveClassRow(tx, key, entry, encodeClass(entry.GetClass()))
+	}
 	tx.Set(shard.Row{Table: entryTable, Key: key}, entry)
 }
 
@@ -77,46 +67,6 @@ func serveLookup(_ context.Context, reader *shard.Reader, key shard.Key, _ *code
 
 func newMissingError(key shard.Key) error {
 	return fmt.Errorf("%w: SHA-256 %s", core.ErrContentMissing, DecodeKey(key))
-}
-
-// applySetReplicas implements safety rule 9: the replicas that the caller verified are all still
-// listed, so no other command has queued their deletion.
-func applySetReplicas(tx *shard.Transaction, key shard.Key, request *setReplicasRequest) (codec.Empty, error) {
-	entry, exists := getEntry(&tx.Reader, key)
-	if !exists || !slices.Equal(entry.Replicas, request.Expected) {
-		coverage.Mark("replica list changed under a repair")
-		return codec.Empty{}, fmt.Errorf("%w: the replicas of %s have changed", core.ErrPrecondition, DecodeKey(key))
-	}
-	isListed := func(location core.Location) bool { return slices.Contains(entry.Replicas, location) }
-	added := slices.DeleteFunc(slices.Clone(request.Replicas), isListed)
-	if len(omitRetiredNodes(tx, added)) < len(added) {
-		return codec.Empty{}, fmt.Errorf("%w: the removal of the node of a new replica has begun", core.ErrFenced)
-	}
-	relistReplicas(tx, key, entry.Replicas, request.Replicas)
-	entry.Replicas = request.Replicas
-	setEntry(tx, key, &entry)
-	if len(entry.Replicas) != MinReplicaCount || entry.RefCount >= sharedRefCount {
-		requestRepair(tx, key, entry.Replicas[len(entry.Replicas)-1].Blob)
-	}
-	return codec.Empty{}, nil
-}
-
-// relistReplicas updates nodeTable and queues the deletion of the blobs that are no longer listed.
-func relistReplicas(tx *shard.Transaction, key shard.Key, before, after []core.Location) {
-	makeRow := func(location core.Location) shard.Row {
-		return shard.Row{Table: nodeTable, Partition: uint64(location.Node), Key: key, ID: location.Blob}
-	}
-	for _, location := range before {
-		if !slices.Contains(after, location) {
-			tx.Delete(makeRow(location))
-			Deletions.Enqueue(tx, key, location.Blob, &location.Node)
-		}
-	}
-	for _, location := range after {
-		if !slices.Contains(before, location) {
-			tx.Set(makeRow(location), &codec.Empty{})
-		}
-	}
 }
 
 func requestRepair(tx *shard.Transaction, key shard.Key, requestID [16]byte) {

@@ -1,4 +1,4 @@
-// Package index maps a fingerprint to its entry: the size, the replicas and the refs that keep the
+// Package index maps a fingerprint to its entry: the size, the blobs and the refs that keep the
 // content stored. It also grants the claims that keep concurrent savers from all uploading.
 //
 // Invariants:
@@ -17,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Entry refValue addRefRequest setReplicasRequest claimRequest claimResponse renewRequest
+//msgp:vartuple Entry refValue addRefRequest relistRequest claimRequest claimResponse renewRequest
 //msgp:vartuple commitRequest commitResult acquireRequest SharedContent ranking MD5Progress recordMD5Request
 
 // The key of every table is the 32 bytes of a fingerprint.
@@ -37,6 +37,10 @@ const (
 	repairTable shard.Table = 6
 	// sharedTable lists the entries with several refs, partitioned by getShareClass.
 	sharedTable = 7 | shard.Partitioned
+	// classTable lists the entries that are not released, partitioned by Entry.ClassPartition.
+	classTable = 12 | shard.Partitioned
+	// classifiedTable holds, under the start of a range whose entries all have their row there, its end.
+	classifiedTable shard.Table = 13
 )
 
 var (
@@ -44,7 +48,7 @@ var (
 	confirmRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 2)
 	releaseRefCommand    = shard.NewCommand[core.RefID, codec.Empty](shard.Index, 3)
 	reclaimCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 4)
-	setReplicasCommand   = shard.NewCommand[setReplicasRequest, codec.Empty](shard.Index, 5)
+	relistCommand        = shard.NewCommand[relistRequest, codec.Empty](shard.Index, 5)
 	requestRepairCommand = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 6)
 	finishRepairCommand  = shard.NewCommand[core.CommandID, codec.Empty](shard.Index, 7)
 	fenceCommand         = shard.NewCommand[core.Epoch, shard.Key](shard.Index, 16)
@@ -60,6 +64,9 @@ var (
 	repairQuery          = shard.NewQuery[codec.Empty, core.Content](shard.Index, 14).AllowStale()
 	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
+	classifyCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 50)
+	markClassifiedCommand = shard.NewCommand[shard.Key, codec.Empty](shard.Index, 51)
+
 	// Deletions holds the node of each unlisted blob, by fingerprint and blob ID, until it is deleted.
 	Deletions = shard.NewOutbox[core.NodeID](shard.Index, shard.OutboxTable)
 
@@ -73,6 +80,7 @@ type Entry struct {
 	Replicas []core.Location
 	RefCount int64
 	// ReleaseEpoch matters while RefCount is zero. It is then at least every LinkEpoch given out.
+	// It is first set by the Commit that creates the entry.
 	ReleaseEpoch core.Epoch
 	// MD5 is zero until a save or a reader has computed it. MD5Progress matters only until then.
 	MD5         core.MD5
@@ -82,6 +90,12 @@ type Entry struct {
 	// LinkEpoch is set only in an answer. However stale that is, the entry still exists whenever the
 	// namespace accepts a link with this epoch, and stays until it has the link's ref.
 	LinkEpoch core.Epoch
+	// Encoding may be listed together with Replicas.
+	Encoding *core.Encoding
+	// StoredSize is the size after compression. It is zero until the choice of a code has needed it.
+	StoredSize int64
+	// ClassPartition locates the entry's row in classTable, and is zero if it has none.
+	ClassPartition uint64
 }
 
 // MD5Progress is the marshaled state of a crypto/md5 hash after the first Offset bytes of a content.
@@ -139,9 +153,14 @@ type addRefRequest struct {
 	MD5      core.MD5
 }
 
-type setReplicasRequest struct {
-	Expected []core.Location
-	Replicas []core.Location
+// relistRequest has the fields of Relisting.
+type relistRequest struct {
+	ExpectedReplicas []core.Location
+	Replicas         []core.Location
+	ExpectedEncoding *core.Encoding
+	Encoding         *core.Encoding
+	StoredSize       int64
+	IsFinal          bool
 }
 
 // recordMD5Request has one of its fields set.

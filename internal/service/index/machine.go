@@ -15,9 +15,9 @@ type MachineConfig struct {
 	// Tasks process the queues of the index, and deliver Deletions.
 	Tasks     []shard.Task
 	Watermark *watermark.Tracker
-	// PollRepair starts or joins the repair of some content. It returns the listed replicas once two
-	// hosts have confirmed theirs, or none after a short wait.
-	PollRepair func(context.Context, core.Fingerprint) ([]core.Location, error)
+	// PollRepair starts or joins the repair of some content. It returns the listed blobs once it is
+	// durable, or none after a short wait.
+	PollRepair func(context.Context, core.Fingerprint) (core.Content, error)
 }
 
 // NewMachine returns the index state machine.
@@ -40,7 +40,9 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	confirmRefCommand.Handle(machine, applyConfirmRef)
 	releaseRefCommand.Handle(machine, applyReleaseRef)
 	reclaimCommand.Handle(machine, applyReclaim)
-	setReplicasCommand.Handle(machine, applySetReplicas)
+	relistCommand.Handle(machine, applyRelist)
+	classifyCommand.Handle(machine, applyClassify)
+	markClassifiedCommand.Handle(machine, applyMarkClassified)
 	retireCommand.Handle(machine, applyRetire)
 	requestRepairCommand.Handle(machine, applyRequestRepair)
 	finishRepairCommand.Handle(machine, applyFinishRepair)
@@ -55,12 +57,11 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	claimQuery.Handle(machine, claims.serveClaim)
 	renewQuery.Handle(machine, claims.serveRenew)
 	repairQuery.Handle(machine, func(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
-		replicas, err := config.PollRepair(ctx, DecodeKey(key))
-		return core.Content{Replicas: replicas}, err
+		return config.PollRepair(ctx, DecodeKey(key))
 	})
 	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
-		return slices.ContainsFunc(entry.Replicas, func(location core.Location) bool { return location.Blob == id })
+		return slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool { return location.Blob == id })
 	})
 	return machine
 }

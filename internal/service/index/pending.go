@@ -22,7 +22,7 @@ func applyAddRef(tx *shard.Transaction, key shard.Key, request *addRefRequest) (
 			return codec.Empty{}, newMissingError(key)
 		}
 		entry = Entry{Size: request.Size, Replicas: request.Replicas, IsNew: true}
-		relistReplicas(tx, key, nil, entry.Replicas)
+		relistBlobs(tx, key, nil, entry.Replicas)
 		tx.Counters().Add(entry.measureCounters())
 	}
 	tx.Set(makePendingRow(key, request.Ref, tx.Epoch()), &refValue{Path: request.Path, Epoch: tx.Epoch()})

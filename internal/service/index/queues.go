@@ -1,9 +1,8 @@
 package index
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"iter"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -43,23 +42,34 @@ func (c *Client) FinishRepair(ctx context.Context, request RepairRequest) {
 	_, _ = finishRepairCommand.Call(ctx, c.router, shard.Header{Key: EncodeKey(request.Fingerprint)}, &request.id)
 }
 
-// ListContentOnNodes returns the content of the leader's shard that has a replica on one of nodes,
-// most referenced first. It includes entries without refs, because they may be linked again.
-func ListContentOnNodes(leader *shard.Leader, nodes []core.NodeID) ([]core.Fingerprint, error) {
-	var fingerprints []core.Fingerprint
-	refCounts := map[core.Fingerprint]int64{}
-	err := leader.Read(func(reader *shard.Reader) {
+func scanNodeRows(reader *shard.Reader, node core.NodeID) iter.Seq2[shard.Row, []byte] {
+	first := shard.Row{Table: nodeTable, Partition: uint64(node)}
+	return reader.ScanUntil(first, shard.Row{Table: nodeTable, Partition: first.Partition + 1})
+}
+
+// ListsNode reports whether an entry of the shard has a blob on node.
+func ListsNode(reader *shard.Reader, node core.NodeID) bool {
+	for range scanNodeRows(reader, node) {
+		return true
+	}
+	return false
+}
+
+// ScanEntriesOnNodes yields each entry of the shard that has a blob on one of nodes, once. It includes
+// entries without refs, because they may be linked again.
+func ScanEntriesOnNodes(reader *shard.Reader, nodes []core.NodeID) iter.Seq2[core.Fingerprint, *Entry] {
+	return func(yield func(core.Fingerprint, *Entry) bool) {
+		isVisited := map[shard.Key]bool{}
 		for _, node := range nodes {
-			first, end := shard.Row{Table: nodeTable, Partition: uint64(node)}, shard.Row{Table: nodeTable, Partition: uint64(node) + 1}
-			for row := range reader.ScanUntil(first, end) {
-				fingerprint := DecodeKey(row.Key)
-				if _, isListed := refCounts[fingerprint]; !isListed {
-					entry, _ := getEntry(reader, row.Key)
-					fingerprints, refCounts[fingerprint] = append(fingerprints, fingerprint), entry.RefCount
+			for row := range scanNodeRows(reader, node) {
+				if isVisited[row.Key] {
+					continue
+				}
+				isVisited[row.Key] = true
+				if entry, exists := getEntry(reader, row.Key); exists && !yield(DecodeKey(row.Key), &entry) {
+					return
 				}
 			}
 		}
-	})
-	slices.SortFunc(fingerprints, func(a, b core.Fingerprint) int { return cmp.Compare(refCounts[b], refCounts[a]) })
-	return fingerprints, err
+	}
 }

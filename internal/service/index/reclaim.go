@@ -59,7 +59,8 @@ func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.E
 		}
 	}
 	coverage.Mark("entry reclaimed")
-	relistReplicas(tx, key, entry.Replicas, nil)
+	relistBlobs(tx, key, entry.ListLocations(), nil)
+	moveClassRow(tx, key, &entry, 0)
 	tx.Delete(shard.Row{Table: entryTable, Key: key})
 	tx.Delete(makeUnreferencedRow(key, &entry))
 	tx.Counters().Subtract(entry.measureCounters())

@@ -76,9 +76,6 @@ func insertRef(tx *shard.Transaction, key shard.Key, entry *Entry, id core.RefID
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
 	entry.RefCount++
 	entry.IsNew = false
-	if entry.RefCount == sharedRefCount {
-		requestRepair(tx, key, id)
-	}
 	setEntry(tx, key, entry)
 }
 
@@ -96,15 +93,10 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 	tx.Counters().Rows--
 	entry, _ := getEntry(&tx.Reader, key)
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount-1)
-	switch entry.RefCount--; entry.RefCount {
-	case 0:
+	if entry.RefCount--; entry.RefCount == 0 {
 		// Lookups have answered with the logged epoch until now. Format 1 has only the command's.
 		entry.ReleaseEpoch = max(tx.LoggedEpoch(), tx.Epoch())
 		tx.Set(makeUnreferencedRow(key, &entry), &codec.Empty{})
-	case sharedRefCount - 1:
-		requestID := *id
-		requestID[0]++ // applyAddRef may have made a request under the ref's own ID
-		requestRepair(tx, key, requestID)
 	}
 	setEntry(tx, key, &entry)
 	return codec.Empty{}, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/scripttest"
 )
@@ -57,8 +58,12 @@ func runScriptCommand(s *shard.Standalone, command scripttest.Command) (output s
 		_, err = fenceCommand.CallStandalone(s, header, &epoch)
 	case "set-replicas":
 		header.ID = core.NewID[core.CommandID]()
-		request := &setReplicasRequest{Expected: command.GetLocations("expected"), Replicas: blobs}
-		_, err = setReplicasCommand.CallStandalone(s, header, request)
+		request := &relistRequest{
+			ExpectedReplicas: command.GetLocations("expected"), ExpectedEncoding: getEncoding(command, "expected-fragments"),
+			Replicas: blobs, Encoding: getEncoding(command, "fragments"),
+		}
+		request.IsFinal = len(blobs) == 0 || len(blobs) == redundancy.MinReplicaCount && request.Encoding == nil
+		_, err = relistCommand.CallStandalone(s, header, request)
 	case "retire":
 		node := core.NodeID(command.GetNumber("node"))
 		_, err = retireCommand.CallStandalone(s, header, &retiredNodes{Nodes: []core.NodeID{node}})
@@ -74,12 +79,26 @@ func runScriptCommand(s *shard.Standalone, command scripttest.Command) (output s
 	return "", err
 }
 
+// getEncoding returns an encoding with one parity fragment, or nil if command lacks the argument.
+func getEncoding(command scripttest.Command, name string) *core.Encoding {
+	fragments := command.GetLocations(name)
+	if len(fragments) == 0 {
+		return nil
+	}
+	return &core.Encoding{Scheme: core.Scheme{DataCount: len(fragments) - 1, ParityCount: 1}, Fragments: fragments}
+}
+
 // describeRows requires that the secondary tables agree with the entry.
 func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
 	entry, exists := getEntry(reader, scriptKey)
-	refs, blobs := listRowIDs(reader, refTable), scripttest.FormatLocations(entry.Replicas)
+	refs, blobs := listRowIDs(reader, refTable), scripttest.FormatLocations(entry.ListLocations())
 	require.Len(t, refs, int(entry.RefCount))
 	require.ElementsMatch(t, blobs, listRowIDs(reader, nodeTable))
+	if classes := ListClasses(reader); entry.ClassPartition == 0 {
+		require.Empty(t, classes)
+	} else {
+		require.Equal(t, []redundancy.Class{entry.GetClass()}, classes)
+	}
 
 	summary, unreferencedCount := fmt.Sprintf("blobs=%v refs=%v", blobs, refs), 0
 	if !exists {
@@ -90,6 +109,9 @@ func describeRows(t *testing.T, reader *shard.Reader) (lines []string) {
 	}
 	require.Len(t, listRowIDs(reader, unreferencedTable), unreferencedCount)
 	lines = append(lines, summary)
+	if entry.Encoding != nil {
+		lines = append(lines, fmt.Sprint("scheme: ", entry.Encoding.Scheme))
+	}
 	if pending := listRowIDs(reader, pendingTable); len(pending) > 0 {
 		lines = append(lines, fmt.Sprint("pending refs: ", pending))
 	}

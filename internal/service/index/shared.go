@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -41,20 +40,6 @@ func updateShareClass(tx *shard.Transaction, key shard.Key, oldRefCount, newRefC
 	if newClass != 0 {
 		tx.Set(shard.Row{Table: sharedTable, Partition: newClass, Key: key}, &codec.Empty{})
 	}
-}
-
-// ListContentWithoutThirdReplica returns the content of the leader's shard that has enough refs for
-// a third replica, but lists only two.
-func ListContentWithoutThirdReplica(leader *shard.Leader) (fingerprints []core.Fingerprint, err error) {
-	err = leader.Read(func(reader *shard.Reader) {
-		end := shard.Row{Table: sharedTable, Partition: getShareClass(sharedRefCount) + 1}
-		for row := range reader.ScanUntil(shard.Row{Table: sharedTable}, end) {
-			if entry, _ := getEntry(reader, row.Key); len(entry.Replicas) < entry.CountRequiredReplicas(MinReplicaCount+1) {
-				fingerprints = append(fingerprints, DecodeKey(row.Key))
-			}
-		}
-	})
-	return fingerprints, err
 }
 
 func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.Empty) (ranking, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -36,7 +37,7 @@ func (v CommitDroppingVolume) Put(ctx context.Context, request volume.PutRequest
 
 	var blobs []core.Location
 	epoch := coordinator.Endpoint.Epochs().Now()
-	for _, host := range v.cluster.Nodes[:index.MinReplicaCount] {
+	for _, host := range v.cluster.Nodes[:redundancy.MinReplicaCount] {
 		key := blob.Key{Fingerprint: file.Fingerprint, ID: core.NewID[core.BlobID]()}
 		sealedEpoch, err := host.Blobs.Put(key, data)
 		require.NoError(t, err)

@@ -64,9 +64,9 @@ func (s *simulation) checkTwins() error {
 }
 
 func (s *simulation) checkStatus() error {
-	problems, err := s.listProblems()
-	if len(problems) > 0 {
-		return fmt.Errorf("%v", problems)
+	status, err := s.fetchStatus()
+	if len(status.Problems) > 0 {
+		return fmt.Errorf("%v", status.Problems)
 	}
 	return err
 }

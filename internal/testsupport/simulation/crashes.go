@@ -25,14 +25,23 @@ type syncTrigger struct {
 // large blobs. These are a small fraction of the steps at which other faults start.
 func atBlobSync(inject func(target *instance)) func(*instance) {
 	return func(i *instance) {
-		trigger := syncTrigger{blobDirectory + choose("", "/segments/*", "/files-*"), make(chan *instance)}
-		i.syncTriggers = append(i.syncTriggers, trigger)
-		select {
-		case target := <-trigger.target:
-			i.logger.Info("fsync interrupted", "at", target.name, "pattern", trigger.pattern)
+		if target := i.waitForBlobSync(choose("", "/segments/*", "/files-*"), syncTriggerTimeout); target != nil {
 			inject(target)
-		case <-time.After(syncTriggerTimeout):
 		}
+	}
+}
+
+// waitForBlobSync returns the next instance that syncs a path of its blob store that matches pattern, or
+// nil after timeout.
+func (s *simulation) waitForBlobSync(pattern string, timeout time.Duration) *instance {
+	trigger := syncTrigger{blobDirectory + pattern, make(chan *instance)}
+	s.syncTriggers = append(s.syncTriggers, trigger)
+	select {
+	case target := <-trigger.target:
+		s.logger.Info("fsync interrupted", "at", target.name, "pattern", trigger.pattern)
+		return target
+	case <-time.After(timeout):
+		return nil
 	}
 }
 
@@ -78,10 +87,10 @@ func (i *instance) checkReplayDurability() {
 		return infos
 	}
 	for _, info := range listBlobs() {
-		if info.Size > blockSize || info.Epoch == blob.UnknownEpoch || i == i.victim {
+		if info.Size > blockSize || info.Fragment || info.Epoch == blob.UnknownEpoch || i == i.victim {
 			continue
 		}
-		isDurable := i.hasContent(files.CrashClone(vfs.CrashCloneCfg{}), info.Key.Fingerprint)
+		isDurable := len(i.recoverBlobs(files.CrashClone(vfs.CrashCloneCfg{}), info.Key.Fingerprint)) > 0
 		if !isDurable && slices.Contains(listBlobs(), info) {
 			i.reportViolation("a power cut would remove a blob that has a row: %s on %s", info.Key, i.name)
 		}

@@ -145,7 +145,7 @@ func displaceHolders(target *instance) {
 		}
 		entry, err := index.NewClient(n.Router).Lookup(ctx, file.Fingerprint)
 		holders = target.selectInstances(func(i *instance) bool {
-			return slices.ContainsFunc(entry.Replicas, func(l core.Location) bool { return l.Node == i.disk.node })
+			return slices.ContainsFunc(entry.ListLocations(), func(l core.Location) bool { return l.Node == i.disk.node })
 		})
 		return err
 	})

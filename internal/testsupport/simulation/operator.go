@@ -37,8 +37,8 @@ func (s *simulation) runCommand(command nodeFunction) error {
 	return choose(s.instances...).callNodeWithTimeout(ctx, commandTimeout, command)
 }
 
-// listProblems returns the problems that `dedupvol status` prints.
-func (s *simulation) listProblems() ([]schema.Problem, error) {
+// fetchStatus returns what `dedupvol status` prints.
+func (s *simulation) fetchStatus() (schema.Status, error) {
 	var status schema.Status
 	err := s.runCommand(func(ctx context.Context, n *node.Node) error {
 		handler := admin.NewHandler(admin.Config{
@@ -53,13 +53,13 @@ func (s *simulation) listProblems() ([]schema.Problem, error) {
 		}
 		return json.Unmarshal(response.Body.Bytes(), &status)
 	})
-	return status.Problems, err
+	return status, err
 }
 
 // followStatus runs the commands that the status names, each once.
 func (s *simulation) followStatus() {
-	problems, _ := s.listProblems()
-	for _, problem := range problems {
+	status, _ := s.fetchStatus()
+	for _, problem := range status.Problems {
 		for _, match := range commandPattern.FindAllStringSubmatch(problem.Action, -1) {
 			err := s.followAdvice(match[1], s.selectLostNodes(strings.Fields(match[2])))
 			s.logger.Info("operator read the status", "problem", problem.Code, "command", match[0], "error", err)

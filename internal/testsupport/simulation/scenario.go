@@ -57,8 +57,9 @@ func drawScenario() *scenario {
 	}
 	s.hasOperatorFaults = drawBool(0.6)
 	s.faults = drawFaults(s.hasOperatorFaults)
-	if drawBool(0.03) { // A large cluster costs several times the CPU.
-		s.initialHostCount = 7 + rand.IntN(8)
+	if drawBool(0.15) { // A large cluster costs several times the CPU.
+		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
+		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding})
 	}
 	if drawBool(0.06) {
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
@@ -112,7 +113,7 @@ func drawTunables() (c node.Config) {
 	c.DeadTimeout = choose(2*time.Second, 4*time.Second, time.Minute)
 	c.HeartbeatFanout = choose(1, 2, 8)
 	c.Balance = balance.Thresholds{
-		SplitRows: choose[int64](3, 8, 1000), LargeClusterHosts: choose(5, 12),
+		SplitRows: choose[int64](3, 8, 1000), LargeClusterHosts: choose(5, 8),
 		CheckInterval: drawDuration(300*time.Millisecond, 3*time.Second), LearnerTimeout: 5 * time.Second,
 	}
 	c.Database.CacheBytes, c.Database.MemTableBytes = 1<<20, choose[uint64](64<<10, 256<<10)

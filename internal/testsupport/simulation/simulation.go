@@ -87,6 +87,7 @@ func Run(seed uint64, logLevel slog.Level) {
 		for _, disturb := range s.rounds {
 			s.runRound(disturb)
 		}
+		s.destroyTwoHosts()
 		s.checkEverythingIsReclaimed()
 		fmt.Printf("passed: %d operations in %s, trace %08x%08x\n",
 			len(s.recorder.ListOperations()), time.Since(s.start).Round(time.Second), s.trace.Sum32(), rand.Uint32())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -149,7 +150,7 @@ func reclaimDuringSaves(i *instance) {
 	running.Wait()
 }
 
-// moveReplicasConcurrently resumes the move of one replica after that of the other has finished, as when
+// moveReplicasConcurrently resumes the move of one blob after that of another has finished, as when
 // two full nodes rebalance the same content.
 func moveReplicasConcurrently(i *instance) {
 	_ = i.callNode(func(ctx context.Context, n *node.Node) error {
@@ -158,16 +159,17 @@ func moveReplicasConcurrently(i *instance) {
 			return err
 		}
 		entry, err := index.NewClient(n.Router).Lookup(ctx, file.Fingerprint)
-		if len(entry.Replicas) < index.MinReplicaCount {
+		locations := entry.ListLocations()
+		if len(locations) < redundancy.MinReplicaCount {
 			return err
 		}
 		fingerprints, released := []core.Fingerprint{file.Fingerprint}, make(chan struct{})
 		var stalled sync.WaitGroup
 		defer stalled.Wait()
 		defer close(released)
-		stalled.Go(func() { n.Repairer.RepairAll(withStall(ctx, released), fingerprints, entry.Replicas[0].Node) })
+		stalled.Go(func() { n.Repairer.RepairAll(withStall(ctx, released), fingerprints, locations[0].Node) })
 		time.Sleep(100 * time.Millisecond)
-		n.Repairer.RepairAll(ctx, fingerprints, entry.Replicas[1].Node)
+		n.Repairer.RepairAll(ctx, fingerprints, locations[1].Node)
 		return nil
 	})
 }

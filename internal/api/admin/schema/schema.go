@@ -2,7 +2,9 @@
 // the client commands build without the server.
 package schema
 
-import "time"
+import (
+	"time"
+)
 
 // Status is the response to GET /v1/status.
 type Status struct {
@@ -19,6 +21,7 @@ type Status struct {
 	RepairQueuedCount    int64  `json:"repair_queued_count"`
 	RepairCopiedBytes    int64  `json:"repair_copied_bytes"`
 	ReclamationSuspended bool   `json:"reclamation_suspended"`
+	Redundancy
 	// ReclaimableBytes is the part of DistinctBytes that no path names anymore.
 	ReclaimableBytes int64     `json:"reclaimable_bytes"`
 	Problems         []Problem `json:"problems"`

@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// addRedundancy reports the failures that the cluster tolerates. The figures are never too high: a host
+// whose state the index leaders cannot know counts as lost for all content.
+func (b *statusBuilder) addRedundancy(survey *control.Survey, shards *shard.Map) {
+	members, _ := b.mirror.ListMembers()
+	health, uncertainHosts := redundancy.NewHealth(), map[string]bool{}
+	for _, member := range members {
+		if node := b.nodes[member.ID]; node != nil && !isAlive(node) && member.Liveness == core.Alive {
+			uncertainHosts[member.Host] = true
+		}
+	}
+	for _, report := range survey.Reports {
+		node := b.nodes[report.Node]
+		if !isAlive(node) {
+			continue
+		}
+		health.Merge(report.Usage.ContentHealth)
+		if report.Usage.MayLackBlobs {
+			uncertainHosts[node.Host] = true
+		}
+	}
+	health.SubtractHosts(len(uncertainHosts))
+
+	shardTolerance := len(members)
+	for _, descriptor := range slices.Concat(shards.List(shard.Control), shards.List(shard.Namespace), shards.List(shard.Index)) {
+		shardTolerance = min(shardTolerance, b.countToleratedFailures(descriptor))
+	}
+	if len(b.leaderless) > 0 {
+		shardTolerance = 0
+	}
+	summary := redundancy.Summarize(members)
+	b.Redundancy = schema.Redundancy{
+		EncodingQueuedCount:            health.QueuedCount,
+		ToleratedHostFailures:          min(shardTolerance, health.Tolerance),
+		ConvergedToleratedHostFailures: min(shardTolerance, health.ConvergedTolerance),
+		ExpectedToleratedHostFailures:  summary.ExpectedTolerance,
+		Scheme:                         summary.Scheme.String(),
+		SchemeLimitedByZones:           summary.IsLimitedByZones,
+		SchemeSurvivesZoneLoss:         summary.SurvivesZoneLoss,
+	}
+}
+
+// countToleratedFailures returns the number of hosts that a shard can lose, and keep its quorum.
+func (b *statusBuilder) countToleratedFailures(descriptor shard.Descriptor) int {
+	var hosts []string
+	for _, replica := range descriptor.Replicas {
+		report, hasReported := b.replicas[descriptor.ID][replica.Node]
+		if hasReported && !replica.IsLearner && !report.IsRecovering {
+			hosts = append(hosts, b.nodes[replica.Node].Host)
+		}
+	}
+	return max(redundancy.CountFatalFailures(hosts, descriptor.CountVoters()/2+1)-1, 0)
+}
+
+// describeContent answers where the content with a SHA-256 is stored.
+func (h *Handler) describeContent(r *http.Request) (any, error) {
+	fingerprint, err := core.ParseFingerprint(r.PathValue("sha256"))
+	if err != nil {
+		return nil, err
+	}
+	stored, storedSize, err := h.config.Operations.LocateContent(r.Context(), fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	described := schema.Storage{Scheme: stored.GetScheme().String(), StoredSize: storedSize, Hosts: []string{}}
+	for _, location := range stored.ListLocations() {
+		member, _ := h.config.Mirror.GetMember(location.Node)
+		described.Hosts = append(described.Hosts, member.Host)
+	}
+	return described, nil
+}

@@ -1,0 +1,26 @@
+package schema
+
+// Redundancy is the part of Status that says which failures the cluster survives.
+type Redundancy struct {
+	// EncodingQueuedCount is the number of contents that do not have their final scheme.
+	EncodingQueuedCount int64 `json:"encoding_queued_count"`
+	// ToleratedHostFailures is the lowest number of further hosts that any content or shard can lose.
+	// ConvergedToleratedHostFailures omits new content that awaits its final scheme, so it does not fall
+	// under load. ExpectedToleratedHostFailures is what a cluster of this size promises for it.
+	ToleratedHostFailures          int `json:"tolerated_host_failures"`
+	ConvergedToleratedHostFailures int `json:"converged_tolerated_host_failures"`
+	ExpectedToleratedHostFailures  int `json:"expected_tolerated_host_failures"`
+	// Scheme is the one that large content gets, such as "replicas(2)" or "rs(16,4)".
+	Scheme                 string `json:"scheme"`
+	SchemeLimitedByZones   bool   `json:"scheme_limited_by_zones"`
+	SchemeSurvivesZoneLoss bool   `json:"scheme_survives_zone_loss"`
+}
+
+// Storage is the response to GET /v1/storage/{sha256}.
+type Storage struct {
+	Scheme string `json:"scheme"`
+	// StoredSize is the size of one copy after compression. It is absent if no host has told it.
+	StoredSize int64 `json:"stored_size,omitempty"`
+	// Hosts has the host of each replica, and then of each fragment.
+	Hosts []string `json:"hosts"`
+}

@@ -1,0 +1,148 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// conversionDelayEpochs is the number of whole epochs for which new content keeps its two replicas. Most
+// duplicates and reads of a storm come in that time, and so do the deletes of temporary files.
+const conversionDelayEpochs = 1
+
+// failureDelay keeps a slot after a failed conversion, so that a long queue is not retried at full speed.
+const failureDelay = 200 * time.Millisecond
+
+// converter brings the entries of one shard to their target scheme. It finds them by their class, so new
+// content, popular content and a change of the cluster's size are all the same case.
+type converter struct {
+	*Repairer
+	leader *shard.Leader
+	// isRecoding selects the entries that have a code. They are safe already, so they get their own slot.
+	isRecoding bool
+	slots      *semaphore.Weighted
+	running    sync.WaitGroup
+	warning    rate.Sometimes
+}
+
+// convertReplicas is the task that encodes replicated content, or changes its number of replicas.
+func (r *Repairer) convertReplicas(ctx context.Context, leader *shard.Leader) {
+	(&converter{Repairer: r, leader: leader, slots: r.encodingSlots}).runPasses(ctx)
+}
+
+// convertCodes is the task that widens and narrows codes.
+func (r *Repairer) convertCodes(ctx context.Context, leader *shard.Leader) {
+	(&converter{Repairer: r, leader: leader, slots: r.recodingSlots, isRecoding: true}).runPasses(ctx)
+}
+
+func (c *converter) runPasses(ctx context.Context) {
+	defer c.running.Wait()
+	c.warning.Interval = retryInterval
+	for core.Sleep(ctx, c.epochs.Interval()/2) {
+		_, membersChanged := c.config.Members.ListMembers()
+		shardChanged := c.leader.Changed()
+		var classes []redundancy.Class
+		err := c.leader.Read(func(reader *shard.Reader) { classes = index.ListClasses(reader) })
+		classes = slices.DeleteFunc(classes, func(class redundancy.Class) bool { return !c.needsConversion(class) })
+		for _, class := range classes {
+			err = cmp.Or(err, c.convertClass(ctx, class))
+		}
+		c.leader.LogFailure(ctx, "convert content", err)
+		if err == nil && len(classes) == 0 {
+			waitForChange(ctx, membersChanged, shardChanged)
+		}
+	}
+}
+
+func (c *converter) needsConversion(class redundancy.Class) bool {
+	return class.Scheme.IsCoded() == c.isRecoding && !c.GetTopology().IsFinal(class)
+}
+
+// convertClass does not wait for its last conversions, so that a large file delays no other.
+func (c *converter) convertClass(ctx context.Context, class redundancy.Class) error {
+	dueEpoch := max(c.epochs.Now(), conversionDelayEpochs) - conversionDelayEpochs
+	for next, hasNext := shard.Key(""), true; hasNext && c.needsConversion(class); hasNext = next != "" {
+		var page []core.Content
+		err := c.leader.Read(func(reader *shard.Reader) { page, next = index.ReadClass(reader, class, next, dueEpoch) })
+		if err != nil {
+			return err
+		}
+		for _, stored := range c.addThirdReplicas(ctx, class, page) {
+			if err := c.slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			c.running.Go(func() { c.convertContent(ctx, stored.Fingerprint) })
+		}
+	}
+	return nil
+}
+
+// convertContent takes over a slot.
+func (c *converter) convertContent(ctx context.Context, fingerprint core.Fingerprint) {
+	defer c.slots.Release(1)
+	start := time.Now()
+	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint})
+	if c.countFailure(ctx, err) {
+		c.warning.Do(func() { c.config.Logger.Warn("repair failed", "error", err) })
+		core.Sleep(ctx, failureDelay)
+	}
+	if c.isRecoding {
+		core.Sleep(ctx, time.Since(start))
+	}
+}
+
+// addThirdReplicas copies the small content of page concurrently, and lists all copies with one log write.
+// It unlists nothing, so it needs no probe. It returns the content that it has not completed.
+func (c *converter) addThirdReplicas(ctx context.Context, class redundancy.Class, page []core.Content) []core.Content {
+	topology := c.GetTopology()
+	target := topology.ChooseScheme(class)
+	if target.IsCoded() || class.Scheme.IsCoded() || class.StoredSize > int64(c.config.BlockSize) {
+		return page
+	}
+	changes := make([]index.Relisting, len(page))
+	var copies sync.WaitGroup
+	for position, stored := range page {
+		change := &changes[position]
+		change.Expected = stored
+		plan := topology.PlanStep(redundancy.PredictProbe(topology, stored), target, 0)
+		lacksOneReplica := len(plan.Keep) == len(stored.Replicas) && len(plan.Keep) == target.CountBlobs()-1
+		if _, isActive := c.active.Load(stored.Fingerprint); isActive || !lacksOneReplica || stored.Encoding != nil {
+			continue
+		}
+		copies.Go(func() {
+			var err error
+			change.Content, change.Epoch, err = c.copyReplica(ctx, stored, plan, false)
+			change.IsFinal = err == nil
+		})
+	}
+	copies.Wait()
+	return c.listCopies(ctx, changes)
+}
+
+// listCopies applies the final ones of changes, and returns the content of the others and of those that fail.
+func (c *converter) listCopies(ctx context.Context, changes []index.Relisting) (remaining []core.Content) {
+	var copied []index.Relisting
+	for _, change := range changes {
+		if change.IsFinal {
+			copied = append(copied, change)
+		} else {
+			remaining = append(remaining, change.Expected)
+		}
+	}
+	for position, err := range c.index.RelistAll(ctx, copied) {
+		if err != nil {
+			remaining = append(remaining, copied[position].Expected)
+		}
+	}
+	return remaining
+}

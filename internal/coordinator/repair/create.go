@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+)
+
+// The functions in this file create pending blobs, and change no entry.
+
+// copyReplica returns stored with a new replica. That follows those of plan.Keep, so the next plan prefers
+// it to the others.
+func (r *Repairer) copyReplica(
+	ctx context.Context, stored core.Content, plan redundancy.Plan, isUrgent bool,
+) (core.Content, core.Epoch, error) {
+	replicate := r.config.Content.ReplicateInBackground
+	if isUrgent {
+		replicate = r.config.Content.Replicate
+	}
+	added, epoch, err := replicate(ctx, stored, plan.Keep, plan.Excluded...)
+	if err != nil {
+		return core.Content{}, 0, err
+	}
+	coverage.Mark("repair copied a blob")
+	r.Progress.CopiedBytes.Add(stored.Size)
+	stored.Replicas = slices.Concat(plan.Keep, []core.Location{added}, core.SubtractLocations(stored.Replicas, plan.Keep))
+	return stored, epoch, nil
+}
+
+// createFragments returns an encoding that has the fragments of plan.Keep, and new ones beside them.
+func (r *Repairer) createFragments(
+	ctx context.Context, stored core.Content, plan redundancy.Plan,
+) (core.Encoding, core.Epoch, error) {
+	var keptNodes []core.NodeID
+	for _, location := range plan.Keep {
+		keptNodes = append(keptNodes, location.Node)
+	}
+	targets, err := r.config.Content.ChooseNodes(plan.Scheme, stored.Size, keptNodes, plan.Excluded)
+	if err != nil {
+		return core.Encoding{}, 0, err
+	}
+	if plan.Action == redundancy.Encode {
+		return r.config.Content.Encode(ctx, stored, plan.Scheme, targets)
+	}
+	targetsByIndex := map[int]core.NodeID{}
+	for fragmentIndex, location := range stored.Encoding.Fragments {
+		if !slices.Contains(plan.Keep, location) {
+			targetsByIndex[fragmentIndex] = targets[len(targetsByIndex)]
+		}
+	}
+	return r.rebuildFragments(ctx, stored, targetsByIndex)
+}
+
+func (r *Repairer) rebuildFragments(
+	ctx context.Context, stored core.Content, targets map[int]core.NodeID,
+) (core.Encoding, core.Epoch, error) {
+	rebuilt, epoch, err := r.config.Content.Rebuild(ctx, stored, targets)
+	if err != nil {
+		return core.Encoding{}, 0, err
+	}
+	encoding := *stored.Encoding
+	encoding.Fragments = slices.Clone(encoding.Fragments)
+	for fragmentIndex, location := range rebuilt {
+		encoding.Fragments[fragmentIndex] = location
+		r.Progress.CopiedBytes.Add(encoding.StoredSize / int64(encoding.Scheme.DataCount))
+	}
+	return encoding, epoch, nil
+}

@@ -1,0 +1,60 @@
+package repair
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/content"
+)
+
+// probeTimeout bounds the wait for hosts of which too few answer.
+const probeTimeout = 2 * time.Second
+
+// ProbeDurability asks the hosts of stored for their blobs, until the answers make it durable.
+func ProbeDurability(ctx context.Context, service *content.Service, stored core.Content) redundancy.ProbeResult {
+	return probeHosts(ctx, service, stored, redundancy.MinReplicaCount)
+}
+
+func probeHosts(
+	ctx context.Context, service *content.Service, stored core.Content, requiredHostCount int,
+) redundancy.ProbeResult {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return redundancy.ProbeResult{Content: stored, Presence: service.Probe(ctx, stored, requiredHostCount)}
+}
+
+// verifyBlobs probes all blobs of stored. Unless a save waits, a node that is alive gets the whole
+// probeTimeout to answer. The repair would otherwise keep replacing the blobs of slow hosts.
+func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgent bool) redundancy.ProbeResult {
+	probed := probeHosts(ctx, r.config.Content, stored, math.MaxInt)
+	var probes sync.WaitGroup
+	for position, location := range stored.ListLocations() {
+		member, _ := r.config.Members.GetMember(location.Node)
+		if !isUrgent && member.Liveness == core.Alive && probed.Presence[position] == core.Unknown {
+			single := core.Content{Fingerprint: stored.Fingerprint, Replicas: []core.Location{location}}
+			probes.Go(func() { probed.Presence[position] = probeHosts(ctx, r.config.Content, single, 1).Presence[0] })
+		}
+	}
+	probes.Wait()
+	return probed
+}
+
+// LocateContent returns the listed blobs of some content, and its size after compression. That is zero
+// if neither the index nor a host that answers knows it.
+func (r *Repairer) LocateContent(ctx context.Context, fingerprint core.Fingerprint) (core.Content, int64, error) {
+	entry, err := r.index.Lookup(ctx, fingerprint)
+	stored := entry.ToContent(fingerprint)
+	if err != nil || entry.Encoding != nil {
+		return stored, entry.StoredSize, err
+	}
+	for _, replica := range probeHosts(ctx, r.config.Content, stored, 1).SelectLocations(core.Present) {
+		if storedSize, err := r.config.Content.FetchStoredSize(ctx, fingerprint, replica); err == nil {
+			return stored, storedSize, nil
+		}
+	}
+	return stored, entry.StoredSize, nil
+}

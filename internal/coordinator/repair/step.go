@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+)
+
+// maxSteps bounds the copies and lost races in one repair.
+const maxSteps = 8
+
+// errDeferred ends an attempt that should be repeated, and is no failure.
+var errDeferred = errors.New("the repair is deferred")
+
+// goal describes one repair.
+type goal struct {
+	fingerprint core.Fingerprint
+	// isUrgent means that a save waits: copy at full speed, and stop once the content is durable.
+	isUrgent bool
+	// evacuated, if nonzero, is a node that should give up its blob.
+	evacuated core.NodeID
+}
+
+// repairContent returns the blobs that the entry lists once it meets the goal.
+func (r *Repairer) repairContent(ctx context.Context, target goal) (core.Content, error) {
+	if !target.isUrgent && target.evacuated == 0 {
+		// Several tasks can find one entry. They would all make the same copies.
+		if _, isActive := r.active.LoadOrStore(target.fingerprint, nil); isActive {
+			return core.Content{}, errDeferred
+		}
+		defer r.active.Delete(target.fingerprint)
+	}
+	for range maxSteps {
+		entry, err := r.index.Lookup(ctx, target.fingerprint)
+		switch {
+		case errors.Is(err, core.ErrContentMissing) && !target.isUrgent:
+			return core.Content{}, nil
+		case err != nil:
+			return core.Content{}, err
+		case entry.RefCount == 0 && target.evacuated != 0:
+			return core.Content{}, nil // not worth rebalancing; it does get repairs, since it may be linked
+		}
+		next := &step{Repairer: r, goal: target, entry: entry, stored: entry.ToContent(target.fingerprint)}
+		isDone, err := next.runStep(ctx)
+		if err == nil && isDone {
+			return next.stored, nil
+		}
+		if err != nil && !errors.Is(err, core.ErrPrecondition) && !errors.Is(err, core.ErrFenced) {
+			return core.Content{}, fmt.Errorf("repair %s: %w", target.fingerprint, err)
+		}
+		target.evacuated = 0
+	}
+	return core.Content{}, fmt.Errorf("%w: the repair of %s did not finish in %d steps",
+		core.ErrUnavailable, target.fingerprint, maxSteps)
+}
+
+// step executes one redundancy.Plan, and ends with at most one change of the entry. If that fails, the
+// resolver removes the new blobs.
+type step struct {
+	*Repairer
+	goal
+	entry index.Entry
+	// stored has the blobs that the entry lists.
+	stored core.Content
+	target core.Scheme
+	// measuredSize is nonzero if the step has learned the stored size.
+	measuredSize int64
+}
+
+func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
+	probed := s.verifyBlobs(ctx, s.stored, s.isUrgent)
+	topology := s.GetTopology()
+	isDurable := probed.IsDurable(topology)
+	if s.isUrgent && isDurable {
+		return true, nil
+	}
+	if err := s.chooseTarget(ctx, topology, probed); err != nil {
+		return false, err
+	}
+	plan := topology.PlanStep(probed, s.target, s.evacuated)
+	if s.isUrgent {
+		plan = topology.PlanSecondReplica(probed)
+	}
+	isDone, err := s.executePlan(ctx, plan)
+	if err != nil && plan.Scheme.IsCoded() && !isDurable && ctx.Err() == nil {
+		// Too few hosts may be alive for the code. Two suffice for replicas.
+		isDone, err = s.executePlan(ctx, topology.PlanSecondReplica(probed))
+	}
+	if err != nil && probed.CombinePresence() == core.Missing && errors.Is(err, core.ErrUnavailable) {
+		err = fmt.Errorf("%w: too many of its blobs are lost", core.ErrContentMissing)
+	}
+	return isDone, err
+}
+
+// chooseTarget asks for the stored size only if a code depends on it.
+func (s *step) chooseTarget(ctx context.Context, topology *redundancy.Topology, probed redundancy.ProbeResult) (err error) {
+	s.target = topology.ChooseScheme(s.entry.GetClass())
+	present := probed.SelectLocations(core.Present)
+	if !s.target.IsCoded() || s.entry.StoredSize != 0 || len(present) == 0 || s.isUrgent {
+		return nil
+	}
+	s.measuredSize, err = s.config.Content.FetchStoredSize(ctx, s.fingerprint, present[0])
+	s.entry.StoredSize = s.measuredSize
+	s.target = topology.ChooseScheme(s.entry.GetClass())
+	return err
+}
+
+func (s *step) executePlan(ctx context.Context, plan redundancy.Plan) (isDone bool, _ error) {
+	switch plan.Action {
+	case redundancy.Wait:
+		return false, errDeferred
+	case redundancy.Copy:
+		return s.addReplica(ctx, plan)
+	case redundancy.Rebuild, redundancy.Encode:
+		return s.addFragments(ctx, plan)
+	}
+	if plan.Action == redundancy.None && s.measuredSize == 0 {
+		return true, nil
+	}
+	return s.relistContent(ctx, s.stored, plan, s.epochs.Now())
+}
+
+func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone bool, _ error) {
+	extended, epoch, err := s.copyReplica(ctx, s.stored, plan, s.isUrgent)
+	if err != nil {
+		return false, err
+	}
+	// The copy may have taken long, or found a source damaged, so verify again.
+	probed := s.verifyBlobs(ctx, extended, s.isUrgent)
+	return s.relistContent(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
+}
+
+func (s *step) addFragments(ctx context.Context, plan redundancy.Plan) (isDone bool, _ error) {
+	encoding, epoch, err := s.createFragments(ctx, s.stored, plan)
+	if err != nil {
+		return false, err
+	}
+	extended := s.stored
+	extended.Encoding = &encoding
+	// The encoder may compress further. Its own overhead must not lift the content into a wider code.
+	s.measuredSize = min(encoding.StoredSize, cmp.Or(s.entry.StoredSize, s.entry.Size))
+	added := core.SubtractLocations(encoding.Fragments, plan.Keep)
+	probed := s.verifyBlobs(ctx, extended, false)
+	topology := s.GetTopology()
+	if !topology.CanReplaceFragments(plan, added, probed) {
+		return false, fmt.Errorf("%w: distinct hosts did not confirm %d new fragments", core.ErrUnavailable, len(added))
+	}
+	return s.relistContent(ctx, extended, topology.PlanStep(probed, s.target, 0), epoch)
+}
+
+// relistContent lists the blobs of verified, less those that the plan for them finds surplus.
+func (s *step) relistContent(
+	ctx context.Context, verified core.Content, plan redundancy.Plan, epoch core.Epoch,
+) (isDone bool, _ error) {
+	change := index.Relisting{
+		Expected: s.stored, Content: plan.TrimContent(verified),
+		StoredSize: s.measuredSize, IsFinal: plan.IsComplete(), Epoch: epoch,
+	}
+	if err := s.index.Relist(ctx, change); err != nil {
+		return false, err
+	}
+	s.stored = change.Content
+	return change.IsFinal, nil
+}

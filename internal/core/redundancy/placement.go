@@ -1,0 +1,110 @@
+package redundancy
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Placement says how well the blobs of some content are spread over hosts and zones.
+type Placement uint8
+
+// The values of Placement.
+const (
+	// Spread means that the content survives the loss of any zone.
+	Spread Placement = iota
+	// Confined means that it does not, and that no host of another zone can take a blob.
+	Confined
+	// Misplaced means that two blobs share a host, or that one should move to another zone.
+	Misplaced
+)
+
+// AssessPlacement judges the fragments of content, or else its replicas. A blob on a dead node counts,
+// because the node may return before it is replaced.
+func (t *Topology) AssessPlacement(content core.Content) Placement {
+	holders := t.listHolders(content.Replicas)
+	scheme := core.NewReplicaScheme(max(len(holders), MinReplicaCount))
+	if content.Encoding != nil {
+		holders, scheme = t.listHolders(content.Encoding.Fragments), content.Encoding.Scheme
+	}
+	if _, canMove := t.findZoneMove(holders, scheme); canMove || holders.shareHost() {
+		return Misplaced
+	}
+	isOverLimit := func(holder core.Member) bool { return holders.countInZone(holder.Zone) > scheme.ParityCount }
+	if slices.ContainsFunc(holders, isOverLimit) {
+		return Confined
+	}
+	return Spread
+}
+
+// holderList has the node of each blob of one scheme.
+type holderList []core.Member
+
+// listHolders omits removed and unknown nodes.
+func (t *Topology) listHolders(locations []core.Location) holderList {
+	holders := make(holderList, 0, len(locations))
+	for _, location := range locations {
+		if member, isKnown := t.members[location.Node]; isKnown && member.Role != core.Removed {
+			holders = append(holders, member)
+		}
+	}
+	return holders
+}
+
+// findHost returns the index of the first holder on host, or -1.
+func (h holderList) findHost(host string) int {
+	return slices.IndexFunc(h, func(holder core.Member) bool { return holder.Host == host })
+}
+
+func (h holderList) shareHost() bool {
+	for index := range h {
+		if h.findHost(h[index].Host) < index {
+			return true
+		}
+	}
+	return false
+}
+
+func (h holderList) countInZone(zone string) (count int) {
+	for index := range h {
+		if h[index].Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// findZoneMove applies the one rule for zones: none holds more blobs than the scheme can lose. It
+// returns the index of a holder that breaks the rule, if another zone can take its blob.
+func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme) (int, bool) {
+	if !t.spansZones(scheme) {
+		return 0, false
+	}
+	for index, holder := range slices.Backward(holders) {
+		if holders.countInZone(holder.Zone) <= scheme.ParityCount {
+			continue
+		}
+		others := slices.Delete(slices.Clone(holders), index, index+1)
+		if t.hasDestination(others, scheme, holder.ID) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// hasDestination reports whether a host can take the blob of node source beside others, in a zone that
+// would stay within its limit.
+func (t *Topology) hasDestination(others holderList, scheme core.Scheme, source core.NodeID) bool {
+	for _, zone := range slices.Sorted(maps.Keys(t.destinations)) {
+		if t.spansZones(scheme) && others.countInZone(zone) >= scheme.ParityCount {
+			continue
+		}
+		for _, candidate := range t.destinations[zone] {
+			if candidate.node != source && others.findHost(candidate.host) < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,149 @@
+package redundancy
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Action is one kind of step toward a scheme. A move is a Copy or a Rebuild that does not keep its source.
+type Action uint8
+
+// The values of Action.
+const (
+	None    Action = iota // the entry lists the complete scheme and nothing else
+	Trim                  // the scheme is complete: unlist all other blobs
+	Wait                  // one blob of several spare ones is on a host that may be rebooting
+	Copy                  // add a replica
+	Rebuild               // replace the fragments that are not kept
+	Encode                // make a new encoding
+)
+
+func (a Action) String() string {
+	return [...]string{"none", "trim", "wait", "copy", "rebuild", "encode"}[a]
+}
+
+// Plan is the next step that brings an entry toward Scheme.
+type Plan struct {
+	Action Action
+	Scheme core.Scheme
+	// Keep lists the blobs of Scheme that stay: confirmed, on distinct hosts and on nodes that remain.
+	Keep []core.Location
+	// Excluded lists nodes that must not get a new blob, beside those on the hosts of Keep.
+	Excluded []core.NodeID
+}
+
+// IsComplete reports whether Keep has all blobs of the scheme.
+func (p Plan) IsComplete() bool { return len(p.Keep) == p.Scheme.CountBlobs() }
+
+// TrimContent returns what the entry of content should list. It omits blobs only if those that remain
+// are a complete, confirmed scheme (safety rule 9).
+func (p Plan) TrimContent(content core.Content) core.Content {
+	switch {
+	case !p.IsComplete():
+	case p.Scheme.IsCoded():
+		content.Replicas = nil
+	default:
+		content.Replicas, content.Encoding = p.Keep, nil
+	}
+	return content
+}
+
+// PlanStep returns the next step from probed to target. It moves the blob on node evacuated, which may
+// be zero, if another node can take it.
+func (t *Topology) PlanStep(probed ProbeResult, target core.Scheme, evacuated core.NodeID) Plan {
+	replicas, fragments := probed.splitEncoding()
+	var plan Plan
+	switch {
+	case !target.IsCoded():
+		plan = t.planBlobs(replicas, Plan{Action: Copy, Scheme: target}, evacuated)
+	case probed.GetScheme() == target && fragments.CombinePresence() == core.Present:
+		plan = t.planBlobs(fragments, Plan{Action: Rebuild, Scheme: target}, evacuated)
+	case probed.Encoding == nil && !probed.IsDurable(t):
+		return t.PlanSecondReplica(probed)
+	default:
+		return Plan{Action: Encode, Scheme: target}
+	}
+	if plan.IsComplete() {
+		plan.Action = None
+		if len(plan.Keep) < len(probed.Presence) {
+			plan.Action = Trim
+		}
+	}
+	return plan
+}
+
+// PlanSecondReplica returns the Copy that brings content which is not durable closer to two replicas. It
+// needs only one host, so it ends the risk sooner than a code.
+func (t *Topology) PlanSecondReplica(probed ProbeResult) Plan {
+	return t.PlanStep(probed, core.NewReplicaScheme(MinReplicaCount), 0)
+}
+
+// planBlobs completes plan from blobs, which are all replicas or all fragments.
+func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated core.NodeID) Plan {
+	present, requiredCount := blobs.SelectLocations(core.Present), plan.Scheme.CountBlobs()
+	plan.Keep = t.selectKept(present, requiredCount)
+	isEvacuated := func(location core.Location) bool { return location.Node == evacuated }
+	if plan.IsComplete() && slices.ContainsFunc(plan.Keep, isEvacuated) {
+		others := t.selectKept(slices.DeleteFunc(present, isEvacuated), requiredCount)
+		if len(others) == requiredCount || t.hasDestination(t.listHolders(others), plan.Scheme, evacuated) {
+			plan.Keep, plan.Excluded = others, []core.NodeID{evacuated}
+			return plan
+		}
+	}
+	if plan.IsComplete() {
+		return t.planZoneMove(plan)
+	}
+	lacksOneSpare := plan.Scheme.ParityCount > 1 && len(plan.Keep) == requiredCount-1
+	if lacksOneSpare && slices.ContainsFunc(blobs.SelectLocations(core.Unknown), t.mayBeRebooting) {
+		plan.Action = Wait
+	}
+	return plan
+}
+
+func (t *Topology) mayBeRebooting(location core.Location) bool {
+	member := t.members[location.Node]
+	return member.Role == core.Active && member.Liveness == core.Suspect
+}
+
+// selectKept returns up to limit of present that can stay, one for each host. It omits a surplus blob
+// from the zone that has the most.
+func (t *Topology) selectKept(present []core.Location, limit int) (kept []core.Location) {
+	var holders holderList
+	zoneRanks := map[core.NodeID]int{}
+	for _, location := range present {
+		member, isKnown := t.members[location.Node]
+		if isKnown && !member.NeedsReplacement() && holders.findHost(member.Host) < 0 {
+			zoneRanks[member.ID] = holders.countInZone(member.Zone)
+			kept, holders = append(kept, location), append(holders, member)
+		}
+	}
+	if len(kept) <= limit {
+		return kept
+	}
+	slices.SortStableFunc(kept, func(a, b core.Location) int { return cmp.Compare(zoneRanks[a.Node], zoneRanks[b.Node]) })
+	return kept[:limit]
+}
+
+// planZoneMove takes one blob out of a complete plan if it should move to another zone.
+func (t *Topology) planZoneMove(plan Plan) Plan {
+	moved, canMove := t.findZoneMove(t.listHolders(plan.Keep), plan.Scheme)
+	if !canMove {
+		return plan
+	}
+	plan.Keep = slices.Delete(plan.Keep, moved, moved+1)
+	holders := t.listHolders(plan.Keep)
+	plan.Excluded = t.ListNodes(func(member core.Member) bool {
+		return member.Role == core.Active && holders.countInZone(member.Zone) >= plan.Scheme.ParityCount
+	})
+	return plan
+}
+
+// CanReplaceFragments reports whether the fragments added, which plan has produced, may take the
+// position of listed ones: probed confirms each, on a host of its own (safety rule 9).
+func (t *Topology) CanReplaceFragments(plan Plan, added []core.Location, probed ProbeResult) bool {
+	present := probed.SelectLocations(core.Present)
+	isUnconfirmed := func(location core.Location) bool { return !slices.Contains(present, location) }
+	return !slices.ContainsFunc(added, isUnconfirmed) && !t.listHolders(slices.Concat(plan.Keep, added)).shareHost()
+}

@@ -1,0 +1,116 @@
+package redundancy
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// minFreePercent is the free share of a disk below which no blob moves there for the sake of its zone.
+	minFreePercent = 2
+	// maxZoneLoad bounds the fragments on each host of a small zone, as a multiple of the cluster's mean.
+	maxZoneLoad = 4
+)
+
+// Topology is an immutable snapshot of the members, by host and zone.
+type Topology struct {
+	members map[core.NodeID]core.Member
+	// hostCount includes dead and draining hosts, so that an outage does not change the target schemes.
+	// usableHostCount does not.
+	hostCount, usableHostCount int
+	// zoneHostCounts has the active hosts of each zone, dead ones too, and activeHostCount their sum. It is
+	// nil if codes ignore the zones.
+	zoneHostCounts  map[string]int
+	activeHostCount int
+	// destinations has the nodes of each zone to which a blob can move.
+	destinations    map[string][]destination
+	minFragmentSize int64
+}
+
+type destination struct {
+	node core.NodeID
+	host string
+}
+
+// NewTopology returns the Topology of members, whose blob stores have blocks of blockSize bytes.
+func NewTopology(members []core.Member, blockSize int) *Topology {
+	t := &Topology{
+		members:         make(map[core.NodeID]core.Member, len(members)),
+		destinations:    map[string][]destination{},
+		minFragmentSize: int64(blockSize / minFragmentsPerBlock),
+	}
+	for _, member := range members {
+		t.members[member.ID] = member
+		if !member.NeedsReplacement() && member.FreeBytes >= member.CapacityBytes/100*minFreePercent {
+			t.destinations[member.Zone] = append(t.destinations[member.Zone], destination{member.ID, member.Host})
+		}
+	}
+	t.hostCount = countHosts(members, func(member core.Member) bool { return member.Role != core.Removed })
+	t.usableHostCount = countHosts(members, func(member core.Member) bool { return !member.NeedsReplacement() })
+	t.zoneHostCounts, t.activeHostCount = countZoneHosts(members)
+	return t
+}
+
+func countHosts(members []core.Member, matches func(core.Member) bool) int {
+	return core.CountHosts(slices.Values(members), len(members), matches)
+}
+
+// countZoneHosts returns no counts if one zone has nearly all hosts. The others could not hold a copy of
+// everything, and one host with a wrong zone would otherwise turn all codes into replicas.
+func countZoneHosts(members []core.Member) (hostCounts map[string]int, totalCount int) {
+	hostCounts = map[string]int{}
+	isCounted, largestCount := map[string]bool{}, 0
+	for _, member := range members {
+		if member.Role == core.Active && !isCounted[member.Host] {
+			isCounted[member.Host] = true
+			hostCounts[member.Zone]++
+			largestCount = max(largestCount, hostCounts[member.Zone])
+		}
+	}
+	totalCount = len(isCounted)
+	if 2*maxZoneLoad*(totalCount-largestCount) < totalCount {
+		return nil, totalCount
+	}
+	return hostCounts, totalCount
+}
+
+// GetMember implements Members.
+func (t *Topology) GetMember(id core.NodeID) (core.Member, bool) {
+	member, isKnown := t.members[id]
+	return member, isKnown
+}
+
+// ListNodes returns the members that match, in ID order.
+func (t *Topology) ListNodes(matches func(core.Member) bool) (nodes []core.NodeID) {
+	for id, member := range t.members {
+		if matches(member) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// HasSeveralZones reports whether more than one zone can take blobs.
+func (t *Topology) HasSeveralZones() bool { return len(t.destinations) > 1 }
+
+// HasSameDestinations reports whether blobs can move to the same nodes, hosts and zones in t and other.
+func (t *Topology) HasSameDestinations(other *Topology) bool {
+	return t == other || maps.EqualFunc(t.destinations, other.destinations, slices.Equal)
+}
+
+// spansZones reports whether the blobs of scheme are spread to survive the loss of a zone.
+func (t *Topology) spansZones(scheme core.Scheme) bool {
+	return t.HasSeveralZones() && (!scheme.IsCoded() || t.zoneHostCounts != nil)
+}
+
+// fitsZones reports whether code can be placed with at most its ParityCount of fragments in each zone.
+func (t *Topology) fitsZones(code core.Scheme) bool {
+	fragmentCount := 0
+	for _, hostCount := range t.zoneHostCounts {
+		fragmentCount += min(hostCount, code.ParityCount, maxZoneLoad*code.CountBlobs()*hostCount/t.activeHostCount)
+	}
+	return t.zoneHostCounts == nil || fragmentCount >= code.CountBlobs()
+}

@@ -1,0 +1,174 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// classPageSize is the number of entries in one read of a background scan.
+const classPageSize = 64
+
+// GetClass returns the properties on which the target scheme of the entry depends. Until the stored size
+// is known, it assumes that the content does not compress.
+func (e *Entry) GetClass() redundancy.Class {
+	return redundancy.Class{
+		Scheme:     e.ToContent(core.Fingerprint{}).GetScheme(),
+		StoredSize: redundancy.RoundSize(cmp.Or(e.StoredSize, e.Size)),
+		IsShared:   e.RefCount >= redundancy.SharedRefCount,
+		IsReleased: e.RefCount == 0 && !e.IsNew,
+	}
+}
+
+// The bit fields of a partition of classTable. The stored size takes the low bits.
+const (
+	dataCountShift = 56
+	blobCountShift = 48
+	sharedFlag     = 1 << 47
+)
+
+// encodeClass returns the partition of classTable for class, or zero if its entries have no row.
+func encodeClass(class redundancy.Class) uint64 {
+	if class.IsReleased {
+		return 0
+	}
+	blobCount := min(class.Scheme.CountBlobs(), math.MaxUint8)
+	partition := uint64(class.Scheme.DataCount)<<dataCountShift | uint64(blobCount)<<blobCountShift
+	if class.IsShared {
+		partition |= sharedFlag
+	}
+	return partition | uint64(class.StoredSize)
+}
+
+func decodeClass(partition uint64) redundancy.Class {
+	dataCount, blobCount := int(partition>>dataCountShift), int(uint8(partition>>blobCountShift))
+	return redundancy.Class{
+		Scheme:     core.Scheme{DataCount: dataCount, ParityCount: blobCount - dataCount},
+		StoredSize: int64(partition % sharedFlag),
+		IsShared:   partition&sharedFlag != 0,
+	}
+}
+
+// moveClassRow moves the row of entry in classTable to partition. The caller writes the entry.
+func moveClassRow(tx *shard.Transaction, key shard.Key, entry *Entry, partition uint64) {
+	if partition == entry.ClassPartition {
+		return
+	}
+	if entry.ClassPartition != 0 {
+		tx.Delete(shard.Row{Table: classTable, Partition: entry.ClassPartition, Key: key})
+	}
+	if partition != 0 {
+		tx.Set(shard.Row{Table: classTable, Partition: partition, Key: key}, &codec.Empty{})
+	}
+	entry.ClassPartition = partition
+}
+
+// ListClasses returns the classes of the shard's entries, with one seek for each. Those of one scheme are
+// ordered by size. It omits released entries.
+func ListClasses(reader *shard.Reader) (classes []redundancy.Class) {
+	for next, isFound := uint64(0), true; isFound; {
+		isFound = false
+		for row := range reader.Scan(shard.Row{Table: classTable, Partition: next}) {
+			classes = append(classes, decodeClass(row.Partition))
+			next, isFound = row.Partition+1, true
+			break
+		}
+	}
+	return classes
+}
+
+// CountEntries returns the number of the shard's entries of class.
+func CountEntries(reader *shard.Reader, class redundancy.Class) (count int64) {
+	for range scanClass(reader, class, "") {
+		count++
+	}
+	return count
+}
+
+func scanClass(reader *shard.Reader, class redundancy.Class, first shard.Key) iter.Seq2[shard.Row, []byte] {
+	start := shard.Row{Table: classTable, Partition: encodeClass(class), Key: first}
+	return reader.ScanUntil(start, shard.Row{Table: classTable, Partition: start.Partition + 1})
+}
+
+// ReadClass returns a page of the content of class from the key first onward, and the key at which to
+// continue, or "". It omits content that was committed in dueEpoch or later.
+func ReadClass(
+	reader *shard.Reader, class redundancy.Class, first shard.Key, dueEpoch core.Epoch,
+) (page []core.Content, next shard.Key) {
+	for row := range scanClass(reader, class, first) {
+		if len(page) == classPageSize {
+			return page, row.Key
+		}
+		if entry, exists := getEntry(reader, row.Key); exists && entry.ReleaseEpoch < dueEpoch {
+			page = append(page, entry.ToContent(DecodeKey(row.Key)))
+		}
+	}
+	return page, ""
+}
+
+// ClassifyEntries gives a row in classTable to the leader's entries that format 1 has written. A marker
+// then records the range that it has covered, so that later leaders skip the scan.
+func ClassifyEntries(ctx context.Context, leader *shard.Leader) error {
+	descriptor, isClassified := leader.GetStatus().Descriptor, false
+	err := leader.Read(func(reader *shard.Reader) {
+		var end shard.Key
+		isClassified = reader.Get(shard.Row{Table: classifiedTable, Key: descriptor.Start}, &end) && end == descriptor.End
+	})
+	if err != nil || isClassified {
+		return err
+	}
+	pageCount := 0
+	for next := descriptor.Start; pageCount == 0 || next != ""; pageCount++ {
+		if next, err = classifyPage(ctx, leader, next); err != nil {
+			return err
+		}
+	}
+	if leader.GetStatus().Descriptor.Generation != descriptor.Generation {
+		return fmt.Errorf("%w: shard %s changed during the scan", core.ErrUnavailable, descriptor.ID)
+	}
+	if pageCount > 1 { // or else the scan costs less than the marker
+		_, err = markClassifiedCommand.Call(ctx, leader.Router(), shard.Header{Key: descriptor.Start}, &descriptor.End)
+	}
+	return err
+}
+
+func classifyPage(ctx context.Context, leader *shard.Leader, first shard.Key) (next shard.Key, _ error) {
+	var calls []shard.Call[codec.Empty, codec.Empty]
+	err := leader.Read(func(reader *shard.Reader) {
+		rowCount := 0
+		for row, value := range reader.Scan(shard.Row{Table: entryTable, Key: first}) {
+			if rowCount++; rowCount > classPageSize {
+				next = row.Key
+				return
+			}
+			var entry Entry
+			if reader.Decode(value, &entry); entry.ClassPartition != encodeClass(entry.GetClass()) {
+				calls = append(calls, shard.Call[codec.Empty, codec.Empty]{Header: shard.Header{Key: row.Key}})
+			}
+		}
+	})
+	classifyCommand.CallBatch(ctx, leader.Router(), calls)
+	for index := range calls {
+		err = cmp.Or(err, calls[index].Err)
+	}
+	return next, cmp.Or(err, ctx.Err())
+}
+
+func applyClassify(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
+	if entry, exists := getEntry(&tx.Reader, key); exists {
+		setEntry(tx, key, &entry)
+	}
+	return codec.Empty{}, nil
+}
+
+func applyMarkClassified(tx *shard.Transaction, start shard.Key, end *shard.Key) (codec.Empty, error) {
+	tx.Set(shard.Row{Table: classifiedTable, Key: start}, end)
+	return codec.Empty{}, nil
+}
