@@ -27,7 +27,7 @@ func (d *downloader) fetchVerifiedBlock(
 
 func (d *downloader) requestBlock(ctx context.Context, node core.NodeID, request blockRequest) (*buffer, error) {
 	if node == d.self {
-		return d.readLocalBlock(&request)
+		return d.readLocalBlock(ctx, &request)
 	}
 	if request.Size <= int64(d.store.BlockSize()/maxCallFraction) {
 		response, err := getBlockMethod.Call(ctx, d.endpoint, node, &request)

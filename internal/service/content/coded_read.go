@@ -31,8 +31,10 @@ type codedSource struct {
 type rangeReader func(ctx context.Context, offset int64, destination []byte) error
 
 func newCodedSource(f *fetcher, encoding *core.Encoding) *codedSource {
+	fragments := f.downloader.newFragmentSet(f.layout.Fingerprint, encoding)
+	fragments.isBackground = f.isBackground
 	return &codedSource{
-		fragmentSet: f.downloader.newFragmentSet(f.layout.Fingerprint, encoding),
+		fragmentSet: fragments,
 		fetcher:     f,
 		pageLock:    semaphore.NewWeighted(1),
 		table: erasure.Table{

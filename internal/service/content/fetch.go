@@ -33,8 +33,9 @@ type fetcher struct {
 	refreshLock chan struct{}
 	// pinned holds the replica that pinContent chose, which stays readable if it is unlisted.
 	pinned []core.Location
-	// cacher is the value of blockRequest.Cacher.
-	cacher core.NodeID
+	// These are the values of blockRequest.Cacher and blockRequest.IsBackground.
+	cacher       core.NodeID
+	isBackground bool
 	// isSequential is set by pinContent.
 	isSequential bool
 }
@@ -55,10 +56,12 @@ func (f *fetcher) setSources(content core.Content) {
 	f.sources.Store(sources)
 }
 
-func (d *downloader) newFetcher(content core.Content, refresh func(context.Context) (core.Content, error)) *fetcher {
+func (d *downloader) newFetcher(
+	content core.Content, refresh func(context.Context) (core.Content, error), isBackground bool,
+) *fetcher {
 	f := &fetcher{
 		downloader: d, layout: d.store.GetLayout(content.Fingerprint, content.Size),
-		refresh: refresh, refreshLock: make(chan struct{}, 1),
+		refresh: refresh, refreshLock: make(chan struct{}, 1), isBackground: isBackground,
 	}
 	f.setSources(content)
 	return f
@@ -71,7 +74,7 @@ func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, 
 	defer d.readLatency.recordSince(time.Now())
 	return sourceOperation[*verifiedBlock]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*verifiedBlock, error) {
-			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher}
+			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher, IsBackground: f.isBackground}
 			block, err := d.fetchVerifiedBlock(ctx, node, request)
 			if errors.Is(err, core.ErrCorrupt) {
 				request.Verify, request.Cacher = true, 0

@@ -17,7 +17,7 @@ var (
 // requestCell gets a part of a cell from one node, which may be this one.
 func (h *host) requestCell(ctx context.Context, node core.NodeID, request *cellRequest) (*buffer, error) {
 	if node == h.self {
-		return h.readLocalCell(request)
+		return h.readLocalCell(ctx, request)
 	}
 	if request.Length <= h.store.BlockSize()/maxCallFraction {
 		response, err := getCellMethod.Call(ctx, h.endpoint, node, request)
@@ -34,7 +34,7 @@ func (h *host) requestCell(ctx context.Context, node core.NodeID, request *cellR
 	return receiveBuffer(stream, request.Length)
 }
 
-func (h *host) readLocalCell(request *cellRequest) (*buffer, error) {
+func (h *host) readLocalCell(ctx context.Context, request *cellRequest) (*buffer, error) {
 	if !h.group.Enter() {
 		return nil, core.ErrStopped
 	}
@@ -48,6 +48,9 @@ func (h *host) readLocalCell(request *cellRequest) (*buffer, error) {
 		return nil, err
 	}
 	defer reader.Close()
+	if err := reader.PrefetchBlock(ctx, request.Stripe, getDiskPriority(request.IsBackground)); err != nil {
+		return nil, err
+	}
 	if !request.Verify {
 		part := newBuffer(request.Length)
 		return part, reader.ReadFragmentAt(part.data, request.Stripe*int64(cellSize)+int64(request.Offset))
@@ -60,8 +63,8 @@ func (h *host) readLocalCell(request *cellRequest) (*buffer, error) {
 	return cell, nil
 }
 
-func (s *peerServer) serveGetCell(_ context.Context, request *cellRequest) (*blockResponse, error) {
-	part, err := s.readLocalCell(request)
+func (s *peerServer) serveGetCell(ctx context.Context, request *cellRequest) (*blockResponse, error) {
+	part, err := s.readLocalCell(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -69,8 +72,8 @@ func (s *peerServer) serveGetCell(_ context.Context, request *cellRequest) (*blo
 	return &blockResponse{Data: slices.Clone(part.data)}, nil
 }
 
-func (s *peerServer) serveReadCell(_ context.Context, request *cellRequest, stream serverStream) error {
-	part, err := s.readLocalCell(request)
+func (s *peerServer) serveReadCell(ctx context.Context, request *cellRequest, stream serverStream) error {
+	part, err := s.readLocalCell(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // host is this node as every part of a Service sees it: its disk, and its view of its peers.
@@ -51,7 +53,7 @@ func (h *host) getLayout(request *blockRequest) blob.Layout {
 	return h.store.GetLayout(request.Key.Fingerprint, request.Size)
 }
 
-func (h *host) readLocalBlock(request *blockRequest) (*buffer, error) {
+func (h *host) readLocalBlock(ctx context.Context, request *blockRequest) (*buffer, error) {
 	if !h.group.Enter() {
 		return nil, core.ErrStopped
 	}
@@ -61,6 +63,9 @@ func (h *host) readLocalBlock(request *blockRequest) (*buffer, error) {
 		return nil, err
 	}
 	defer reader.Close()
+	if err := reader.PrefetchBlock(ctx, request.Index, getDiskPriority(request.IsBackground)); err != nil {
+		return nil, err
+	}
 	readBlock := reader.ReadUnverifiedBlock
 	if request.Verify {
 		readBlock = reader.ReadBlock
@@ -76,6 +81,13 @@ func (h *host) closeUnsealed(upload io.Closer) {
 	if err := upload.Close(); err != nil {
 		h.logger.Warn("unsealed upload was not removed", "error", err)
 	}
+}
+
+func getDiskPriority(isBackground bool) disk.Priority {
+	if isBackground {
+		return disk.Background
+	}
+	return disk.Foreground
 }
 
 // vetoSeal passes on the result of a seal, unless the removal of this node has begun. The check follows

@@ -98,6 +98,8 @@ type blockRequest struct {
 	Cacher core.NodeID
 	// IsCacheOnly marks a redirected request, which the host serves from its cache.
 	IsCacheOnly bool
+	// IsBackground means that no client waits for the block.
+	IsBackground bool
 }
 
 type blockRoute struct {

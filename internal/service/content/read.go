@@ -57,7 +57,7 @@ type FrameReader interface {
 
 // newReadSource returns the source of a client's read.
 func (d *downloader) newReadSource(content core.Content, refresh func(context.Context) (core.Content, error)) blockSource {
-	fetcher := d.newFetcher(content, refresh)
+	fetcher := d.newFetcher(content, refresh, false)
 	if d.cache.capacity > 0 {
 		fetcher.cacher = d.self
 	}

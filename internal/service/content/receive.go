@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // repairBytesPerSecond limits the background copies that one node receives.
@@ -42,6 +43,9 @@ func (r *receiver) executeOperation(
 		return r.vetoSeal(writer.Seal(command.Key, command.Size))
 	case commandPull:
 		writer.BypassPageCache() // a copy is never a duplicate, and should not evict what clients read
+		if command.Source.IsPaced {
+			writer.RedirectToDisk(disk.Background)
+		}
 		return 0, r.pullBlocks(ctx, command.Source, func(block blob.StoredBlock, end blob.Checkpoint) error {
 			if err := writer.AppendStoredBlock(block, end); err != nil {
 				return err
@@ -74,7 +78,7 @@ func (r *receiver) pullEncodedBlocks(
 ) error {
 	ctx, cancel := r.group.BindContext(ctx)
 	defer cancel()
-	fetcher := r.downloader.newFetcher(source.Content, nil)
+	fetcher := r.downloader.newFetcher(source.Content, nil, source.IsPaced)
 	layout := fetcher.layout
 	blocks, err := r.downloader.openBlockIterator(ctx, fetcher, formEncoded, 0, layout.CountBlocks())
 	if err != nil {
@@ -98,11 +102,19 @@ func (r *receiver) pullEncodedBlocks(
 	return nil
 }
 
+func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
+	writer, err := r.store.CreateWriter(request.ExpectedSize)
+	if err == nil && request.IsFragment {
+		writer.RedirectToDisk(disk.Background)
+	}
+	return writer, err
+}
+
 func (r *receiver) runLocalSession(local *session, request *uploadRequest) error {
 	if err := r.checkName(request.ExpectedHost); err != nil {
 		return err
 	}
-	writer, err := r.store.CreateWriter(request.ExpectedSize)
+	writer, err := r.createWriter(request)
 	if err != nil {
 		return err
 	}

@@ -66,8 +66,8 @@ func (s *peerServer) serveDelete(_ context.Context, request *keysRequest) (*code
 	return &codec.Empty{}, s.store.Delete(request.Keys)
 }
 
-func (s *peerServer) serveGetBlock(_ context.Context, request *blockRequest) (*blockResponse, error) {
-	block, err := s.readLocalBlock(request)
+func (s *peerServer) serveGetBlock(ctx context.Context, request *blockRequest) (*blockResponse, error) {
+	block, err := s.readLocalBlock(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (s *peerServer) serveReadBlock(ctx context.Context, request *blockRequest, 
 	if request.IsCacheOnly {
 		block, err = s.readCachedBlock(ctx, request.getBlockKey())
 	} else {
-		block, err = s.readLocalBlock(request)
+		block, err = s.readLocalBlock(ctx, request)
 	}
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func (s *peerServer) serveUpload(ctx context.Context, request *uploadRequest, st
 	if err := s.memory.reserveStream(ctx, request.Account, stream); err != nil {
 		return err
 	}
-	writer, err := s.store.CreateWriter(request.ExpectedSize)
+	writer, err := s.receiver.createWriter(request)
 	if err != nil {
 		return err
 	}
