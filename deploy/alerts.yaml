@@ -58,6 +58,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
           action: Add hosts or shorten retention.
+      - alert: DedupvolDataDirectoryAlmostFull
+        expr: >-
+          dedupvol_node_data_free_bytes / dedupvol_node_data_capacity_bytes < 0.08
+          and dedupvol_node_data_capacity_bytes < dedupvol_node_capacity_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its data directory free."
+          action: Small files and metadata cannot use the other disks. Add hosts, or enlarge that file system.
+      - alert: DedupvolDiskOffline
+        expr: dedupvol_disk_online == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} has failed, hangs, is missing or was refused."
+          action: Repair is automatic. `dedupvol disk ls` shows the reason. Mount the disk again, or replace it.
+      - alert: DedupvolDiskUnreliable
+        expr: dedupvol_disk_failures > 0 and dedupvol_disk_online == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} has failed or hung, and works again."
+          action: Check the kernel log and the disk's SMART data. If in doubt, run `dedupvol disk drain`.
 
   - name: dedupvol-P2-exact-bytes-or-an-error
     rules:

@@ -20,6 +20,11 @@ tests:
       - {series: 'dedupvol_http_requests_total{front_end="probe", status="503"}', values: 0+1000x61}
       - {series: dedupvol_node_capacity_bytes, values: 100x61}
       - {series: dedupvol_node_free_bytes, values: 50x30 10x30}
+      - {series: dedupvol_node_data_capacity_bytes, values: 20x61}
+      - {series: dedupvol_node_data_free_bytes, values: 10x30 1x30}
+      - {series: 'dedupvol_disk_online{disk="1"}', values: 1x30 0x30}
+      - {series: 'dedupvol_disk_online{disk="2"}', values: 1x61}
+      - {series: 'dedupvol_disk_failures{disk="2"}', values: 0x30 1x30}
       - {series: dedupvol_node_control_reachable, values: 1x30 0x30}
       - {series: dedupvol_node_corrupt_blobs, values: 0x30 1 0x29}
       - {series: dedupvol_node_epoch, values: 0+6x61}
@@ -34,4 +39,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 20}]

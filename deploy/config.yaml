@@ -14,6 +14,9 @@ peer-listen: 192.0.2.11:7401
 advertise-url: https://store-1.example.com:7400
 zone: rack-a
 
+# Hard disks for large content, each mounted by /etc/fstab with noatime,nofail.
+# disk: [/mnt/dedupvol/1, /mnt/dedupvol/2]
+
 # The failure domain defaults to the host name. Set it in a container.
 # host: store-1
 

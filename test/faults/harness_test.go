@@ -66,16 +66,20 @@ func startCluster(t testing.TB, nodeCount int, flags ...string) *testcluster.Clu
 }
 
 func startHarness(t *testing.T, seed uint64, nodeCount int, flags ...string) *harness {
-	cluster := testcluster.Start(t, testcluster.Config{
-		NodeCount: nodeCount, ServeFlags: append([]string{"--content-cache=0", "--scrub-rate=20MB", fmt.Sprint("--reserve=", reserveBytes)}, flags...),
-		Faults: &faultinject.Config{
-			ScrubInterval: 2 * time.Second,
-			Balance: balance.Thresholds{
-				SplitRows: splitRows, CheckInterval: 500 * time.Millisecond, LargeClusterHosts: largeClusterHosts,
-			},
+	return startConfiguredHarness(t, seed, testcluster.Config{NodeCount: nodeCount, ServeFlags: flags})
+}
+
+func startConfiguredHarness(t *testing.T, seed uint64, config testcluster.Config) *harness {
+	commonFlags := []string{"--content-cache=0", "--scrub-rate=20MB", fmt.Sprint("--reserve=", reserveBytes)}
+	config.ServeFlags = slices.Concat(commonFlags, config.ServeFlags)
+	config.Faults = &faultinject.Config{
+		ScrubInterval: 2 * time.Second,
+		Balance: balance.Thresholds{
+			SplitRows: splitRows, CheckInterval: 500 * time.Millisecond, LargeClusterHosts: largeClusterHosts,
 		},
-	})
-	if nodeCount >= largeClusterHosts {
+	}
+	cluster := testcluster.Start(t, config)
+	if config.NodeCount >= largeClusterHosts {
 		cluster.WaitForStatus(hasVoterCount(5))
 	}
 	load := workload.Start(t, workload.Config{Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory})

@@ -34,7 +34,9 @@ var shortIntervalFlags = []string{"--epoch-interval=1s", "--reclaim-delay=0s", "
 // Config configures Start.
 type Config struct {
 	// NodeCount defaults to 4.
-	NodeCount  int
+	NodeCount int
+	// DiskCount is the number of --disk directories of each node.
+	DiskCount  int
 	ServeFlags []string
 	// HasDefaultIntervals omits shortIntervalFlags.
 	HasDefaultIntervals bool
@@ -91,6 +93,9 @@ func (c *Cluster) AddHost() *Node {
 	node := &Node{
 		Endpoint: Endpoint{URL: "http://" + ip + ":13000", Token: c.token}, PeerAddress: ip + ":13001",
 		Name: name, Host: name, DataDirectory: filepath.Join(c.Directory, name), cluster: c,
+	}
+	for index := range c.config.DiskCount {
+		node.DiskDirectories = append(node.DiskDirectories, fmt.Sprint(node.DataDirectory, ".disk-", index+1))
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node

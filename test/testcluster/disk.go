@@ -18,8 +18,21 @@ type Disk struct{ path string }
 
 func (c *Cluster) newDisk() Disk { return Disk{filepath.Join(c.t.TempDir(), "disk")} }
 
-// EraseDisk removes the data directory of a node that is down.
-func (n *Node) EraseDisk() { require.NoError(n.cluster.t, os.RemoveAll(n.DataDirectory)) }
+// EraseDisk removes all directories of a node that is down.
+func (n *Node) EraseDisk() {
+	for _, directory := range append([]string{n.DataDirectory}, n.DiskDirectories...) {
+		require.NoError(n.cluster.t, os.RemoveAll(directory))
+	}
+}
+
+func (n *Node) listBlobDirectories() []string {
+	directories := []string{filepath.Join(n.DataDirectory, "blobs")}
+	for _, directory := range n.DiskDirectories {
+		subdirectories, _ := filepath.Glob(filepath.Join(directory, "[a-z]*")) // all but the label
+		directories = append(directories, subdirectories...)
+	}
+	return directories
+}
 
 // DetachDisk takes the data directory from a node that is down.
 func (n *Node) DetachDisk() Disk {
@@ -52,7 +65,9 @@ func (n *Node) CopyDisk() Disk {
 // MeasureBlobBytes returns the size of the files of all blob stores, without their holes.
 func (c *Cluster) MeasureBlobBytes() (total int64) {
 	for _, node := range c.Nodes {
-		total += faultinject.SumFileSizes(filepath.Join(node.DataDirectory, "blobs"))
+		for _, directory := range node.listBlobDirectories() {
+			total += faultinject.SumFileSizes(directory)
+		}
 	}
 	return total
 }
@@ -74,7 +89,14 @@ type Replica struct {
 
 // FindReplicas searches the node's blob files for content, without asking the node.
 func (n *Node) FindReplicas(content []byte) (replicas []Replica) {
-	_ = filepath.WalkDir(filepath.Join(n.DataDirectory, "blobs"), func(path string, _ fs.DirEntry, _ error) error {
+	for _, directory := range n.listBlobDirectories() {
+		replicas = append(replicas, findReplicas(directory, content)...)
+	}
+	return replicas
+}
+
+func findReplicas(directory string, content []byte) (replicas []Replica) {
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path) // empty for a directory or a removed file
 		for _, rest, isFound := bytes.Cut(data, content); isFound; _, rest, isFound = bytes.Cut(rest, content) {
 			replicas = append(replicas, Replica{path, int64(len(data) - len(rest) - len(content))})

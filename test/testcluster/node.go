@@ -20,8 +20,9 @@ import (
 // Node is one host of a Cluster. Only the methods of Endpoint are safe for concurrent use.
 type Node struct {
 	Endpoint
-	Name          string
-	DataDirectory string
+	Name            string
+	DataDirectory   string
+	DiskDirectories []string
 	// Host, Zone and PeerAddress are the flags of the next Start.
 	Host        string
 	Zone        string
@@ -49,6 +50,9 @@ func (n *Node) Start() {
 		"--listen", strings.TrimPrefix(n.URL, "http://"), "--peer-listen", n.PeerAddress,
 		"--join", strings.Join(peers, ","),
 	}, c.config.ServeFlags)...)
+	for _, directory := range n.DiskDirectories {
+		process.Args = append(process.Args, "--disk", directory)
+	}
 	if c.config.Faults != nil {
 		config := *c.config.Faults
 		config.Socket, config.Settings = n.getSocketPath(), n.faults

@@ -19,8 +19,8 @@ const (
 	checksPerProbe = 15
 	// retryDelay precedes the next attempt to attach a disk that has failed or hung.
 	retryDelay = 5 * time.Second
-	// maxFailureCount failures keep a disk offline until it is unmounted or the node restarts.
-	maxFailureCount = 3
+	// MaxFailureCount failures keep a disk offline until it is unmounted or the node restarts.
+	MaxFailureCount = 3
 )
 
 // slot is one of Config.Directories.
@@ -139,7 +139,7 @@ func (s *slot) inspectDisk(d *Disk) (inspection, error) {
 	}
 	s.set.mu.Lock()
 	defer s.set.mu.Unlock()
-	if s.failureCount >= maxFailureCount {
+	if s.failureCount >= MaxFailureCount {
 		return found, s.offline
 	}
 	err = s.checkAdmission(found)

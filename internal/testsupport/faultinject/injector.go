@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -44,6 +46,9 @@ type Settings struct {
 	DiskCapacity int64
 	// FullDirectory, if not empty, has no space for its files, whatever the disk usage reports.
 	FullDirectory string
+	// Every operation under FailedDirectory returns EIO, and every one under HungDirectory blocks.
+	FailedDirectory string
+	HungDirectory   string
 	// FailsSyncs makes every sync of a file return EIO.
 	FailsSyncs bool
 	// StallsSyncs blocks every sync of a file.
@@ -90,6 +95,10 @@ func OpenNode(nodeConfig node.Config) (*node.Node, error) {
 	injector.settings.Store(&config.Settings)
 	nodeConfig.Transport = &faultyTransport{nodeConfig.Transport, injector}
 	nodeConfig.FS = &faultyFS{FS: nodeConfig.FS, injector: injector, directory: nodeConfig.Directory}
+	if len(nodeConfig.Blob.Disks.Directories) > 0 {
+		nodeConfig.FS = errorfs.Wrap(nodeConfig.FS, errorfs.InjectorFunc(injector.interceptOperation))
+		nodeConfig.Blob.Disks.HangTimeout = hangTimeout
+	}
 	nodeConfig.Clock = func() time.Time {
 		offset := injector.settings.Load().ClockOffset
 		if offset != 0 {

@@ -51,6 +51,7 @@ func (s *simulation) operateUntil(condition string, check func() error) {
 	s.waitUntil(condition, func() error {
 		if time.Since(start) > operatorDelay {
 			s.followStatus()
+			s.maintainBulkDisks()
 		}
 		return check()
 	})

@@ -31,6 +31,7 @@ type disk struct {
 	stalledUntil  time.Time
 	fullUntil     time.Time
 	failsNextSync bool
+	bulkFaults    [2]bulkFault
 	// isCloned excuses an exit and a refusal to start, until the cluster has converged.
 	isCloned bool
 	// mayBeDisabled is set if a twin existed when the last process learned that it was superseded.
@@ -66,7 +67,10 @@ func (d *mountedDisk) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 // Lock does nothing, because a killed process never releases a lock of vfs.MemFS.
 func (*mountedDisk) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-func (d *mountedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (d *mountedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.findBulkFault(path) != nil {
+		return vfs.DiskUsage{TotalBytes: diskCapacity, AvailBytes: diskCapacity}, nil
+	}
 	// The disk may also fill up between this call and a write.
 	if time.Now().Before(d.fullUntil) && drawBool(0.5) {
 		reserveBytes := d.process.instance.tunables.Blob.ReserveBytes
@@ -76,6 +80,9 @@ func (d *mountedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (d *mountedDisk) interceptOperation(operation errorfs.Op) error {
+	if current := d.findBulkFault(operation.Path); current != nil {
+		return d.interceptBulkOperation(operation, current)
+	}
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
 		d.process.instance.offerStep()
@@ -158,11 +165,13 @@ func (d *disk) visitTree(path string, visit func(string, vfs.FileInfo)) {
 
 // listBlobFiles returns the paths of the nonempty files of the blob store.
 func (d *disk) listBlobFiles() (paths []string) {
-	d.visitTree(blobDirectory, func(path string, info vfs.FileInfo) {
-		if !info.IsDir() && info.Size() > 0 {
-			paths = append(paths, path)
-		}
-	})
+	for _, directory := range append([]string{blobDirectory}, bulkDirectories...) {
+		d.visitTree(directory, func(path string, info vfs.FileInfo) {
+			if !info.IsDir() && info.Size() > 0 && !strings.HasPrefix(path, directory+bulkLabel) {
+				paths = append(paths, path)
+			}
+		})
+	}
 	return paths
 }
 

@@ -61,6 +61,9 @@ func drawScenario() *scenario {
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
 		s.faults = append(s.faults, fault{"kill or power cut during an encoding", disturbEncoding})
 	}
+	if drawBool(0.3) {
+		s.addBulkDisks()
+	}
 	if drawBool(0.06) {
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
 	} else if drawBool(0.02) {

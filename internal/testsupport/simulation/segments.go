@@ -30,7 +30,7 @@ func (s *simulation) checkErasure() error {
 		var paths []string
 		durable := disk{files: i.disk.files.CrashClone(vfs.CrashCloneCfg{})}
 		for _, path := range durable.listBlobFiles() {
-			if strings.HasPrefix(path, blobDirectory+"/uploads/") {
+			if strings.Contains(path, "/uploads/") {
 				continue // Their removal is not synced, because every start repeats it.
 			}
 			data := must(durable.files.UnsafeGetFileDataBuffer(path))

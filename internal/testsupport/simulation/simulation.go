@@ -35,6 +35,7 @@ type simulation struct {
 	network   *rpctest.Network
 	instances []*instance
 	rootToken auth.Token
+	cluster   core.ClusterID
 	recorder  history.Recorder
 	logger    *slog.Logger
 	start     time.Time
@@ -129,6 +130,7 @@ func (s *simulation) createCluster() {
 	}
 	initialize := func(ctx context.Context, n *node.Node) error { return n.Init(ctx, s.rootToken) }
 	s.waitUntil("the cluster is created", func() error { return s.instances[0].callNode(initialize) })
+	s.cluster = s.instances[0].getNode().Endpoint.Cluster()
 	s.waitUntil("the cluster is ready", s.checkReadiness)
 }
 

@@ -1,0 +1,171 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	storage "github.com/wutong-build/dedupvol/internal/storage/disk"
+)
+
+// A bulk disk is a --disk. It is a directory in the files of the node's disk, so power cuts, images and
+// clones cover it too.
+
+const (
+	bulkLabel       = "/DISK"
+	unmountedSuffix = ".unmounted"
+)
+
+var bulkDirectories = []string{"/bulk-1", "/bulk-2"}
+
+// bulkFault is the current fault of a bulk disk.
+type bulkFault uint8
+
+const (
+	bulkFails bulkFault = iota + 1
+	bulkFailsSyncs
+	bulkHangs
+	bulkIsFull
+)
+
+// bulkDiskFaults are enabled in the seeds whose nodes have bulk disks.
+var bulkDiskFaults = []fault{
+	{"failed --disk", onVictim(func(i *instance) { i.breakBulkDisk(choose(bulkFails, bulkFailsSyncs)) })},
+	{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })},
+	{"full --disk", func(i *instance) { setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], bulkIsFull) }},
+	{"unmounted --disk", onVictim(unmountBulkDisk)},
+	{"replaced --disk", onVictim(replaceBulkDisk)},
+	{"swapped --disk directories", func(i *instance) { i.reconfigure(i.disk.swapBulkDisks) }},
+	{"drained --disk", drainBulkDisk},
+}
+
+// addBulkDisks gives every node bulk disks, and enables some of their faults, about as often as all others.
+func (s *scenario) addBulkDisks() {
+	s.tunables.Blob.Disks = storage.Config{Directories: bulkDirectories, HangTimeout: 2 * time.Second}
+	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
+	s.faults = append(s.faults, slices.Repeat(enabled, 1+len(s.faults)/(1+len(enabled)))...)
+}
+
+// findBulkFault returns nil unless path is on a bulk disk.
+func (d *disk) findBulkFault(path string) *bulkFault {
+	index := slices.IndexFunc(bulkDirectories, func(directory string) bool { return strings.HasPrefix(path, directory) })
+	if index < 0 {
+		return nil
+	}
+	return &d.bulkFaults[index]
+}
+
+func (d *mountedDisk) interceptBulkOperation(operation errorfs.Op, current *bulkFault) error {
+	isSync := operation.Kind == errorfs.OpFileSync
+	if isSync {
+		if index := strings.Index(operation.Path, "/files-"); index >= 0 {
+			d.process.instance.offerBlobSync(blobDirectory + operation.Path[index:])
+		}
+		time.Sleep(rand.N(4 * d.process.instance.syncLatency))
+	}
+	for *current == bulkHangs {
+		time.Sleep(monitorInterval)
+	}
+	needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWriteAt}, operation.Kind)
+	switch {
+	case *current == bulkFails, *current == bulkFailsSyncs && isSync:
+		return syscall.EIO
+	case *current == bulkIsFull && needsSpace:
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (i *instance) breakBulkDisk(kind bulkFault) {
+	setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], kind)
+}
+
+func (d *disk) hasPath(path string) bool {
+	_, err := d.files.Stat(path)
+	return err == nil
+}
+
+// moveBulkDisk durably replaces destination with source, and leaves an empty directory in its place.
+func (d *disk) moveBulkDisk(source, destination string) {
+	must(0, d.files.MkdirAll(source, 0o700))
+	must(0, d.files.RemoveAll(destination))
+	must(0, d.files.Rename(source, destination))
+	must(0, d.files.MkdirAll(source, 0o700))
+	d.syncPath("/")
+}
+
+func (d *disk) swapBulkDisks() {
+	first, second := bulkDirectories[0], bulkDirectories[1]
+	if d.hasPath(first+bulkLabel) && d.hasPath(second+bulkLabel) {
+		d.moveBulkDisk(first, "/swapped")
+		d.moveBulkDisk(second, first)
+		d.moveBulkDisk("/swapped", second)
+	}
+}
+
+func replaceBulkDisk(i *instance) {
+	i.disk.moveBulkDisk(choose(bulkDirectories...), "/discarded")
+	i.lastLossAt = time.Now()
+}
+
+// unmountBulkDisk mounts the disk again, also if its blobs were repaired or deleted meanwhile.
+func unmountBulkDisk(i *instance) {
+	if directory := choose(bulkDirectories...); i.disk.hasPath(directory + bulkLabel) {
+		i.disk.moveBulkDisk(directory, directory+unmountedSuffix)
+		i.lastLossAt = time.Now()
+		time.Sleep(time.Second + drawFaultDuration())
+		i.mountBulkDisks()
+	}
+}
+
+func (i *instance) mountBulkDisks() {
+	for _, directory := range bulkDirectories {
+		if i.disk.hasPath(directory + unmountedSuffix + bulkLabel) {
+			i.disk.moveBulkDisk(directory+unmountedSuffix, directory)
+		}
+	}
+}
+
+func drainBulkDisk(i *instance) {
+	_ = i.callNode(func(ctx context.Context, n *node.Node) error {
+		statuses := n.Blobs.ListDisks()
+		if len(statuses) == 0 {
+			return nil
+		}
+		return n.SetDiskRole(ctx, n.ID(), choose(statuses...).ID, core.Draining)
+	})
+}
+
+// maintainBulkDisks is the operator's work once the faults have ended: the removal of disks that are missing
+// or drained, and the restart of a node that has given up a disk.
+func (s *simulation) maintainBulkDisks() {
+	for _, i := range s.instances {
+		i.mountBulkDisks() // An old image may have one unmounted.
+		n := i.getNode()
+		if n == nil {
+			continue
+		}
+		var statuses []storage.Status
+		_ = i.callNode(func(context.Context, *node.Node) error {
+			statuses = n.Blobs.ListDisks()
+			return nil
+		})
+		for _, status := range statuses {
+			remove := func(ctx context.Context, caller *node.Node) error {
+				return caller.SetDiskRole(ctx, n.ID(), status.ID, core.Removed)
+			}
+			if status.State != storage.Online && status.FailureCount >= storage.MaxFailureCount {
+				restartGracefully(i)
+			} else if (status.State == storage.Missing || status.Role == core.Draining) && s.runCommand(remove) == nil {
+				recordMark("operator ran disk remove")
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+#!/bin/bash
+# Measures three local nodes that each have one --disk: XFS on a loop device in memory, limited to
+# 150 requests and 150 MB per second. docs/disks.md has the results.
+#
+# Usage: hard-disks.sh [DEDUPVOL...]
+#
+# Several binaries alternate in the read measurements. The script needs root, mkfs.xfs, the blkio
+# controller of cgroup v1 and 24 GiB of memory. It drops the page cache of the blob files.
+set -euo pipefail
+
+binaries=("${@:-dedupvol}")
+dedupvol=${binaries[0]}
+run_count=${RUNS:-3}
+file_bytes=$((${FILE_MIB:-128} << 20))
+base_port=${BASE_PORT:-7400}
+work=$(mktemp -d)
+cgroup=/sys/fs/cgroup/blkio$(awk -F: '$2 == "blkio" {print $3}' /proc/self/cgroup)/hard-disks-$$
+devices=()
+
+clean_up() {
+  "$dedupvol" cluster down --dir "$work/disks" || true
+  "$dedupvol" cluster down --dir "$work/plain" || true
+  umount "$work"/disks/node-*/disk-1
+  losetup --detach "${devices[@]}"
+  umount --lazy "$work/images"
+  rmdir "$cgroup"
+  rm -rf "$work"
+}
+
+create_disks() {
+  mkdir "$cgroup" "$work/images"
+  mount -t tmpfs -o size=24g tmpfs "$work/images"
+  for node in 1 2 3; do
+    truncate --size 8G "$work/images/$node"
+    device=$(losetup --find --show "$work/images/$node")
+    devices+=("$device")
+    mkfs.xfs -q "$device"
+    blockdev --setra "${READAHEAD_SECTORS:-256}" "$device"
+    mkdir -p "$work/disks/node-$node/disk-1"
+    mount -o noatime "$device" "$work/disks/node-$node/disk-1"
+    number=$(< "/sys/block/${device#/dev/}/dev")
+    for direction in read write; do
+      echo "$number 150" > "$cgroup/blkio.throttle.${direction}_iops_device"
+      echo "$number 150000000" > "$cgroup/blkio.throttle.${direction}_bps_device"
+    done
+  done
+}
+
+# start_cluster BINARY NAME [FLAG...] starts a cluster within the limits, and selects it.
+start_cluster() {
+  (
+    echo "$BASHPID" > "$cgroup/cgroup.procs"
+    "$1" cluster up --dir "$work/$2" --nodes 3 "${@:3}" -- --content-cache 0 --epoch-interval 1s --reclaim-delay 0s
+  ) > /dev/null
+  source "$work/$2/env"
+}
+
+get_url() { echo "http://127.0.0.1:$((base_port + 2 * ($1 - 1)))/v1/files/$2"; }
+
+send_request() { curl --silent --show-error --fail --header "Authorization: Bearer $DEDUPVOL_TOKEN" "$@"; }
+
+# save_file NODE saves random bytes under their SHA-256.
+save_file() {
+  local file
+  file=$(mktemp -p "$work/images")
+  head --bytes "$file_bytes" /dev/urandom > "$file"
+  send_request --upload-file "$file" "$(get_url "$1" "$(sha256sum < "$file" | cut -c1-64)")" > /dev/null
+  rm "$file"
+}
+
+list_hashes() { find "$work/disks/node-$1/disk-1"/files-* -type f -printf '%f\n' | cut -c1-64 | sort; }
+
+# sum_statistic FIELD adds up one field of /sys/block/*/stat over the disks.
+sum_statistic() {
+  for device in "${devices[@]}"; do cat "/sys/block/${device#/dev/}/stat"; done | awk "{sum += \$$1} END {print sum}"
+}
+
+# measure_reads LABEL NODE_COUNT HASH... reads all files at once from a cold cache, through NODE_COUNT nodes.
+# The nodes verify each block against its hash, and abort a response that fails.
+measure_reads() {
+  local label=$1 node_count=$2 pids=() requests sectors start
+  shift 2
+  find "$work"/disks/node-*/disk-1/files-* -type f -exec dd if={} iflag=nocache count=0 status=none \;
+  requests=$(sum_statistic 1) sectors=$(sum_statistic 3) start=${EPOCHREALTIME/./}
+  for hash; do
+    send_request --output /dev/null "$(get_url $((${#pids[@]} % node_count + 1)) "$hash")" &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do wait "$pid"; done
+  local microseconds=$((${EPOCHREALTIME/./} - start))
+  requests=$(($(sum_statistic 1) - requests)) sectors=$(($(sum_statistic 3) - sectors))
+  echo "$label: $# reads, $(($# * file_bytes / microseconds)) MB/s;" \
+    "the disks read $((100 * sectors * 512 / ($# * file_bytes)))% of that, $((sectors / 2 / requests)) KiB per request"
+}
+
+# measure_saves LABEL CLUSTER [FLAG...]
+measure_saves() {
+  echo "$1:"
+  (source "$work/$2/env" && "$dedupvol" bench mixed --size 512KiB --rate 200 --duration 8s --heap 0 "${@:3}")
+}
+
+trap clean_up EXIT
+create_disks
+start_cluster "$dedupvol" plain --base-port $((base_port + 10))
+start_cluster "$dedupvol" disks --base-port "$base_port" --disks 1
+for _ in {1..4}; do
+  for index in {1..9}; do save_file $((index % 2 * 2 + 1)) & done
+  wait
+done
+until "$dedupvol" fsck > /dev/null 2>&1; do sleep 1; done
+mapfile -t all_hashes < <(for node in 1 2 3; do list_hashes $node; done | sort --unique)
+mapfile -t first_disk_hashes < <(comm -23 <(list_hashes 1) <(list_hashes 2))
+
+for _ in $(seq "$run_count"); do
+  for binary in "${binaries[@]}"; do
+    "$dedupvol" cluster down --dir "$work/disks"
+    start_cluster "$binary" disks
+    measure_reads "$binary, three disks" 3 "${all_hashes[@]:0:8}"
+    measure_reads "$binary, three disks" 3 "${all_hashes[@]:8:24}"
+    kill "$(< "$work/disks/node-3/pid")"
+    sleep 10 # The nodes assume that what they have just read is still cached.
+    measure_reads "$binary, one disk" 2 "${first_disk_hashes[@]:0:8}"
+  done
+done
+
+"$dedupvol" cluster down --dir "$work/disks"
+start_cluster "$dedupvol" disks
+for _ in $(seq "${SAVE_RUNS:-$run_count}"); do
+  measure_saves "no --disk" plain
+  measure_reads "beside the saves" 3 "${all_hashes[@]}" &
+  measure_saves "disks saturated by reads" disks
+  wait $!
+  measure_saves "no --disk, beside large saves" plain --bulk-rate 100MB
+  measure_saves "disks, beside large saves and their moves" disks --bulk-rate 100MB
+done
