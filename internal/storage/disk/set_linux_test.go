@@ -80,7 +80,6 @@ func startSet(t *testing.T, files vfs.FS, directories ...string) *Set {
 
 func TestUnmountedEntryOfMountTableIsNotInitialized(t *testing.T) {
 	files := vfs.NewMem()
-	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1})
 	require.NoError(t, files.MkdirAll("/etc", 0o700))
 	table, err := files.Create(mountTablePath, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
