@@ -9,17 +9,20 @@ import (
 	"regexp"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 func TestAlertRulesUseExportedMetricsAndLabels(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// A single node leads control, and has a problem to export.
-		cluster := nodetest.StartEmpty(t, 1)
+		cluster := nodetest.StartEmpty(t, 1, func(c *node.Config) { c.Blob.Disks.Directories = []string{"/disk"} })
 		require.NoError(t, cluster.Nodes[0].Init(t.Context(), cluster.RootToken))
+		time.Sleep(time.Second) // for the disk
 		c := newCaller(t, cluster.Nodes[0], cluster.RootToken, slog.DiscardHandler)
 		c.requireSuccess("GET /v1/status", "")
 		exported := c.requireSuccess("GET /-/metrics", "")

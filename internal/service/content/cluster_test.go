@@ -23,6 +23,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -47,6 +48,9 @@ type testCluster struct {
 	network *rpctest.Network
 	nodes   []*testNode
 	random  *rand.ChaCha8
+	// These apply to the nodes that start later.
+	disks     disk.Config
+	readDelay time.Duration
 
 	mu      sync.Mutex
 	members []core.Member
@@ -87,11 +91,12 @@ func (c *testCluster) startNode(member core.Member) {
 		FS: errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt {
 				node.readCount.Add(1)
-				time.Sleep(time.Microsecond)
+				time.Sleep(time.Microsecond + c.readDelay)
 			}
 			return nil
 		})),
 		Directory: "/blobs", BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
+		Disks: c.disks, GetMoveDelay: func() core.Epoch { return 0 },
 	})
 	c.network.Attach(member.Address, countingHandler{node.endpoint, &node.sentBytes})
 	c.nodes = append(c.nodes, node)

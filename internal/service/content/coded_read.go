@@ -46,8 +46,9 @@ func newCodedSource(f *fetcher, encoding *core.Encoding) *codedSource {
 }
 
 func (s *codedSource) pinContent(ctx context.Context) (contentPin, error) {
-	release, err := s.pinFragments(ctx, s.layout.DataCount)
-	return contentPin{release: release, isCompressed: s.layout.StoredSize < s.fetcher.layout.Size}, err
+	pinned, err := s.pinFragments(ctx, s.layout.DataCount)
+	pinned.isCompressed = s.layout.StoredSize < s.fetcher.layout.Size
+	return pinned, err
 }
 
 // fetchBlock relies on the hash of the block. Only after a mismatch does it have the hosts verify their

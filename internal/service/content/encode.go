@@ -104,11 +104,11 @@ func (c *coder) verifyEncoding(
 	fragments.isBackground = true
 	pinCtx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	release, err := fragments.pinFragments(pinCtx, len(encoding.Fragments))
+	pinned, err := fragments.pinFragments(pinCtx, len(encoding.Fragments))
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer pinned.release()
 	var cells []*buffer
 	defer func() { releaseBuffers(cells) }()
 	readStripe := func(stripe int64) (_ [][]byte, err error) {

@@ -38,6 +38,7 @@ type fetcher struct {
 	isBackground bool
 	// isSequential is set by pinContent.
 	isSequential bool
+	affinity     diskAffinity
 }
 
 // sourceSet is one version of the locations of some content.
@@ -71,7 +72,9 @@ func (f *fetcher) getLayout() blob.Layout { return f.layout }
 
 func (f *fetcher) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
 	d := f.downloader
-	defer d.readLatency.recordSince(time.Now())
+	if !f.affinity.isEnabled {
+		defer d.readLatency.recordSince(time.Now())
+	}
 	return sourceOperation[*verifiedBlock]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (*verifiedBlock, error) {
 			request := blockRequest{Key: key, Size: f.layout.Size, Index: index, Cacher: f.cacher, IsBackground: f.isBackground}
@@ -152,8 +155,8 @@ func (o sourceOperation[Result]) tryReplicas(
 	}
 	results, err := hedge[Result]{
 		requiredCount: 1,
-		delay:         f.downloader.readLatency.getHedgeDelay(),
-		selectNode:    f.downloader.placement.newReadSelector(replicas),
+		delay:         f.getHedgeDelay(),
+		selectNode:    f.affinity.newSelector(f.downloader.placement, replicas),
 		attempt: func(ctx context.Context, node core.NodeID) (result Result, err error) {
 			for _, replica := range replicas { // a node may hold a corrupt blob and its replacement
 				if replica.Node == node {
@@ -162,6 +165,9 @@ func (o sourceOperation[Result]) tryReplicas(
 						break
 					}
 				}
+			}
+			if err == nil && ctx.Err() == nil {
+				f.affinity.lastNode.Store(uint64(node))
 			}
 			return result, err
 		},

@@ -9,7 +9,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // host is this node as every part of a Service sees it: its disk, and its view of its peers.
@@ -81,13 +80,6 @@ func (h *host) closeUnsealed(upload io.Closer) {
 	if err := upload.Close(); err != nil {
 		h.logger.Warn("unsealed upload was not removed", "error", err)
 	}
-}
-
-func getDiskPriority(isBackground bool) disk.Priority {
-	if isBackground {
-		return disk.Background
-	}
-	return disk.Foreground
 }
 
 // vetoSeal passes on the result of a seal, unless the removal of this node has begun. The check follows

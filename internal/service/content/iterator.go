@@ -29,6 +29,8 @@ type contentPin struct {
 	release func()
 	// isCompressed means that some of the pinned blocks are zstd frames.
 	isCompressed bool
+	// isOnDisk means that some of them are probably on a hard disk.
+	isOnDisk bool
 }
 
 // blockForm selects what a blockIterator returns.

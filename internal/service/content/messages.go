@@ -117,6 +117,8 @@ type blockResponse struct {
 type pinResponse struct {
 	// IsCompressed means that some blocks of the blob are zstd frames.
 	IsCompressed bool
+	// IsOnDisk means that the blob is outside the data directory, and so probably on a hard disk.
+	IsOnDisk bool
 }
 
 // cellRequest asks for Length bytes at Offset of one block of a fragment.

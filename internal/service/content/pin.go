@@ -26,13 +26,17 @@ func (f *fetcher) pinContent(ctx context.Context) (contentPin, error) {
 			return sourcePin{contentPin: pinned}, err
 		},
 	}.runOnSources(ctx, f)
-	f.pinned, f.isSequential = pinned.replicas, true
+	f.pinned, f.isSequential, f.affinity.isEnabled = pinned.replicas, true, pinned.isOnDisk
 	return pinned.contentPin, err
 }
 
 func describePin(reader *blob.Reader) pinResponse {
 	info := reader.GetInfo()
-	return pinResponse{IsCompressed: info.StoredSize < info.Size}
+	return pinResponse{IsCompressed: info.StoredSize < info.Size, IsOnDisk: reader.IsOnDisk()}
+}
+
+func newContentPin(release func(), response pinResponse) contentPin {
+	return contentPin{release: release, isCompressed: response.IsCompressed, isOnDisk: response.IsOnDisk}
 }
 
 // pinBlob returns once node has pinned the blob. The pin outlives ctx.
@@ -46,7 +50,7 @@ func (d *downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key
 		if err != nil {
 			return contentPin{}, err
 		}
-		return contentPin{release: reader.Close, isCompressed: describePin(reader).IsCompressed}, nil
+		return newContentPin(reader.Close, describePin(reader)), nil
 	}
 	pinCtx, cancel := context.WithCancel(d.group.Context())
 	defer context.AfterFunc(ctx, cancel)()
@@ -63,5 +67,5 @@ func (d *downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key
 			err = stream.SendData(nil)
 		}
 	}(err)
-	return contentPin{release: cancel, isCompressed: response.IsCompressed}, err
+	return newContentPin(cancel, response), err
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
+// IsOnDisk reports whether the open file is on one of Config.Disks.
+func (r *Reader) IsOnDisk() bool { return r.row.Disk != 0 }
+
 // PrefetchBlock should precede each read of block index. If the blob is on a disk, it waits in that
 // disk's queue, so that the read causes no seek of its own. It fails only if ctx ends.
 func (r *Reader) PrefetchBlock(ctx context.Context, index int64, priority disk.Priority) error {

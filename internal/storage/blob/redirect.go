@@ -3,7 +3,6 @@ package blob
 import (
 	"errors"
 
-	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -32,7 +31,6 @@ func (w *Writer) movePrefix(reportProgress func() error) error {
 		return nil
 	}
 	err := w.file.fillPrefix(w.prefixSize, func(block []byte, offset int64) error {
-		coverage.Mark("upload continued on a disk")
 		_, err := w.prefix.ReadAt(block, offset)
 		return errors.Join(err, reportProgress())
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // errRemoved is the state of a directory whose disk the operator has removed. It is not a problem.
@@ -35,9 +36,12 @@ func (a *admission) checkDirectory() error {
 		return newOfflineError(Refused, "it holds disk %s of another cluster, %s", found.disk, found.cluster)
 	case a.otherDirectories[found.disk] != "":
 		return newDuplicateError(found.disk, a.otherDirectories[found.disk])
-	case known == nil && found.node != a.node && !a.isNodeGone(found.node):
-		return newOfflineError(Refused, "it holds disk %s of node %s, which is neither dead nor removed",
-			found.disk, found.node)
+	case known == nil && found.node != a.node:
+		if !a.isNodeGone(found.node) {
+			return newOfflineError(Refused, "it holds disk %s of node %s, which is neither dead nor removed",
+				found.disk, found.node)
+		}
+		coverage.Mark("disk taken over from another node")
 	case known != nil && known.Role == core.Removed && !known.MayHoldFiles:
 		return errRemoved
 	}

@@ -109,7 +109,6 @@ func (s *slot) useDisk(d *Disk) error {
 		return err
 	}
 	if !isNew && found.label.node != config.Node {
-		coverage.Mark("disk taken over from another node")
 		config.Logger.Warn("disk taken over", "disk", d.ID(), "directory", s.directory, "from_node", found.label.node)
 	}
 	config.Logger.Info("disk is online", "disk", d.ID(), "directory", s.directory,

@@ -1,0 +1,59 @@
+package content
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
+)
+
+// A hard disk serves each of its readers in turn, so a wait of a second is no sign of a fault. A hedge would
+// make another busy disk load the same window. See journal/disk-scheduling.md.
+const (
+	diskHedgeDelay           = 1500 * time.Millisecond
+	backgroundDiskHedgeDelay = 4 * time.Second
+)
+
+func getDiskPriority(isBackground bool) disk.Priority {
+	if isBackground {
+		return disk.Background
+	}
+	return disk.Foreground
+}
+
+func (f *fetcher) getHedgeDelay() time.Duration {
+	switch {
+	case !f.affinity.isEnabled:
+		return f.downloader.readLatency.getHedgeDelay()
+	case f.isBackground:
+		return backgroundDiskHedgeDelay
+	}
+	return diskHedgeDelay
+}
+
+// diskAffinity keeps a sequential read on the replica whose disk has already loaded its next blocks.
+type diskAffinity struct {
+	// isEnabled is set by pinContent if the content is on a hard disk.
+	isEnabled bool
+	// lastNode answered the latest successful attempt.
+	lastNode atomic.Uint64
+}
+
+// newSelector is placement.newReadSelector, but starts with lastNode.
+func (a *diskAffinity) newSelector(p *placement, replicas []core.Location) nodeSelector {
+	last := core.NodeID(a.lastNode.Load())
+	isOnLast := func(replica core.Location) bool { return replica.Node == last }
+	if !a.isEnabled || !slices.ContainsFunc(replicas, isOnLast) {
+		return p.newReadSelector(replicas)
+	}
+	selectOther, isFirst := p.newReadSelector(slices.DeleteFunc(slices.Clone(replicas), isOnLast)), true
+	return func(active []core.NodeID) (core.NodeID, bool) {
+		if isFirst {
+			isFirst = false
+			return last, true
+		}
+		return selectOther(active)
+	}
+}
