@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures three local nodes that each have one --disk: XFS on a loop device in memory, limited to
+# Measures $NODES local nodes that each have one --disk: XFS on a loop device in memory, limited to
 # 150 requests and 150 MB per second. docs/disks.md has the results.
 #
 # Usage: hard-disks.sh [DEDUPVOL...]
@@ -10,6 +10,7 @@ set -euo pipefail
 
 binaries=("${@:-dedupvol}")
 dedupvol=${binaries[0]}
+node_count=${NODES:-3}
 run_count=${RUNS:-3}
 file_bytes=$((${FILE_MIB:-128} << 20))
 base_port=${BASE_PORT:-7400}
@@ -30,7 +31,7 @@ clean_up() {
 create_disks() {
   mkdir "$cgroup" "$work/images"
   mount -t tmpfs -o size=24g tmpfs "$work/images"
-  for node in 1 2 3; do
+  for node in $(seq "$node_count"); do
     truncate --size 8G "$work/images/$node"
     device=$(losetup --find --show "$work/images/$node")
     devices+=("$device")
@@ -50,7 +51,8 @@ create_disks() {
 start_cluster() {
   (
     echo "$BASHPID" > "$cgroup/cgroup.procs"
-    "$1" cluster up --dir "$work/$2" --nodes 3 "${@:3}" -- --content-cache 0 --epoch-interval 1s --reclaim-delay 0s
+    "$1" cluster up --dir "$work/$2" --nodes "$node_count" "${@:3}" \
+      -- --content-cache 0 --epoch-interval 1s --reclaim-delay 0s
   ) > /dev/null
   source "$work/$2/env"
 }
@@ -75,15 +77,15 @@ sum_statistic() {
   for device in "${devices[@]}"; do cat "/sys/block/${device#/dev/}/stat"; done | awk "{sum += \$$1} END {print sum}"
 }
 
-# measure_reads LABEL NODE_COUNT HASH... reads all files at once from a cold cache, through NODE_COUNT nodes.
+# measure_reads LABEL ENDPOINT_COUNT HASH... reads all files at once from a cold cache, through that many nodes.
 # The nodes verify each block against its hash, and abort a response that fails.
 measure_reads() {
-  local label=$1 node_count=$2 pids=() requests sectors start
+  local label=$1 endpoint_count=$2 pids=() requests sectors start
   shift 2
   find "$work"/disks/node-*/disk-1/files-* -type f -exec dd if={} iflag=nocache count=0 status=none \;
   requests=$(sum_statistic 1) sectors=$(sum_statistic 3) start=${EPOCHREALTIME/./}
   for hash; do
-    send_request --output /dev/null "$(get_url $((${#pids[@]} % node_count + 1)) "$hash")" &
+    send_request --output /dev/null "$(get_url $((${#pids[@]} % endpoint_count + 1)) "$hash")" &
     pids+=($!)
   done
   for pid in "${pids[@]}"; do wait "$pid"; done
@@ -104,19 +106,20 @@ create_disks
 start_cluster "$dedupvol" plain --base-port $((base_port + 10))
 start_cluster "$dedupvol" disks --base-port "$base_port" --disks 1
 for _ in {1..4}; do
-  for index in {1..9}; do save_file $((index % 2 * 2 + 1)) & done
+  for index in {1..9}; do save_file $((node_count == 3 ? index % 2 * 2 + 1 : index % node_count + 1)) & done
   wait
 done
 until "$dedupvol" fsck > /dev/null 2>&1; do sleep 1; done
-mapfile -t all_hashes < <(for node in 1 2 3; do list_hashes $node; done | sort --unique)
+mapfile -t all_hashes < <(for node in $(seq "$node_count"); do list_hashes "$node"; done | sort --unique)
 mapfile -t first_disk_hashes < <(comm -23 <(list_hashes 1) <(list_hashes 2))
 
 for _ in $(seq "$run_count"); do
   for binary in "${binaries[@]}"; do
     "$dedupvol" cluster down --dir "$work/disks"
     start_cluster "$binary" disks
-    measure_reads "$binary, three disks" 3 "${all_hashes[@]:0:8}"
-    measure_reads "$binary, three disks" 3 "${all_hashes[@]:8:24}"
+    measure_reads "$binary, all disks" "$node_count" "${all_hashes[@]:0:8}"
+    measure_reads "$binary, all disks" "$node_count" "${all_hashes[@]:8:24}"
+    ((node_count == 3)) || continue
     kill "$(< "$work/disks/node-3/pid")"
     sleep 10 # The nodes assume that what they have just read is still cached.
     measure_reads "$binary, one disk" 2 "${first_disk_hashes[@]:0:8}"
@@ -127,7 +130,7 @@ done
 start_cluster "$dedupvol" disks
 for _ in $(seq "${SAVE_RUNS:-$run_count}"); do
   measure_saves "no --disk" plain
-  measure_reads "beside the saves" 3 "${all_hashes[@]}" &
+  measure_reads "beside the saves" "$node_count" "${all_hashes[@]}" &
   measure_saves "disks saturated by reads" disks
   wait $!
   measure_saves "no --disk, beside large saves" plain --bulk-rate 100MB

@@ -1,22 +1,20 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-const (
-	// From encodingHostCount hosts on, fragments replace most large replicas within moveDelayEpochs. Moving
-	// those to a disk first would more than double the bytes that the disks write.
-	encodingHostCount = 8
-	moveDelayEpochs   = 30
-)
+// encodingWaitEpochs bounds how long a replica stays in the data directory for fragments to replace it.
+const encodingWaitEpochs = 30
 
 var setDiskRoleMethod = rpc.NewMethod[diskRoleRequest, codec.Empty]("node.setDiskRole")
 
@@ -24,7 +22,7 @@ var setDiskRoleMethod = rpc.NewMethod[diskRoleRequest, codec.Empty]("node.setDis
 func (n *Node) configureDisks() {
 	c := &n.config.Blob
 	c.Disks.Node, c.Disks.GetCluster, c.Disks.IsNodeGone = n.ID(), n.Endpoint.Cluster, n.isMemberGone
-	c.GetMoveDelay = n.computeMoveDelay
+	c.IsDueForMove = n.isDueForMove
 }
 
 func (n *Node) isMemberGone(id core.NodeID) bool {
@@ -32,13 +30,18 @@ func (n *Node) isMemberGone(id core.NodeID) bool {
 	return member.Liveness == core.Dead || member.Role == core.Removed
 }
 
-func (n *Node) computeMoveDelay() core.Epoch {
-	members, _ := n.Mirror.ListMembers()
-	isUsable := func(member core.Member) bool { return !member.NeedsReplacement() }
-	if core.CountHosts(slices.Values(members), encodingHostCount, isUsable) < encodingHostCount {
-		return 0
+// isDueForMove delays the blobs that are likely to be deleted soon. Moving each replica before its encoding
+// would more than double the bytes that the disks write.
+func (n *Node) isDueForMove(info blob.Info) bool {
+	if info.Pending {
+		return false
 	}
-	return moveDelayEpochs
+	if info.Fragment || info.Epoch == blob.UnknownEpoch || info.Epoch+encodingWaitEpochs <= n.Endpoint.Epochs().Now() {
+		return true
+	}
+	members, _ := n.Mirror.ListMembers()
+	topology := redundancy.NewTopology(members, cmp.Or(n.config.Blob.BlockSize, blob.DefaultBlockSize))
+	return !topology.ChooseScheme(redundancy.Class{StoredSize: redundancy.RoundSize(info.StoredSize)}).IsCoded()
 }
 
 // SetDiskRole makes disk id of member owner core.Active, core.Draining or core.Removed. A removal fails with

@@ -96,7 +96,7 @@ func (c *testCluster) startNode(member core.Member) {
 			return nil
 		})),
 		Directory: "/blobs", BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
-		Disks: c.disks, GetMoveDelay: func() core.Epoch { return 0 },
+		Disks: c.disks, IsDueForMove: func(blob.Info) bool { return true },
 	})
 	c.network.Attach(member.Address, countingHandler{node.endpoint, &node.sentBytes})
 	c.nodes = append(c.nodes, node)

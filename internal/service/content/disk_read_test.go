@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -24,10 +23,6 @@ func TestSequentialReadStaysOnOneBusyDiskUntilItsHostPauses(t *testing.T) {
 		c.preferSecondNode()
 		data := c.generateData(2 * largeSize)
 		content := c.saveData(data)
-		for _, replica := range content.Replicas {
-			key := blob.Key{Fingerprint: content.Fingerprint, ID: replica.Blob}
-			require.NoError(t, c.nodes[replica.Node-1].store.Confirm([]blob.Key{key}))
-		}
 		time.Sleep(time.Minute) // for the moves
 		used, idle := c.nodes[0], c.nodes[1]
 		used.readCount.Store(0)

@@ -89,7 +89,7 @@ func (f *fixture) copyTree(source, destination string) {
 	require.NoError(f.t, err)
 }
 
-func TestOnlyConfirmedLargeBlobsMoveToDisks(t *testing.T) {
+func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
 	runWithDisks(t, func(t *testing.T, f *fixture) {
 		small, pending, large := f.addBlob(smallSize), f.addBlob(largeSize), f.addBlob(30*testBlockSize)
 		reader, err := f.OpenReader(large)

@@ -97,7 +97,7 @@ func (f *fixture) open() {
 		})),
 		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1),
 		Logger: slog.New(slog.NewTextHandler(&f.logBuffer, nil)),
-		Disks:  f.disksConfig, GetMoveDelay: func() core.Epoch { return 0 },
+		Disks:  f.disksConfig, IsDueForMove: func(info Info) bool { return !info.Pending },
 		OnFatal:   func(error) { f.fatalCount.Add(1) },
 		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ReserveBytes: 1 << 20,
 	})

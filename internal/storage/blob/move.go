@@ -45,7 +45,6 @@ func (m *mount) selectMoveTarget(size int64) *mount {
 func (m *mount) moveFiles(ctx context.Context) error {
 	s := m.store
 	isUrgent := m.disk != nil || !s.hasHeadroom(0, moveHeadroomPercent)
-	delay := s.config.GetMoveDelay()
 	var moves errgroup.Group
 	moves.SetLimit(max(len(s.listActiveMounts()), 1))
 	if m.disk != nil {
@@ -53,16 +52,12 @@ func (m *mount) moveFiles(ctx context.Context) error {
 	}
 	err := m.visitFiles(ctx, listFileDirectories(), func(key Key) error {
 		row, exists, err := s.getRecord(key)
-		if exists && (isUrgent || !row.Pending && s.isOlderThan(row.Epoch, delay)) {
+		if exists && (isUrgent || s.config.IsDueForMove(row.getInfo(key))) {
 			moves.Go(func() error { return m.moveFile(ctx, key) })
 		}
 		return err
 	})
 	return errors.Join(err, moves.Wait())
-}
-
-func (s *Store) isOlderThan(epoch, age core.Epoch) bool {
-	return epoch == UnknownEpoch || epoch+age <= s.config.Epochs.Now()
 }
 
 // moveFile copies the file of key to another mount as it is. A crash can leave both files, of which

@@ -12,7 +12,7 @@ import (
 const (
 	// uploadHeadroomPercent is for small blobs and metadata, which have no other location.
 	uploadHeadroomPercent = 10
-	// moveHeadroomPercent is for uploads. Below it, blobs move without Config.GetMoveDelay.
+	// moveHeadroomPercent is for uploads. Below it, blobs move regardless of Config.IsDueForMove.
 	moveHeadroomPercent = 25
 )
 

@@ -35,6 +35,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
+// DefaultBlockSize is the default of Config.BlockSize.
+const DefaultBlockSize = 1 << 20
+
 // Config holds the dependencies of a Store and its tunables, for which zero selects the default.
 type Config struct {
 	FS        vfs.FS
@@ -47,8 +50,8 @@ type Config struct {
 	OnFatal func(error)
 	// Disks needs its Directories and the node's identity. Open sets the other dependencies.
 	Disks disk.Config
-	// GetMoveDelay returns the age in epochs at which a confirmed blob moves to one of Disks.
-	GetMoveDelay func() core.Epoch
+	// IsDueForMove reports whether a large blob in Directory should move to one of Disks now.
+	IsDueForMove func(Info) bool
 
 	// BlockSize is the unit of verification and transfer: a multiple of 64 that is equal on all
 	// nodes and never changes. The default is 1 MiB.
@@ -115,7 +118,7 @@ func (l ioLock) release() { <-l }
 
 // Open creates or recovers the store in config.Directory.
 func Open(config Config) (*Store, error) {
-	config.BlockSize = cmp.Or(config.BlockSize, 1<<20)
+	config.BlockSize = cmp.Or(config.BlockSize, DefaultBlockSize)
 	config.SmallLimit = min(cmp.Or(config.SmallLimit, config.BlockSize), config.BlockSize)
 	config.SegmentSize = cmp.Or(config.SegmentSize, 32<<20)
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8e6)
