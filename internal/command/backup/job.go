@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -102,8 +101,8 @@ func (j *job) visitSegments(ctx context.Context, summary *Summary, visit func(co
 	return nil
 }
 
-func hasAdminGrant(ctx context.Context, remote *client.Client) (bool, error) {
+func fetchGrants(ctx context.Context, remote *client.Client) ([]string, error) {
 	var token schema.Token
 	err := remote.CallJSON(ctx, http.MethodGet, "/v1/token", nil, &token)
-	return slices.Contains(token.Grants, "admin"), err
+	return token.Grants, err
 }

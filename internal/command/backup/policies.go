@@ -49,11 +49,11 @@ func (p policy) formatQuery() string {
 }
 
 func (c *creator) copyPolicies(ctx context.Context) error {
-	isAdmin, err := hasAdminGrant(ctx, c.remote)
+	grants, err := fetchGrants(ctx, c.remote)
 	if err != nil {
 		return err
 	}
-	if !isAdmin {
+	if !slices.Contains(grants, "admin") {
 		c.OnWarning(errors.New("policies are left out, because the token lacks the admin grant"))
 		return nil
 	}

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/wutong-build/dedupvol/client"
 )
 
@@ -34,6 +36,9 @@ type restorer struct {
 	remote  *client.Client
 	mode    RestoreMode
 	isAdmin bool
+	canLink bool
+	// uploaded holds contents that this run has saved.
+	uploaded *lru.Cache[content, struct{}]
 	// result is guarded by job.mu.
 	result RestoreResult
 }
@@ -43,17 +48,19 @@ type restorer struct {
 func Restore(
 	ctx context.Context, remote *client.Client, summary *Summary, options Options, mode RestoreMode,
 ) (*RestoreResult, error) {
-	isAdmin, err := hasAdminGrant(ctx, remote)
+	grants, err := fetchGrants(ctx, remote)
 	if err != nil {
 		return nil, err
 	}
-	if !isAdmin {
+	r := restorer{job: newJob(options), remote: remote, mode: mode, result: RestoreResult{ID: summary.ID}}
+	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
+	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
+	if !r.isAdmin {
 		options.OnWarning(errors.New("modification times and S3 headers are left out, because the token lacks the admin grant"))
 	}
 	if summary.LostCount > 0 {
 		options.OnWarning(fmt.Errorf("the backup lacks %d lost files or images, which an earlier one may have", summary.LostCount))
 	}
-	r := restorer{job: newJob(options), remote: remote, mode: mode, isAdmin: isAdmin, result: RestoreResult{ID: summary.ID}}
 	if err := r.visitSegments(ctx, summary, r.restoreSegment); err != nil {
 		return nil, err
 	}
@@ -144,10 +151,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
 	if !r.mode.Overwrites {
 		options.IfNoneMatch = "*"
 	}
-	err := r.uploadContent(ctx, getContent(file), func(source io.Reader) error {
-		_, err := r.remote.Put(ctx, file.Path, source, &options)
-		return err
-	})
+	err := r.saveFile(ctx, file, &options)
 	if !errors.Is(err, client.ErrPrecondition) {
 		return err
 	}
@@ -156,6 +160,22 @@ func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
 		return errDiffers
 	}
 	return err
+}
+
+// saveFile links a duplicate, which spares the store two requests.
+func (r *restorer) saveFile(ctx context.Context, file *client.File, options *client.WriteOptions) error {
+	if _, isDuplicate := r.uploaded.Get(getContent(file)); isDuplicate && r.canLink {
+		if _, err := r.remote.Link(ctx, file.Path, file.SHA256, options); !errors.Is(err, client.ErrContentMissing) {
+			return err
+		}
+	}
+	return r.uploadContent(ctx, getContent(file), func(source io.Reader) error {
+		_, err := r.remote.Put(ctx, file.Path, source, options)
+		if err == nil {
+			r.uploaded.Add(getContent(file), struct{}{})
+		}
+		return err
+	})
 }
 
 func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {

@@ -50,6 +50,9 @@ func (s directoryStore) writeObject(_ context.Context, name string, source io.Re
 // syncObjects also removes the temporary files of killed runs.
 func (s directoryStore) syncObjects() error {
 	s.removeAbandonedFiles()
+	if err := os.MkdirAll(s.root, 0o700); err != nil { // An empty backup has written nothing yet.
+		return err
+	}
 	names, err := s.listNames(context.Background(), contentDirectory)
 	for _, name := range names {
 		err = errors.Join(err, syncDirectory(s.joinPath(contentDirectory+"/"+name)))
@@ -99,7 +102,8 @@ func (s directoryStore) openObject(_ context.Context, name string) (object, erro
 func (s directoryStore) listNames(_ context.Context, directory string) (names []string, _ error) {
 	entries, err := os.ReadDir(s.joinPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		_, err := os.Stat(s.root) // A mistyped target must not look empty.
+		return nil, err
 	}
 	for _, entry := range entries {
 		names = append(names, entry.Name())
