@@ -149,7 +149,7 @@ func (p *planInput) planRemoval(voters []core.Member) action {
 }
 
 // computeVoterTarget never returns less than 2, because a shard with one voter takes no writes. A
-// shard keeps 5 voters until the cluster is a quarter smaller than the size that called for them.
+// shard keeps 5 voters until the cluster is over a quarter smaller than the size that called for them.
 // Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
 func (p *planInput) computeVoterTarget(voterCount int) int {
 	members, target := maps.Values(p.members), SmallClusterVoters
