@@ -73,7 +73,18 @@ bin/released/%/dedupvol:
 
 .PHONY: measure-faults
 measure-faults:
-	go test ./test/faults -run '^$$' -bench . -benchtime 1x -count 3 -timeout 0
+	go test ./test/faults -run '^$$' -bench . -skip Coded -benchtime 1x -count 3 -timeout 0
+
+# Destroys each pair of 8 hosts and a zone of 24, and interrupts an encoding at each step in each way.
+.PHONY: test-erasure
+test-erasure:
+	go test ./test/faults -v -count=1 -timeout 0 -run 'Encoding|Destroyed|Parity' -exhaustive
+
+# Example: make measure-erasure CORPUS=/directory/of/build/outputs
+.PHONY: measure-erasure
+measure-erasure: $(RELEASED_BINARY)
+	go test ./test/faults -run '^$$' -bench Coded -benchtime 1x -timeout 0 \
+		-corpus $(abspath $(CORPUS)) -released $(abspath $(RELEASED_BINARY))
 
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
 FIXTURE := format-2

@@ -90,6 +90,15 @@ func BenchmarkStalledClaim(b *testing.B) {
 	b.ReportMetric((measureWait(true) - measureWait(false)).Seconds(), "extra-wait-s")
 }
 
+// measureSaveP99 returns the p99 of small saves, in milliseconds, while wait runs.
+func measureSaveP99(b *testing.B, cluster *testcluster.Cluster, wait func()) float64 {
+	stop := startSmallSaves(b, cluster, 8, 10*time.Millisecond)
+	wait()
+	latencies, errorCount := stop()
+	require.Zero(b, errorCount)
+	return latencies[len(latencies)*99/100].Seconds() * 1000
+}
+
 // BenchmarkRepair measures from the declaration of a host's death until nothing is under-replicated.
 func BenchmarkRepair(b *testing.B) {
 	const fileMiB = 16
@@ -97,19 +106,12 @@ func BenchmarkRepair(b *testing.B) {
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
 		return cluster.GetNode(index).PutFile(b.Context(), fmt.Sprint(index), testcluster.GenerateContent(fmt.Sprint(index), fileMiB<<20))
 	}))
-	measureP99 := func(wait func()) float64 {
-		stop := startSmallSaves(b, cluster, 8, 10*time.Millisecond)
-		wait()
-		latencies, errorCount := stop()
-		require.Zero(b, errorCount)
-		return latencies[len(latencies)*99/100].Seconds() * 1000
-	}
-	b.ReportMetric(measureP99(func() { time.Sleep(5 * time.Second) }), "p99-before-ms")
+	b.ReportMetric(measureSaveP99(b, cluster, func() { time.Sleep(5 * time.Second) }), "p99-before-ms")
 	lostBytes := cluster.Nodes[0].GetReport().Usage.ContentBytes
 	cluster.Nodes[0].Kill()
 	cluster.WaitForStatus(hasProblem("node_dead"))
 	start := time.Now()
-	b.ReportMetric(measureP99(func() {
+	b.ReportMetric(measureSaveP99(b, cluster, func() {
 		testcluster.WaitUntil(b, func() error {
 			var report fsck.Report
 			err := cluster.Nodes[1].GetJSON(b.Context(), "/v1/fsck", &report)

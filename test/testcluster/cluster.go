@@ -36,7 +36,9 @@ type Config struct {
 	// NodeCount defaults to 4.
 	NodeCount int
 	// DiskCount is the number of --disk directories of each node.
-	DiskCount  int
+	DiskCount int
+	// ZoneCount, if nonzero, assigns the nodes to zones round robin.
+	ZoneCount  int
 	ServeFlags []string
 	// HasDefaultIntervals omits shortIntervalFlags.
 	HasDefaultIntervals bool
@@ -96,6 +98,9 @@ func (c *Cluster) AddHost() *Node {
 	}
 	for index := range c.config.DiskCount {
 		node.DiskDirectories = append(node.DiskDirectories, fmt.Sprint(node.DataDirectory, ".disk-", index+1))
+	}
+	if c.config.ZoneCount > 0 {
+		node.Zone = fmt.Sprint("zone-", c.hostCount%c.config.ZoneCount)
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node

@@ -138,6 +138,12 @@ func (n *Node) Kill() {
 	n.WaitForExit()
 }
 
+// CutPower ends a process with fault injection, which loses what it has appended to files and not synced.
+func (n *Node) CutPower() {
+	_ = n.callInjector("CutPower", struct{}{}, &struct{}{}) // the process dies before it answers
+	n.WaitForExit()
+}
+
 // Stop ends the process with SIGTERM, and requires exit code 0.
 func (n *Node) Stop() {
 	n.sendSignal(syscall.SIGTERM)

@@ -16,3 +16,18 @@ func (m Method[Request, Response]) DecodeRequest(frame []byte) *Request {
 	}
 	return request
 }
+
+// DecodeRequest is Method.DecodeRequest for the first frame of a stream.
+func (m StreamMethod[Request]) DecodeRequest(frame []byte) *Request {
+	return Method[Request, codec.Empty]{name: m.name}.DecodeRequest(frame)
+}
+
+// DecodeMessage returns the message in a frame of a stream, or nil if frame holds no Message.
+func DecodeMessage[Message any](frame []byte) *Message {
+	body, err := new(responseHeader).UnmarshalMsg(frame)
+	message := new(Message)
+	if err != nil || codec.Decode(body, codec.AsMessage(message)) != nil {
+		return nil
+	}
+	return message
+}

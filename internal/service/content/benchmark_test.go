@@ -19,10 +19,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// startDiskCluster returns three nodes on the real disk and on loopback TLS. The first two hold the
+// startDiskCluster returns nodes on the real disk and on loopback TLS. The first two hold the
 // replicas of whatever the first one saves.
-func startDiskCluster(b *testing.B) (services []*Service) {
-	c := &testCluster{members: generateMembers(3), changed: make(chan struct{})}
+func startDiskCluster(b *testing.B, nodeCount int, directory string) (services []*Service) {
+	c := &testCluster{members: generateMembers(nodeCount), changed: make(chan struct{})}
 	c.preferSecondNode()
 	for index := range c.members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -31,7 +31,7 @@ func startDiskCluster(b *testing.B) (services []*Service) {
 		peers, err := transport.New(transport.Config{Secret: strings.Repeat("x", transport.MinSecretLength), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, peers.Close()) })
-		service := startService(b, c, c.members[index].ID, peers, vfs.Default, blob.Config{FS: vfs.Default, Directory: b.TempDir()})
+		service := startService(b, c, c.members[index].ID, peers, vfs.Default, blob.Config{FS: vfs.Default, Directory: fmt.Sprint(directory, "/", index)})
 		go func() { _ = peers.Serve(listener, service.endpoint) }()
 		services = append(services, service)
 	}
@@ -42,7 +42,7 @@ func startDiskCluster(b *testing.B) (services []*Service) {
 func BenchmarkSaveAndRead(b *testing.B) {
 	for _, size := range []int64{16 << 10, 32 << 20, 1 << 30} {
 		b.Run(fmt.Sprint("size=", size), func(b *testing.B) {
-			services, random := startDiskCluster(b), rand.NewChaCha8([32]byte{})
+			services, random := startDiskCluster(b, 3, b.TempDir()), rand.NewChaCha8([32]byte{})
 			chunk := make([]byte, min(size, 1<<20))
 			durations := map[string]time.Duration{}
 			for b.Loop() {

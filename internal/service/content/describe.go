@@ -1,7 +1,27 @@
 package content
 
+import "github.com/wutong-build/dedupvol/internal/platform/rpc"
+
 // IsPutRequest reports whether frame, an encoded call to a peer, writes and seals a small blob.
 func IsPutRequest(frame []byte) bool { return putMethod.DecodeRequest(frame) != nil }
 
 // IsProbeRequest reports whether frame, an encoded call to a peer, asks it to confirm its blobs.
 func IsProbeRequest(frame []byte) bool { return probeMethod.DecodeRequest(frame) != nil }
+
+// IsDeleteRequest reports whether frame, an encoded call to a peer, deletes blobs.
+func IsDeleteRequest(frame []byte) bool { return deleteMethod.DecodeRequest(frame) != nil }
+
+// IsLeaseRequest reports whether frame, an encoded call to a peer, pins a fragment.
+func IsLeaseRequest(frame []byte) bool { return leaseMethod.DecodeRequest(frame) != nil }
+
+// IsFragmentStart reports whether frame, sent on a stream, starts the upload of a fragment.
+func IsFragmentStart(frame []byte) bool {
+	request := uploadMethod.DecodeRequest(frame)
+	return request != nil && request.IsFragment
+}
+
+// IsFragmentSeal reports whether frame, sent on a stream, seals a fragment.
+func IsFragmentSeal(frame []byte) bool {
+	command := rpc.DecodeMessage[uploadCommand](frame)
+	return command != nil && command.Kind == commandSealFragment
+}

@@ -24,6 +24,14 @@ const (
 	StepCommitAndLink Step = "commit and link"
 )
 
+// The steps of an encoding. StepProbe precedes the change of the index entry, and StepDelete follows it.
+const (
+	StepStartFragment Step = "start fragment"
+	StepSealFragment  Step = "seal fragment"
+	StepPinFragment   Step = "pin fragment"
+	StepDelete        Step = "delete"
+)
+
 // matchersByStep refers to the declaration of each call, so the removal of one is a compile error.
 var matchersByStep = map[Step]func(request []byte) bool{
 	StepClaim:  index.IsClaimRequest,
@@ -34,12 +42,17 @@ var matchersByStep = map[Step]func(request []byte) bool{
 	StepCommitAndLink: func(request []byte) bool {
 		return index.IsCommitRequest(request) || namespace.IsLinkRequest(request)
 	},
+	StepStartFragment: content.IsFragmentStart,
+	StepSealFragment:  content.IsFragmentSeal,
+	StepPinFragment:   content.IsLeaseRequest,
+	StepDelete:        content.IsDeleteRequest,
 }
 
 // Breakpoint suspends the calls of one step that name Fingerprint, for as long as it is set. A call
 // to the local node bypasses the transport and never reaches it.
 type Breakpoint struct {
-	Step        Step
+	Step Step
+	// Fingerprint is zero to match any content.
 	Fingerprint core.Fingerprint
 	// IsAfter suspends the response instead of the request.
 	IsAfter bool
@@ -49,9 +62,13 @@ func (i *Injector) waitAtBreakpoint(ctx context.Context, breakpoint Breakpoint, 
 	return i.waitWhile(ctx, func(s *Settings) bool { return s.Breakpoint == breakpoint }, func(counters *Counters) {
 		counters.BreakpointHitCount++
 		counters.BreakpointPeer = address
+		counters.ReachedStep = breakpoint.Step
 	})
 }
 
 func (b *Breakpoint) matchRequest(request []byte) bool {
-	return b.Step != "" && bytes.Contains(request, b.Fingerprint[:]) && matchersByStep[b.Step](request)
+	if b.Step == "" {
+		return false
+	}
+	return (b.Fingerprint.IsZero() || bytes.Contains(request, b.Fingerprint[:])) && matchersByStep[b.Step](request)
 }

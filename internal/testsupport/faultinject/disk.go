@@ -57,6 +57,9 @@ func (f *faultyFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrite
 }
 
 func (f *faultyFS) wrapFile(path string, file vfs.File, err error) (vfs.File, error) {
+	if err == nil {
+		err = f.injector.syncedSizes.recordSync(path, file, func() error { return nil })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -113,5 +116,5 @@ func (f *faultyFile) runSync(sync func() error) error {
 	if injector.settings.Load().FailsSyncs {
 		return syscall.EIO
 	}
-	return sync()
+	return injector.syncedSizes.recordSync(f.path, f.File, sync)
 }

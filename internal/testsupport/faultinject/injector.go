@@ -65,6 +65,8 @@ type Counters struct {
 	BreakpointHitCount    int
 	// BreakpointPeer is the destination of the last call that reached the breakpoint.
 	BreakpointPeer string
+	// ReachedStep is that of the last breakpoint that was reached since the settings changed.
+	ReachedStep Step
 }
 
 // Report is the state that a test needs to aim a fault and to confirm it.
@@ -77,8 +79,9 @@ type Report struct {
 
 // Injector is the net/rpc service that controls the faults of one process.
 type Injector struct {
-	settings atomic.Pointer[Settings]
-	node     *node.Node
+	settings    atomic.Pointer[Settings]
+	node        *node.Node
+	syncedSizes syncedSizes
 
 	mu       sync.Mutex
 	counters Counters
@@ -121,6 +124,7 @@ func OpenNode(nodeConfig node.Config) (*node.Node, error) {
 
 // SetSettings replaces the active faults.
 func (i *Injector) SetSettings(settings Settings, _ *struct{}) error {
+	i.updateCounters(func(counters *Counters) { counters.ReachedStep = "" })
 	i.settings.Store(&settings)
 	return nil
 }

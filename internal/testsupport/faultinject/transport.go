@@ -74,6 +74,12 @@ type faultyStream struct {
 }
 
 func (s *faultyStream) SendFrame(kind byte, payload []byte) error {
+	injector := s.transport.injector
+	if breakpoint := injector.settings.Load().Breakpoint; breakpoint.matchRequest(payload) {
+		if err := injector.waitAtBreakpoint(s.ctx, breakpoint, s.address); err != nil {
+			return err
+		}
+	}
 	if err := s.transport.waitToSend(s.ctx, s.address); err != nil {
 		return err
 	}
