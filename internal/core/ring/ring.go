@@ -69,6 +69,11 @@ func NewSet(members []core.Member, ringCount int) *Set {
 	return &Set{rings: rings, zoneCount: max(len(zones), 1)}
 }
 
+// SelectRings returns the first ringCount rings of s.
+func (s *Set) SelectRings(ringCount int) *Set {
+	return &Set{rings: s.rings[:ringCount], zoneCount: s.zoneCount}
+}
+
 // GetStart returns the position of node on ring.
 func GetStart(ring int, node core.NodeID) Start {
 	return Start{Ring: ring, Position: rand.NewPCG(uint64(ring), uint64(node)).Uint64()}

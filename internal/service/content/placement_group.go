@@ -9,24 +9,39 @@ import (
 )
 
 const (
-	// ringCount is the number of placement groups of each size per host. More groups repair a host
-	// faster, and let more sets of simultaneous failures lose data. See journal/placement-groups.md.
-	ringCount = 8
+	replicaRingCount = 8
+	maxRingCount     = 16
 	// maxExcessUtilization is how much fuller than the cluster a host may be before groups skip it.
 	// Hosts of unequal size therefore fill evenly, and stay below the threshold of rebalancing.
 	maxExcessUtilization = 0.05
 )
 
+// countRings returns the number of placement groups per host for scheme. More groups repair a host faster, and
+// let more sets of simultaneous failures lose data. Codes with little parity are the likeliest to lose some,
+// and hold few bytes in a large cluster. See journal/placement-groups.md.
+func countRings(scheme core.Scheme) int {
+	switch {
+	case !scheme.IsCoded():
+		return replicaRingCount
+	case scheme.ParityCount <= 2:
+		return 1
+	case scheme.ParityCount == 3:
+		return 4
+	}
+	return maxRingCount
+}
+
 // placementGroups is derived from one version of the membership.
 type placementGroups struct {
-	changed <-chan struct{} // identifies that version
-	rings   *ring.Set
+	changed    <-chan struct{} // identifies that version
+	rings      *ring.Set
+	countRings func(core.Scheme) int
 	// utilization is the used fraction of the space of all nodes that accept blobs.
 	utilization float64
 	copysets    map[core.NodeID][]*core.Member // guarded by placement.mu
 }
 
-func newPlacementGroups(members []core.Member, ringCount int) *placementGroups {
+func newPlacementGroups(members []core.Member) *placementGroups {
 	var total core.Member
 	for _, member := range members {
 		if member.AcceptsReplicas() {
@@ -35,7 +50,8 @@ func newPlacementGroups(members []core.Member, ringCount int) *placementGroups {
 		}
 	}
 	return &placementGroups{
-		rings:       ring.NewSet(members, ringCount),
+		rings:       ring.NewSet(members, maxRingCount),
+		countRings:  countRings,
 		utilization: getUtilization(&total),
 		copysets:    map[core.NodeID][]*core.Member{},
 	}
@@ -50,7 +66,7 @@ func (p *placement) getGroups() *placementGroups {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.groups == nil || p.groups.changed != changed {
-		p.groups = newPlacementGroups(members, ringCount)
+		p.groups = newPlacementGroups(members)
 		p.groups.changed = changed
 	}
 	return p.groups
@@ -75,7 +91,7 @@ func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Me
 		MaxPerZone:     1,
 		GetEligibility: func(*core.Member) ring.Eligibility { return ring.Preferred },
 	}
-	for index := range ringCount {
+	for index := range replicaRingCount {
 		pair := g.rings.FillGroup(ring.GetStart(index, anchor.ID), []*core.Member{&anchor}, constraints)
 		copyset = append(copyset, pair[1:]...)
 	}
@@ -112,7 +128,8 @@ func (p *placement) completeGroup(scheme core.Scheme, size int64, keep, exclude 
 		}
 		return ring.Preferred
 	}
-	group := groups.rings.FillGroup(groups.rings.FindStart(kept, constraints), kept, constraints)
+	rings := groups.rings.SelectRings(groups.countRings(scheme))
+	group := rings.FillGroup(rings.FindStart(kept, constraints), kept, constraints)
 	if len(group) < constraints.Size {
 		return nil, fmt.Errorf("%w: %d hosts can hold a blob, expected %d", errorClass, len(group), constraints.Size)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/testsupport/durability"
 )
 
@@ -38,13 +39,13 @@ type placementModel struct {
 // host, the chance of a loss when 1% of the hosts fail at once, and the rate of losses from independent failures.
 func BenchmarkPlacementGroups(b *testing.B) {
 	for _, hostCount := range []int{400, 1000} {
-		for _, counts := range [][2]int{{1, 2}, {4, 2}, {6, 3}, {16, 4}} {
+		for _, counts := range [][2]int{{1, 2}, {4, 2}, {6, 3}, {8, 3}, {16, 4}} {
 			scheme := core.Scheme{DataCount: counts[0], ParityCount: counts[1]}
 			name := fmt.Sprintf("hosts=%d/%d+%d", hostCount, scheme.DataCount, scheme.ParityCount)
-			for _, count := range []int{1, 4, ringCount, 16, 64, 0} {
+			for _, count := range []int{1, 4, 8, 16, 64, 0} {
 				b.Run(fmt.Sprintf("%s/rings=%d", name, count), placementModel{hostCount, scheme, count, false}.reportMetrics)
 			}
-			b.Run(name+"/unequal", placementModel{hostCount, scheme, ringCount, true}.reportMetrics)
+			b.Run(name+"/unequal", placementModel{hostCount, scheme, countRings(scheme), true}.reportMetrics)
 		}
 	}
 }
@@ -61,8 +62,9 @@ func (m placementModel) placeFiles(b *testing.B) (files [][]core.NodeID, members
 	})
 	for index := range modelFileCount {
 		if index%1000 == 0 {
-			p.groups = newPlacementGroups(c.members, m.ringCount)
-			p.groups.changed = c.changed
+			p.groups = newPlacementGroups(c.members)
+			p.groups.changed, p.groups.rings = c.changed, ring.NewSet(c.members, m.ringCount)
+			p.groups.countRings = func(core.Scheme) int { return m.ringCount }
 		}
 		var nodes []core.NodeID
 		if m.ringCount == 0 {

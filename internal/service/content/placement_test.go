@@ -35,7 +35,7 @@ func TestPlacement(t *testing.T) {
 		chosen[member.ID] = true
 		countByFreeBytes[member.FreeBytes]++
 	}
-	require.Len(t, chosen, ringCount)
+	require.Len(t, chosen, replicaRingCount)
 	require.Greater(t, countByFreeBytes[90], 2*countByFreeBytes[10])
 
 	c.updateMembers(func(_ int, member *core.Member) {
@@ -72,7 +72,7 @@ func TestGroupsSpreadOverHostsAndZones(t *testing.T) {
 		require.Equal(t, map[string]int{"0": 4, "1": 4, "2": 4}, zoneCounts)
 		groups[fmt.Sprint(nodes)] = true
 	}
-	require.LessOrEqual(t, len(groups), nodeCount*ringCount)
+	require.LessOrEqual(t, len(groups), nodeCount*maxRingCount)
 }
 
 func TestReplacementYieldsAGroupOfTheRemainingHosts(t *testing.T) {
