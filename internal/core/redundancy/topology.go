@@ -106,6 +106,14 @@ func (t *Topology) spansZones(scheme core.Scheme) bool {
 	return t.HasSeveralZones() && (!scheme.IsCoded() || t.zoneHostCounts != nil)
 }
 
+// GetZoneLimit returns the most blobs of scheme that one zone should hold.
+func (t *Topology) GetZoneLimit(scheme core.Scheme) int {
+	if t.spansZones(scheme) {
+		return scheme.ParityCount
+	}
+	return scheme.CountBlobs()
+}
+
 // fitsZones reports whether code can be placed with at most its ParityCount of fragments in each zone.
 func (t *Topology) fitsZones(code core.Scheme) bool {
 	fragmentCount := 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/core/ring"
 )
 
@@ -35,6 +36,7 @@ func countRings(scheme core.Scheme) int {
 type placementGroups struct {
 	changed    <-chan struct{} // identifies that version
 	rings      *ring.Set
+	topology   *redundancy.Topology
 	countRings func(core.Scheme) int
 	// utilization is the used fraction of the space of all nodes that accept blobs.
 	utilization float64
@@ -52,6 +54,7 @@ func newPlacementGroups(members []core.Member) *placementGroups {
 	return &placementGroups{
 		rings:       ring.NewSet(members, maxRingCount),
 		countRings:  countRings,
+		topology:    redundancy.NewTopology(members, 0), // the block size affects only the choice of a scheme
 		utilization: getUtilization(&total),
 		copysets:    map[core.NodeID][]*core.Member{},
 	}
@@ -99,8 +102,8 @@ func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Me
 }
 
 // ChooseNodes returns the nodes that complete keep to a placement group for size bytes of content under
-// scheme. They are alive, active, on distinct hosts and not in exclude. A zone gets more than
-// scheme.ParityCount blobs only if no other host is left. The error is core.ErrNoSpace or core.ErrUnavailable.
+// scheme. They are alive, active, on distinct hosts and not in exclude. A zone exceeds
+// Topology.GetZoneLimit only if no other host is left. The error is core.ErrNoSpace or core.ErrUnavailable.
 func (h *host) ChooseNodes(scheme core.Scheme, size int64, keep, exclude []core.NodeID) ([]core.NodeID, error) {
 	return h.placement.completeGroup(scheme, size, keep, exclude)
 }
@@ -115,7 +118,7 @@ func (p *placement) completeGroup(scheme core.Scheme, size int64, keep, exclude 
 		kept = append(kept, &member)
 	}
 	groups, errorClass := p.getGroups(), core.ErrUnavailable
-	constraints := ring.Constraints{Size: scheme.CountBlobs(), MaxPerZone: scheme.ParityCount}
+	constraints := ring.Constraints{Size: scheme.CountBlobs(), MaxPerZone: groups.topology.GetZoneLimit(scheme)}
 	constraints.GetEligibility = func(member *core.Member) ring.Eligibility {
 		switch {
 		case !member.AcceptsReplicas() || slices.Contains(exclude, member.ID):

@@ -108,3 +108,15 @@ func TestGroupsAvoidFullHosts(t *testing.T) {
 	_, err = p.completeGroup(core.Scheme{DataCount: 5, ParityCount: 2}, 1, nil, nil)
 	require.ErrorIs(t, err, core.ErrNoSpace)
 }
+
+func TestOnlyHostOfAZoneGetsItsShareOfFragments(t *testing.T) {
+	const nodeCount, fileCount = 100, 2000
+	p, _ := newTestPlacement(nodeCount, func(index int, member *core.Member) { member.Zone = fmt.Sprint(index == 0) })
+	scheme, fragmentCount := core.Scheme{DataCount: 16, ParityCount: 4}, 0
+	for range fileCount {
+		nodes, err := p.completeGroup(scheme, 1, nil, nil)
+		require.NoError(t, err)
+		fragmentCount += countTrue(slices.Contains(nodes, 1))
+	}
+	require.InEpsilon(t, fileCount*scheme.CountBlobs()/nodeCount, fragmentCount, 0.3)
+}
