@@ -211,6 +211,21 @@ func TestRebuildCopiesAReadableFragment(t *testing.T) {
 	})
 }
 
+func TestNodeWithTwoFragmentsServesBoth(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+		fragments := content.Encoding.Fragments
+		moved, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: fragments[1].Node})
+		require.NoError(t, err)
+		fragments[5] = moved[5]
+		for _, fragment := range []int{0, 2, 4} {
+			c.deleteFragment(content, fragment)
+		}
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: 9})
+		require.NoError(t, err)
+	})
+}
+
 func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
 	for name, injectFault := range hostFaults {
 		for _, delay := range []time.Duration{0, 100 * time.Millisecond} {

@@ -120,9 +120,17 @@ func (o fragmentOperation[Result]) runOnFragments(ctx context.Context, s *fragme
 		value    Result
 	}
 	comparePenalties := func(a, b int) int { return s.countPenalties(a) - s.countPenalties(b) }
+	candidates := slices.SortedStableFunc(slices.Values(o.candidates), comparePenalties)
 	var nodes []core.NodeID
-	for _, fragment := range slices.SortedStableFunc(slices.Values(o.candidates), comparePenalties) {
+	for _, fragment := range candidates {
 		nodes = append(nodes, s.locations[fragment].Node)
+	}
+	// A node that has taken over a disk can hold several fragments, and gets one attempt for each.
+	isClaimed := make([]atomic.Bool, len(s.locations))
+	claimFragment := func(node core.NodeID) int {
+		return candidates[slices.IndexFunc(candidates, func(fragment int) bool {
+			return s.locations[fragment].Node == node && !isClaimed[fragment].Swap(true)
+		})]
 	}
 	finished, err := hedge[fragmentResult]{
 		requiredCount: o.requiredCount,
@@ -130,7 +138,7 @@ func (o fragmentOperation[Result]) runOnFragments(ctx context.Context, s *fragme
 		delay:         o.hedgeDelay,
 		selectNode:    newListSelector(nodes),
 		attempt: func(ctx context.Context, node core.NodeID) (fragmentResult, error) {
-			fragment := slices.IndexFunc(s.locations, func(location core.Location) bool { return location.Node == node })
+			fragment := claimFragment(node)
 			value, err := o.attempt(ctx, fragment)
 			return fragmentResult{fragment, value}, err
 		},
