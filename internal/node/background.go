@@ -29,7 +29,7 @@ func (n *Node) measureUsage() control.Usage {
 		ContentBytes:        usage.ContentBytes,
 		BlobCount:           usage.BlobCount,
 		PendingCount:        usage.PendingCount,
-		CorruptCount:        usage.CorruptCount - usage.OfflineCount,
+		CorruptCount:        usage.CorruptCount,
 		Disks:               n.Blobs.ListDisks(),
 		DataFreePercent:     100 * dataFreeBytes / max(dataCapacityBytes, 1),
 		CapacityBytes:       usage.CapacityBytes,
@@ -42,7 +42,7 @@ func (n *Node) measureUsage() control.Usage {
 		HasFailingRepairs:   n.Repairer.HasFailingRepairs(),
 		HasFailingCleanup:   n.Maintenance.HasFailingCleanup(),
 		ContentHealth:       n.Repairer.GetHealth(),
-		MayLackBlobs:        usage.CorruptCount > 0 || n.Maintenance.MayLackBlobs(),
+		MayLackBlobs:        usage.CorruptCount+usage.OfflineCount > 0 || n.Maintenance.MayLackBlobs(),
 		ReclaimableBytes:    n.Maintenance.GetReclaimableBytes(),
 	}
 }

@@ -52,7 +52,11 @@ func ListBlobItems(infos []blob.Info) []fence.Item {
 func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 	inspected, misplaced := s.inspectBlobs(ctx, infos)
 	var confirmed, removed []blob.Key
-	for _, info := range fence.Select(infos, inspected, fence.Present) {
+	listed := fence.Select(infos, inspected, fence.Present)
+	if err := s.reportOfflineBlobs(ctx, listed); err != nil {
+		return err
+	}
+	for _, info := range listed {
 		// A leader with another view of the zones may drop the repair, so a misplaced blob comes up again.
 		switch {
 		case !info.Pending:

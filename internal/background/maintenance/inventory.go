@@ -2,12 +2,14 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // fenceDelayEpochs lets the cluster pass the epochs of the blobs that this node sealed before its
@@ -83,7 +85,9 @@ func (s *Service) reportMissingBlobs(ctx context.Context) error {
 		}
 		var missing []core.Fingerprint
 		for _, record := range records {
-			if key := (blob.Key{Fingerprint: index.DecodeKey(record.Key), ID: record.ID}); s.config.Blobs.CheckPresence(key) != nil {
+			key := blob.Key{Fingerprint: index.DecodeKey(record.Key), ID: record.ID}
+			// watchOfflineDisks reports the blobs of an offline disk.
+			if err := s.config.Blobs.CheckPresence(key); err != nil && !errors.Is(err, disk.ErrOffline) {
 				missing = append(missing, key.Fingerprint)
 			}
 		}

@@ -98,6 +98,7 @@ func (s *Service) ListIndexTasks() []shard.Task {
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.watchBlobs(ctx) })
+	loops.Go(func() { s.watchOfflineDisks(ctx) })
 	loops.Go(func() { s.watchPlacement(ctx) })
 	loops.Go(func() { s.auditInventory(ctx) })
 	loops.Go(func() { s.watchMissingBlobs(ctx) })

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -89,6 +90,9 @@ func (c *testCluster) startNode(member core.Member) {
 	c.t.Cleanup(func() { c.network.Detach(member.Address) })
 	node.Service = startService(c.t, c, member.ID, c.network.NewTransport(member.Address), vfs.NewMem(), blob.Config{
 		FS: errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpStat && strings.HasPrefix(op.Path, "/disk/") {
+				time.Sleep(c.readDelay)
+			}
 			if op.Kind == errorfs.OpFileReadAt {
 				node.readCount.Add(1)
 				time.Sleep(time.Microsecond + c.readDelay)

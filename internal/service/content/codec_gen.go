@@ -1206,13 +1206,14 @@ func (z *uploadCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.ExpectedSize)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendString(o, z.Account)
 	o = msgp.AppendString(o, z.ExpectedHost)
 	o = msgp.AppendBool(o, z.IsFragment)
+	o = msgp.AppendBool(o, z.IsSmallContent)
 	return
 }
 
@@ -1265,6 +1266,14 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSmallContent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSmallContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1279,7 +1288,7 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Account) + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

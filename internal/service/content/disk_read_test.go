@@ -2,17 +2,20 @@ package content
 
 import (
 	"io"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
-func TestSequentialReadStaysOnOneBusyDiskUntilItsHostPauses(t *testing.T) {
+func runWithBusyDisks(t *testing.T, test func(*testing.T, *testCluster)) {
 	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
 		c.members, c.readDelay = generateMembers(3), 200*time.Millisecond
 		c.disks = disk.Config{Directories: []string{"/disk"}, GetCluster: func() core.ClusterID { return 1 }}
@@ -21,6 +24,30 @@ func TestSequentialReadStaysOnOneBusyDiskUntilItsHostPauses(t *testing.T) {
 			c.nodes[index].memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
 		}
 		c.preferSecondNode()
+		test(t, c)
+	})
+}
+
+func TestProbeOfSmallContentDoesNotWaitForDisk(t *testing.T) {
+	runWithBusyDisks(t, func(t *testing.T, c *testCluster) {
+		small, large := c.saveData(c.generateData(smallSize)), c.saveData(c.generateData(largeSize))
+		time.Sleep(time.Minute) // for the moves
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		var probes sync.WaitGroup
+		for _, content := range []core.Content{small, large, small} { // The first makes the others queue up.
+			probes.Go(func() {
+				start := time.Now()
+				assert.Equal(t, []core.Presence{core.Present, core.Present}, c.nodes[2].Probe(t.Context(), content, 2))
+				assert.Equal(t, content.Size == largeSize, time.Since(start) > shortProbeTimeout)
+			})
+			time.Sleep(time.Microsecond)
+		}
+		probes.Wait()
+	})
+}
+
+func TestSequentialReadStaysOnOneBusyDiskUntilItsHostPauses(t *testing.T) {
+	runWithBusyDisks(t, func(t *testing.T, c *testCluster) {
 		data := c.generateData(2 * largeSize)
 		content := c.saveData(data)
 		time.Sleep(time.Minute) // for the moves

@@ -44,7 +44,7 @@ func (c *coder) estimateEncodeMemory(job *codingJob) int64 {
 }
 
 func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResult, error) {
-	writer, err := c.uploader.openFragmentWriter(ctx, job.Targets, job.estimateFragmentSize())
+	writer, err := c.uploader.openFragmentWriter(ctx, job, job.estimateFragmentSize())
 	if err != nil {
 		return nil, err
 	}

@@ -27,11 +27,12 @@ type fragmentUpload struct {
 	epoch    core.Epoch
 }
 
-// openFragmentWriter starts a fragment of about size bytes on each nonzero node of targets. The caller must
-// close the result.
-func (u *uploader) openFragmentWriter(ctx context.Context, targets []core.NodeID, size int64) (*fragmentWriter, error) {
-	w := &fragmentWriter{fragmentCount: len(targets)}
-	for fragment, node := range targets {
+// openFragmentWriter starts a fragment of about size bytes on each nonzero node of job.Targets. The caller
+// must close the result.
+func (u *uploader) openFragmentWriter(ctx context.Context, job *codingJob, size int64) (*fragmentWriter, error) {
+	w := &fragmentWriter{fragmentCount: len(job.Targets)}
+	request := uploadRequest{ExpectedSize: size, IsFragment: true, IsSmallContent: u.isSmall(job.Content.Size)}
+	for fragment, node := range job.Targets {
 		if node != 0 {
 			w.uploads = append(w.uploads, &fragmentUpload{fragment: fragment, node: node, digest: sha256.New()})
 		}
@@ -39,7 +40,7 @@ func (u *uploader) openFragmentWriter(ctx context.Context, targets []core.NodeID
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	err := w.forEachUpload(func(upload *fragmentUpload) (err error) {
-		upload.session, err = u.startSession(ctx, upload.node, uploadRequest{ExpectedSize: size, IsFragment: true})
+		upload.session, err = u.startSession(ctx, upload.node, request)
 		if err != nil {
 			u.peers.recordFailure(upload.node, err)
 		}

@@ -60,6 +60,8 @@ type uploadRequest struct {
 	// ExpectedHost must be the Config.Host of the receiver.
 	ExpectedHost string
 	IsFragment   bool
+	// IsSmallContent means that the replicas of the fragment's content are small blobs.
+	IsSmallContent bool
 }
 
 type commandKind uint8

@@ -19,13 +19,20 @@ const (
 	shortProbeTimeout = 50 * time.Millisecond
 )
 
-// prober asks hosts whether they hold their blobs, in one batch at a time for each host.
+// prober asks hosts whether they hold their blobs, in one batch at a time for each probeQueue.
 type prober struct {
 	*host
 
 	mu sync.Mutex
-	// queues holds the probes that are not yet sent. A node is a key while its sender runs.
-	queues map[core.NodeID][]probeWaiter
+	// queues holds the probes that are not yet sent. A queue is a key while its sender runs.
+	queues map[probeQueue][]probeWaiter
+}
+
+// probeQueue identifies the probes that may share a batch. A blob of large content has a queue of its own,
+// because its host may wait for a seek or a hung disk.
+type probeQueue struct {
+	node      core.NodeID
+	largeBlob core.BlobID
 }
 
 type probeWaiter struct {
@@ -62,7 +69,7 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 		node := locations[index].Node
 		return !p.peers.getState(node).isSilent && p.placement.getMember(node).Liveness == core.Alive
 	}
-	p.enqueueProbes(content.Fingerprint, locations, silent, answers)
+	p.enqueueProbes(content, locations, silent, answers)
 	ticker := time.NewTicker(shortProbeTimeout)
 	defer ticker.Stop()
 	for tickCount, hostCount := 0, 0; len(silent) > 0 && hostCount < requiredHostCount; {
@@ -94,7 +101,7 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 				return presence
 			}
 			if isExpired {
-				p.enqueueProbes(content.Fingerprint, locations, silent, answers)
+				p.enqueueProbes(content, locations, silent, answers)
 			}
 		}
 	}
@@ -102,37 +109,41 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 }
 
 func (p *prober) enqueueProbes(
-	fingerprint core.Fingerprint, locations []core.Location, indexes []int, answers chan<- probeAnswer,
+	content core.Content, locations []core.Location, indexes []int, answers chan<- probeAnswer,
 ) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, index := range indexes {
 		location := locations[index]
-		queue, hasSender := p.queues[location.Node]
-		key := blob.Key{Fingerprint: fingerprint, ID: location.Blob}
-		p.queues[location.Node] = append(queue, probeWaiter{key: key, index: index, answers: answers})
+		queue := probeQueue{node: location.Node}
+		if !p.isSmall(content.Size) {
+			queue.largeBlob = location.Blob
+		}
+		waiters, hasSender := p.queues[queue]
+		key := blob.Key{Fingerprint: content.Fingerprint, ID: location.Blob}
+		p.queues[queue] = append(waiters, probeWaiter{key: key, index: index, answers: answers})
 		if !hasSender {
-			go p.runProbeSender(location.Node)
+			go p.runProbeSender(queue)
 		}
 	}
 }
 
-// takeBatch empties the queue of node. If it returns nothing, the sender must exit.
-func (p *prober) takeBatch(node core.NodeID) []probeWaiter {
+// takeBatch empties queue. If it returns nothing, the sender must exit.
+func (p *prober) takeBatch(queue probeQueue) []probeWaiter {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	batch := p.queues[node]
-	if p.queues[node] = nil; len(batch) == 0 {
-		delete(p.queues, node)
+	batch := p.queues[queue]
+	if p.queues[queue] = nil; len(batch) == 0 {
+		delete(p.queues, queue)
 	}
 	return batch
 }
 
 // runProbeSender sends one batch at a time. If a batch is slow, a new sender takes over the queue.
-func (p *prober) runProbeSender(node core.NodeID) {
-	for batch := p.takeBatch(node); len(batch) > 0; batch = p.takeBatch(node) {
-		successor := time.AfterFunc(shortProbeTimeout, func() { p.runProbeSender(node) })
-		p.sendProbes(node, batch)
+func (p *prober) runProbeSender(queue probeQueue) {
+	for batch := p.takeBatch(queue); len(batch) > 0; batch = p.takeBatch(queue) {
+		successor := time.AfterFunc(shortProbeTimeout, func() { p.runProbeSender(queue) })
+		p.sendProbes(queue.node, batch)
 		if !successor.Stop() {
 			return
 		}

@@ -48,7 +48,7 @@ func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingRe
 	r := &rebuild{coder: c, fragments: c.newFragmentSet(job.Content.Fingerprint, job.Content.Encoding)}
 	r.fragments.isBackground = true
 	layout := r.fragments.layout
-	writer, err := c.uploader.openFragmentWriter(ctx, job.Targets, layout.GetFragmentSize())
+	writer, err := c.uploader.openFragmentWriter(ctx, job, layout.GetFragmentSize())
 	if err != nil {
 		return nil, err
 	}

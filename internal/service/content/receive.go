@@ -104,7 +104,11 @@ func (r *receiver) pullEncodedBlocks(
 
 func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
 	writer, err := r.store.CreateWriter(request.ExpectedSize)
-	if err == nil && request.IsFragment {
+	switch {
+	case err != nil:
+	case request.IsSmallContent:
+		writer.KeepResident()
+	case request.IsFragment:
 		writer.RedirectToDisk(disk.Background)
 	}
 	return writer, err

@@ -79,7 +79,7 @@ func New(config Config) *Service {
 		downloader: downloads,
 		replicator: &replicator{host: local, uploader: uploads},
 		coder:      newCoder(local, uploads, writes),
-		prober:     &prober{host: local, queues: map[core.NodeID][]probeWaiter{}},
+		prober:     &prober{host: local, queues: map[probeQueue][]probeWaiter{}},
 		server:     server,
 	}
 }

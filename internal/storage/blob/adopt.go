@@ -59,29 +59,31 @@ func (m *mount) adoptFiles(ctx context.Context) {
 			return err
 		case !exists || row.Disk != m.id:
 			return m.adoptFile(key)
+		case m.disk == nil && m.store.hasDisks() && row.isMovable(): // tableFiles lacks a row from before the disks.
+			return m.store.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
+				t.replaceRecord(key, &current, &current)
+			})
 		case row.Corrupt && m.disk != nil:
 			return m.store.reverifyBlob(ctx, key)
 		}
 		return nil
 	}
 	for _, directory := range listFileDirectories() {
-		m.store.retryAdoption(ctx, func() error { return m.visitFiles(ctx, []string{directory}, adoptFile) })
+		m.store.retryAdoption(ctx, func() error { return m.visitFiles(ctx, directory, adoptFile) })
 	}
 }
 
-// visitFiles calls visit with the key of each blob file in directories, until it fails.
-func (m *mount) visitFiles(ctx context.Context, directories []string, visit func(Key) error) error {
-	for _, directory := range directories {
-		names, err := m.fs.List(m.joinPath(directory, ""))
-		if err != nil {
-			return err
-		}
-		slices.Sort(names) // the order of the catalog, whose blocks are then read once
-		for _, name := range names {
-			if key, ok := m.parseFileName(directory, name); ok {
-				if err := errors.Join(visit(key), ctx.Err()); err != nil {
-					return err
-				}
+// visitFiles calls visit with the key of each blob file in directory, until it fails.
+func (m *mount) visitFiles(ctx context.Context, directory string, visit func(Key) error) error {
+	names, err := m.fs.List(m.joinPath(directory, ""))
+	if err != nil {
+		return err
+	}
+	slices.Sort(names) // the order of the catalog, whose blocks are then read once
+	for _, name := range names {
+		if key, ok := m.parseFileName(directory, name); ok {
+			if err := errors.Join(visit(key), ctx.Err()); err != nil {
+				return err
 			}
 		}
 	}

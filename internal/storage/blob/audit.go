@@ -57,7 +57,7 @@ func (s *Store) isAwaitingMove(key Key) bool {
 	}
 	row, exists, _ := s.getRecord(key) // CheckPresence reports a failing catalog
 	m := s.findMount(row.Disk)
-	return exists && row.Segment == 0 && m != nil && m.selectMoveTarget(s.getTableEnd(row)+headerSize) != nil
+	return exists && row.isMovable() && m != nil && m.selectMoveTarget(s.getTableEnd(row)+headerSize) != nil
 }
 
 func (r *AuditReport) addFinding(counter *int64, description string) {

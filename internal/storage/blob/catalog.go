@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // table is a prefix of Pebble keys.
@@ -24,7 +25,7 @@ const (
 	tableMembers  table = "bm" // segment, offset, Key → nothing, for the live records of each segment
 	tableErasures table = "be" // segment, offset, Key → record, for the deleted records to erase
 	tableDisks    table = "bt" // disk → diskTotals
-	tableFiles    table = "bf" // disk, Key → record, for the blobs on each disk
+	tableFiles    table = "bf" // disk, Key → record, for the movable blobs; disk 0 only while there are others
 	tableUnlink   table = "bu" // Key → nothing, in version 1 only
 
 	catalogVersion = 2
@@ -62,19 +63,14 @@ func (s *Store) ListPending(after Key, limit int) ([]Info, error) {
 	return s.listBlobs(tablePending, after, limit)
 }
 
-// ListCorrupt is Scan for the blobs that failed verification or lost their file, or whose disk is offline.
+// ListCorrupt is Scan for the blobs that failed verification or lost their file.
 func (s *Store) ListCorrupt(after Key, limit int) ([]Info, error) {
-	infos, err := s.listBlobs(tableCorrupt, after, limit)
-	for _, id := range s.listOfflineDisks() {
-		offline, listErr := s.listBlobs(tableFiles.appendNumber(uint64(id)), after, limit)
-		infos, err = append(infos, offline...), errors.Join(err, listErr)
-	}
-	slices.SortFunc(infos, func(a, b Info) int { return a.Key.Compare(b.Key) })
-	infos = slices.CompactFunc(infos, func(a, b Info) bool { return a.Key == b.Key })
-	if limit != noLimit {
-		infos = infos[:min(limit, len(infos))]
-	}
-	return infos, err
+	return s.listBlobs(tableCorrupt, after, limit)
+}
+
+// ScanDisk is Scan for the blobs on disk id. Zero selects those that may yet move to a disk.
+func (s *Store) ScanDisk(id disk.ID, after Key, limit int) ([]Info, error) {
+	return s.listBlobs(tableFiles.appendNumber(uint64(id)), after, limit)
 }
 
 func (s *Store) listBlobs(t table, after Key, limit int) ([]Info, error) {

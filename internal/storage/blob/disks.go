@@ -95,8 +95,8 @@ func (s *Store) getDiskTotals(id disk.ID) diskTotals {
 	return s.diskTotals[id]
 }
 
-// listOfflineDisks returns the disks that have blobs and are not online.
-func (s *Store) listOfflineDisks() []disk.ID {
+// ListOfflineDisks returns the disks that have blobs and are not online.
+func (s *Store) ListOfflineDisks() []disk.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.diskTotals)), func(id disk.ID) bool { return s.findMount(id) != nil })

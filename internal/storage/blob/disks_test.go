@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -72,14 +73,19 @@ func (f *fixture) interceptDiskA(intercept func(errorfs.Op) error) {
 // requireOffline checks that exactly the blobs in offline are offered for repair, and that the others work.
 func (f *fixture) requireOffline(all, offline []Key) {
 	f.t.Helper()
-	infos, err := f.ListCorrupt(Key{}, noLimit)
-	require.NoError(f.t, err)
+	var infos []Info
+	for _, id := range f.ListOfflineDisks() {
+		onDisk, err := f.ScanDisk(id, Key{}, noLimit)
+		require.NoError(f.t, err)
+		infos = append(infos, onDisk...)
+	}
 	require.Len(f.t, infos, len(offline))
 	for index, key := range offline {
 		require.Equal(f.t, key, infos[index].Key)
 		require.ErrorIs(f.t, f.CheckPresence(key), core.ErrContentMissing)
 	}
-	require.EqualValues(f.t, len(offline), f.GetUsage().CorruptCount)
+	require.EqualValues(f.t, len(offline), f.GetUsage().OfflineCount)
+	require.Zero(f.t, f.GetUsage().CorruptCount)
 	f.requireReadable(slices.DeleteFunc(slices.Clone(all), func(key Key) bool { return slices.Contains(offline, key) })...)
 	require.Zero(f.t, f.fatalCount.Load())
 }
@@ -90,18 +96,27 @@ func (f *fixture) copyTree(source, destination string) {
 }
 
 func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
-	runWithDisks(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
 		small, pending, large := f.addBlob(smallSize), f.addBlob(largeSize), f.addBlob(30*testBlockSize)
+		f.restartWithDisks(diskA, diskB)
+		resident, data := f.generateBlob(smallSize)
+		writer, err := f.CreateWriter(smallSize)
+		require.NoError(t, err)
+		writer.KeepResident()
+		require.NoError(t, writer.AppendBlock(data, Checkpoint{}))
+		_, err = writer.SealFragment(resident, resident.Fingerprint, smallSize)
+		require.NoError(t, errors.Join(err, writer.Close(), f.Confirm([]Key{resident})))
 		reader, err := f.OpenReader(large)
 		require.NoError(t, err)
 		require.NoError(t, f.Confirm([]Key{small, large}))
 		waitForDisks()
 		require.True(t, f.isInDirectory(small, testDirectory) && f.isInDirectory(pending, testDirectory))
+		require.True(t, f.isInDirectory(resident, testDirectory))
 		require.False(t, f.isInDirectory(large, testDirectory))
 		f.requireReadable(large) // through the open Reader
 		reader.Close()
 
-		require.NoError(t, f.Delete([]Key{pending}))
+		require.NoError(t, f.Delete([]Key{pending, resident}))
 		f.restart(f.captureDisk())
 		require.ElementsMatch(t, []Key{small, large}, f.requireConsistent())
 		require.EqualValues(t, 30*testBlockSize, f.getDisk(diskA).ContentBytes+f.getDisk(diskB).ContentBytes)
@@ -244,7 +259,7 @@ func TestHungDiskDelaysNoSmallBlobAndNoStart(t *testing.T) {
 		waitForDisks()
 		start := time.Now()
 		require.NoError(t, f.Delete([]Key{f.addBlob(smallSize), f.addBlob(largeSize)}))
-		require.Zero(t, f.GetUsage().CorruptCount)
+		require.Zero(t, f.GetUsage().OfflineCount)
 		require.Zero(t, time.Since(start))
 		require.ErrorIs(t, <-readErr, core.ErrContentMissing)
 		require.Equal(t, disk.Hung, f.getDisk(diskA).State)

@@ -28,6 +28,10 @@ func (m *mount) maintainFiles(ctx context.Context) {
 	}
 }
 
+func (r record) isMovable() bool {
+	return r.Segment == 0 && (r.Disk != 0 || !r.Encoding.has(flagResident))
+}
+
 // selectMoveTarget returns the mount to which a blob of size bytes should move from m, or nil.
 func (m *mount) selectMoveTarget(size int64) *mount {
 	s := m.store
@@ -50,14 +54,17 @@ func (m *mount) moveFiles(ctx context.Context) error {
 	if m.disk != nil {
 		moves.SetLimit(2) // The source is the bottleneck, and would only seek more.
 	}
-	err := m.visitFiles(ctx, listFileDirectories(), func(key Key) error {
-		row, exists, err := s.getRecord(key)
-		if exists && (isUrgent || s.config.IsDueForMove(row.getInfo(key))) {
-			moves.Go(func() error { return m.moveFile(ctx, key) })
+	for after := (Key{}); ; {
+		page, err := s.ScanDisk(m.id, after, scanPageSize)
+		if err != nil || len(page) == 0 || ctx.Err() != nil {
+			return errors.Join(err, moves.Wait())
 		}
-		return err
-	})
-	return errors.Join(err, moves.Wait())
+		for _, info := range page {
+			if after = info.Key; isUrgent || s.config.IsDueForMove(info) {
+				moves.Go(func() error { return m.moveFile(ctx, info.Key) })
+			}
+		}
+	}
 }
 
 // moveFile copies the file of key to another mount as it is. A crash can leave both files, of which

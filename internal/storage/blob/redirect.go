@@ -6,6 +6,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
+// KeepResident keeps a fragment from moving to a disk, so that no access to small content waits for a seek.
+func (w *Writer) KeepResident() { w.residency = flagResident }
+
 // RedirectToDisk continues the blob on a disk, if one has space. It suits bytes that would only be moved
 // there. The blocks so far follow in FlushBlocks, because a long pause would look like a stalled host.
 func (w *Writer) RedirectToDisk(priority disk.Priority) {

@@ -56,10 +56,9 @@ func (s *Store) hasDisks() bool { return len(s.config.Disks.Directories) > 0 }
 // addDiskUsage extends usage, which describes Config.Directory, to the disks. The blobs of a draining disk
 // count against the free space of the others, so that the node sheds the bytes for which they lack space.
 func (s *Store) addDiskUsage(usage *Usage) {
-	for _, id := range s.listOfflineDisks() {
+	for _, id := range s.ListOfflineDisks() {
 		usage.OfflineCount += s.getDiskTotals(id).BlobCount
 	}
-	usage.CorruptCount += usage.OfflineCount
 	isCounted := map[vfs.DeviceID]bool{s.dataDevice: true}
 	for _, m := range s.listDiskMounts() {
 		switch device := m.disk.Device(); {

@@ -121,10 +121,10 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	if before.Corrupt || after.Corrupt {
 		t.updateRow(encodeRowKey(tableCorrupt, key), value, after.Corrupt)
 	}
-	if before.Disk != 0 && before.Disk != after.Disk {
+	if previous != nil && before.isMovable() {
 		t.deleteRow(encodeRowKey(tableFiles.appendNumber(uint64(before.Disk)), key))
 	}
-	if after.Disk != 0 {
+	if next != nil && after.isMovable() && (after.Disk != 0 || t.store.hasDisks()) {
 		t.setRow(encodeRowKey(tableFiles.appendNumber(uint64(after.Disk)), key), value)
 	}
 	if before.Segment == after.Segment && before.Offset == after.Offset {

@@ -39,7 +39,9 @@ type Info struct {
 	// StoredSize is Size after compression.
 	StoredSize int64
 	// Epoch is the node's epoch when the blob was sealed, or UnknownEpoch.
-	Epoch   core.Epoch
+	Epoch core.Epoch
+	// Disk is zero for Config.Directory.
+	Disk    disk.ID
 	Pending bool
 	Corrupt bool
 	// Fragment marks a blob that Writer.SealFragment created.
@@ -64,7 +66,7 @@ type Usage struct {
 	SlackBytes int64
 	// SavedBytes is what ContentBytes would grow by without compression.
 	SavedBytes int64
-	// OfflineCount is the number of blobs on disks that are offline. CorruptCount includes them.
+	// OfflineCount is the number of blobs on disks that are offline.
 	OfflineCount int64
 }
 
@@ -86,8 +88,9 @@ const (
 	flagCompressed encodingFlags = 1 << iota // at least one block is a zstd frame
 	flagFinal                                // no block awaits compression
 	flagFragment                             // the blocks verify against the digest in the header
+	flagResident                             // the file never moves to one of Config.Disks
 
-	knownFlags = flagCompressed | flagFinal | flagFragment
+	knownFlags = flagCompressed | flagFinal | flagFragment | flagResident
 )
 
 func newEncodingFlags(isCompressed, isFinal bool) (flags encodingFlags) {
@@ -124,7 +127,7 @@ func (r record) getRawSize() int64 { return r.StoredSize + r.SavedBytes }
 
 func (r record) getInfo(key Key) Info {
 	return Info{
-		Key: key, Size: r.getRawSize(), StoredSize: r.StoredSize, Epoch: r.Epoch,
+		Key: key, Size: r.getRawSize(), StoredSize: r.StoredSize, Epoch: r.Epoch, Disk: r.Disk,
 		Pending: r.Pending, Corrupt: r.Corrupt, Fragment: r.Encoding.has(flagFragment),
 	}
 }

@@ -26,8 +26,10 @@ type Writer struct {
 	store *Store
 	file  *uploadFile
 	// prefix, unless it is nil, holds the first prefixSize bytes, which file still lacks.
-	prefix       *uploadFile
-	prefixSize   int64
+	prefix     *uploadFile
+	prefixSize int64
+	// residency is flagResident or zero.
+	residency    encodingFlags
 	expectedSize int64
 	rawSize      int64
 	storedSize   int64
@@ -143,7 +145,7 @@ func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (cor
 	if w.storedSize != w.rawSize {
 		return 0, fmt.Errorf("%w: fragment %s has compressed blocks", core.ErrInvalid, key)
 	}
-	return w.sealFile(key, w.store.GetLayout(digest, size), flagFragment|flagFinal)
+	return w.sealFile(key, w.store.GetLayout(digest, size), flagFragment|flagFinal|w.residency)
 }
 
 func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epoch, error) {

@@ -34,7 +34,7 @@ func TestAdmission(t *testing.T) {
 		expectedError string
 	}{
 		"new disk":                    {"/new", empty, ""},
-		"absent after the start":      {"/new", inspection{}, "does not exist"},
+		"absent after a removal":      {"/new", inspection{}, "does not exist"},
 		"other files":                 {"/new", inspection{exists: true, unknownName: "etc"}, `it has "etc"`},
 		"unmounted disk":              {"/active", empty, "missing"},
 		"replaced before its removal": {"/active", emptyMount, "missing"},

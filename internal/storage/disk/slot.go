@@ -153,7 +153,7 @@ func (s *slot) checkAdmission(found inspection) error {
 	config := &s.set.config
 	input := admission{
 		directory: s.directory, found: found, registry: s.set.registry, otherDirectories: map[ID]string{},
-		mayCreate: s.attempted.Err() == nil,
+		mayCreate: !s.isVacated,
 		node:      config.Node, cluster: config.GetCluster(), isNodeGone: config.IsNodeGone,
 	}
 	for _, other := range s.set.slots {
