@@ -2,8 +2,11 @@
 package compression
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -13,6 +16,8 @@ const (
 	windowSize = 1 << 20
 	// A frame must save more than 1/minSavingDivisor of its block, to be worth decoding at every read.
 	minSavingDivisor = 128
+	// fastDecoderSlack is the spare capacity of the output with which the decoder uses wide copies.
+	fastDecoderSlack = 16
 )
 
 // The encoder and the decoder each admit maxCallCount concurrent calls.
@@ -47,14 +52,25 @@ func newDecoder() *zstd.Decoder {
 // Two calls may return different frames for the same data.
 func CompressBlock(data, buffer []byte) []byte {
 	frame := encoder.EncodeAll(data, buffer[:0])
-	if len(frame) >= len(data)-len(data)/minSavingDivisor {
+	if len(frame) >= len(data)-len(data)/minSavingDivisor || !decodesTo(frame, data) {
 		return nil
 	}
 	return frame
 }
 
+var verificationBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// decodesTo guards against a defect of the encoder. One frame becomes all replicas, after the hash was computed.
+func decodesTo(frame, expected []byte) bool {
+	buffer := verificationBuffers.Get().(*[]byte)
+	defer verificationBuffers.Put(buffer)
+	*buffer = slices.Grow(*buffer, len(expected)+fastDecoderSlack)
+	actual, err := DecompressBlock(frame, *buffer)
+	return err == nil && bytes.Equal(actual, expected)
+}
+
 // DecompressBlock returns the content of frame. It fails if that exceeds the capacity of buffer, so
-// a corrupt frame cannot expand without bound. 16 bytes of spare capacity select a faster decoder.
+// a corrupt frame cannot expand without bound.
 func DecompressBlock(frame, buffer []byte) ([]byte, error) {
 	data, err := decoder.DecodeAll(frame, buffer[:0])
 	if err != nil {

@@ -162,7 +162,7 @@ func (m *mount) adoptFile(key Key) error {
 // resolveDuplicate chooses between the file that row names on another mount, and the one found in m.
 func (m *mount) resolveDuplicate(key Key, row, found record) error {
 	if named := m.store.findMount(row.Disk); named != nil && (!row.Corrupt || found.Corrupt) {
-		err := named.checkFileSize(named.getFilePath(key), row)
+		err := named.checkFileSize(key, named.getFilePath(key), row)
 		if err == nil {
 			return m.unlinkFiles(key)
 		}

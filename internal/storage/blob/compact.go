@@ -67,10 +67,10 @@ func (s *Store) moveRecords(ctx context.Context, sources []uint64) error {
 			return err
 		}
 		coverage.Mark("compaction moved a blob")
-		moved := current
+		moved := current.copyStoredForm(copied.record)
 		moved.Segment, moved.Offset = output, copied.Offset
 		t.replaceRecord(copied.key, &current, &moved)
-		t.addToSegment(output, segmentUsage{GarbageBytes: -(headerSize + current.StoredSize)})
+		t.addToSegment(output, segmentUsage{GarbageBytes: -(headerSize + moved.StoredSize)})
 		return nil
 	})
 }
@@ -99,6 +99,9 @@ func (s *Store) copyRecords(
 			continue
 		case err != nil:
 			clear(encoded)
+		}
+		if current.awaitsCompression() {
+			current, encoded = s.finalizeRecord(key, current, encoded)
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, 0, err

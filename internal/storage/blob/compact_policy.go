@@ -77,10 +77,10 @@ func (s *Store) collectGarbage(ctx context.Context) (removedCount int, err error
 		return removedCount, err
 	}
 	totals := s.getState().Totals
-	if float64(totals.SlackBytes) <= maxStoreSlackRatio*float64(totals.ContentBytes) {
-		return 0, nil
-	}
-	return s.compactSegments(ctx, segmentUsage.hasExcessSlack)
+	hasExcessSlack := float64(totals.SlackBytes) > maxStoreSlackRatio*float64(totals.ContentBytes)
+	return s.compactSegments(ctx, func(usage segmentUsage) bool {
+		return usage.awaitsCompression() || hasExcessSlack && usage.hasExcessSlack()
+	})
 }
 
 // planCompaction selects segments that satisfy isDue, and whose live records fit

@@ -109,7 +109,7 @@ func (m *mount) copyFile(ctx context.Context, key Key, row record, destination *
 		return m.store.checkRead(key, err)
 	}
 	defer source.file.Close()
-	size := m.store.getTableEnd(row) + headerSize
+	size := m.store.getTableEnd(source.row) + headerSize
 	err = destination.fillPrefix(size, func(block []byte, offset int64) error {
 		if err := source.PrefetchRange(ctx, offset, int64(len(block)), disk.Background); err != nil {
 			return err

@@ -70,7 +70,13 @@ func (m *mount) openBlobFile(key Key, path string, row record) (*Reader, error) 
 		}
 		layout.Fingerprint = h.key.Fingerprint
 	}
-	return &Reader{store: s, mount: m, key: key, layout: layout, file: file, row: row}, nil
+	opened := &Reader{store: s, mount: m, key: key, layout: layout, file: file, row: row}
+	if row.Segment == 0 && !row.Encoding.has(flagFragment) {
+		if err := opened.matchFileLength(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return opened, nil
 }
 
 // shareReader references the Reader of key. If there is none it registers opened, which may be nil.
@@ -208,13 +214,21 @@ func (s *Store) locateFile(key Key, row record) (m *mount, path string) {
 	return m, m.getFilePath(key)
 }
 
-// checkFileSize returns io.EOF if the file at path ends before the blocks and tables of row.
-func (m *mount) checkFileSize(path string, row record) error {
+// checkFileSize returns io.EOF if the file at path ends before the blocks and tables of the blob key.
+func (m *mount) checkFileSize(key Key, path string, row record) error {
 	info, err := m.fs.Stat(path)
-	if err == nil && info.Size() < m.store.getTableEnd(row) {
+	if err != nil || info.Size() >= m.store.getTableEnd(row) {
+		return err
+	}
+	opened, err := m.openBlobFile(key, path, row) // The file may have been compressed since the row was written.
+	if err != nil {
+		return err
+	}
+	defer opened.file.Close()
+	if opened.row == row {
 		return io.EOF
 	}
-	return err
+	return nil
 }
 
 // markCorrupt adds the blob to ListCorrupt and returns cause.

@@ -159,6 +159,7 @@ func Open(config Config) (*Store, error) {
 		}
 	})
 	s.background.Go(func() { s.runScrubber(ctx) })
+	s.background.Go(func() { s.runRecompression(ctx) })
 	return s, nil
 }
 
@@ -236,7 +237,7 @@ func (s *Store) Delete(keys []Key) error {
 // until it returns.
 func (s *Store) CheckPresence(key Key) error {
 	isRescanning := s.IsRescanning()
-	current, err := s.accessFile(key, (*mount).checkFileSize)
+	current, err := s.accessFile(key, func(m *mount, path string, row record) error { return m.checkFileSize(key, path, row) })
 	switch {
 	case err != nil:
 		return err

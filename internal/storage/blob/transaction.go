@@ -127,7 +127,7 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	if next != nil && after.isMovable() && (after.Disk != 0 || t.store.hasDisks()) {
 		t.setRow(encodeRowKey(tableFiles.appendNumber(uint64(after.Disk)), key), value)
 	}
-	if before.Segment == after.Segment && before.Offset == after.Offset {
+	if before.Segment == after.Segment && before.Offset == after.Offset && before.StoredSize == after.StoredSize {
 		return
 	}
 	if before.Segment != 0 {
@@ -146,6 +146,12 @@ func (t *transaction) addToTotals(row record, sign int64) {
 	totals.BlobCount += sign
 	totals.ContentBytes += sign * row.StoredSize
 	totals.SavedBytes += sign * row.SavedBytes
+	if !row.awaitsCompression() {
+		totals.FinalCount += sign
+		if row.Segment != 0 {
+			t.addToSegment(row.Segment, segmentUsage{FinalBytes: sign * (headerSize + row.StoredSize)})
+		}
+	}
 	if row.Pending {
 		totals.PendingCount += sign
 	}
@@ -187,6 +193,7 @@ func (t *transaction) addToSegment(segment uint64, delta segmentUsage) {
 	usage.GarbageBytes += delta.GarbageBytes
 	usage.QueuedBytes += delta.QueuedBytes
 	usage.SlackBytes += delta.SlackBytes
+	usage.FinalBytes += delta.FinalBytes
 	usage.HoleBytes += delta.HoleBytes
 	t.setSegment(segment, usage)
 }

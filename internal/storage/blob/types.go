@@ -46,6 +46,8 @@ type Info struct {
 	Corrupt bool
 	// Fragment marks a blob that Writer.SealFragment created.
 	Fragment bool
+	// AwaitsCompression means that StoredSize may still shrink.
+	AwaitsCompression bool
 }
 
 // Usage holds the totals of a store.
@@ -68,6 +70,8 @@ type Usage struct {
 	SavedBytes int64
 	// OfflineCount is the number of blobs on disks that are offline.
 	OfflineCount int64
+	// FinalCount is the number of blobs that do not await compression.
+	FinalCount int64
 }
 
 // AuditReport counts the differences between the catalog and the files.
@@ -117,18 +121,24 @@ type record struct {
 	// Offset is the position of the first stored byte in the file.
 	Offset   int64
 	Encoding encodingFlags
-	// SavedBytes is the number of content bytes less StoredSize.
+	// SavedBytes is the number of content bytes less StoredSize, or the value of Writer.SetFragmentSaving.
 	SavedBytes int64
 	// Disk holds the file. It is zero for Config.Directory.
 	Disk disk.ID
 }
 
-func (r record) getRawSize() int64 { return r.StoredSize + r.SavedBytes }
+func (r record) getRawSize() int64 {
+	if r.Encoding.has(flagFragment) {
+		return r.StoredSize
+	}
+	return r.StoredSize + r.SavedBytes
+}
 
 func (r record) getInfo(key Key) Info {
 	return Info{
 		Key: key, Size: r.getRawSize(), StoredSize: r.StoredSize, Epoch: r.Epoch, Disk: r.Disk,
 		Pending: r.Pending, Corrupt: r.Corrupt, Fragment: r.Encoding.has(flagFragment),
+		AwaitsCompression: r.awaitsCompression(),
 	}
 }
 
@@ -142,6 +152,8 @@ type segmentUsage struct {
 	// SlackBytes are erased and still allocated. HoleBytes are erased and deallocated.
 	SlackBytes int64
 	HoleBytes  int64
+	// FinalBytes is the part of LiveBytes that does not await compression.
+	FinalBytes int64
 }
 
 // diskTotals is the catalog row of a disk that has blobs.

@@ -34,11 +34,12 @@ type Writer struct {
 	rawSize      int64
 	storedSize   int64
 	// tail holds the stored bytes after the last multiple of directio.Alignment, which are not written yet.
-	tail       []byte
-	blockEnds  []blockEnd
-	isFinal    bool
-	isDirect   bool
-	isFinished bool
+	tail           []byte
+	blockEnds      []blockEnd
+	isFinal        bool
+	isDirect       bool
+	isFinished     bool
+	fragmentSaving int64
 }
 
 // CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
@@ -139,6 +140,10 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 	return w.sealFile(key, w.store.GetLayout(key.Fingerprint, size), flags)
 }
 
+// SetFragmentSaving adds byteCount to Usage.SavedBytes for each fragment that is sealed afterwards: its share
+// of what the compression of the content saved. Only the catalog keeps the value, so adoption resets it.
+func (w *Writer) SetFragmentSaving(byteCount int64) { w.fragmentSaving = byteCount }
+
 // SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
 // with AppendBlock. The caller vouches that digest is their SHA-256. They are never compressed.
 func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (core.Epoch, error) {
@@ -164,6 +169,9 @@ func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epo
 	epoch := s.config.Epochs.Now()
 	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Disk: w.file.mount.id}
 	row.Epoch, row.Pending = epoch, true
+	if flags.has(flagFragment) {
+		row.SavedBytes = w.fragmentSaving
+	}
 	err := s.updateCatalog(func(t *transaction) error {
 		t.replaceRecord(key, nil, &row)
 		return nil

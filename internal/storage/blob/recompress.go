@@ -1,0 +1,215 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
+)
+
+// Blobs that format 1 wrote, or whose upload left blocks uncompressed, are compressed in the background.
+// They keep their keys, so the index is not involved. Compaction rewrites the small ones. A large one gets
+// a shorter file under the same name, and an open compares the file's length with the row.
+
+const (
+	recompressionInterval = 5 * time.Second
+	// scanDelayPerBlob lengthens the interval, so that scans of the catalog use a few percent of one core.
+	scanDelayPerBlob = 20 * time.Microsecond
+)
+
+func (r record) awaitsCompression() bool { return !r.Encoding.has(flagFinal) && !r.Corrupt }
+
+func (u segmentUsage) awaitsCompression() bool { return u.FinalBytes < u.LiveBytes }
+
+// CountUncompressed returns the number of blobs that await compression.
+func (u Usage) CountUncompressed() int64 { return u.BlobCount - u.FinalCount }
+
+// copyStoredForm returns r with the sizes and the encoding of source.
+func (r record) copyStoredForm(source record) record {
+	r.StoredSize, r.SavedBytes, r.Encoding = source.StoredSize, source.SavedBytes, source.Encoding
+	return r
+}
+
+// finalizeRecord compresses encoded, a raw record with its header, in place. A damaged one is left unchanged.
+func (s *Store) finalizeRecord(key Key, row record, encoded []byte) (record, []byte) {
+	row.Encoding |= flagFinal
+	h, rawSize, isIntact := decodeIntactRecord(encoded, s.config.BlockSize)
+	if !isIntact || h.key != key || rawSize != row.StoredSize {
+		return row, encoded
+	}
+	scratch := getScratchBuffer(s.config.BlockSize)
+	defer scratchPool.Put(scratch)
+	block := CompressBlock(encoded[headerSize:], *scratch)
+	h.size, h.flags = int64(len(block.Data)), newEncodingFlags(block.IsCompressed(), true)
+	return row.copyStoredForm(h.describeRecord(0, 0, rawSize)), append(h.appendTo(encoded[:0]), block.Data...)
+}
+
+func (s *Store) runRecompression(ctx context.Context) {
+	for core.Sleep(ctx, core.ComputeTickDelay(recompressionInterval)) {
+		totals := s.getState().Totals
+		if totals.CountUncompressed() == 0 {
+			continue
+		}
+		if err := s.compressFiles(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("some blobs were not compressed", "error", err)
+		}
+		core.Sleep(ctx, time.Duration(totals.BlobCount)*scanDelayPerBlob)
+	}
+}
+
+// compressFiles makes one pass over the catalog, and continues after a failure.
+func (s *Store) compressFiles(ctx context.Context) (lastErr error) {
+	for after := (Key{}); ctx.Err() == nil; {
+		page, err := s.Scan(after, scanPageSize)
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 {
+			break
+		}
+		for _, info := range page {
+			if after = info.Key; !info.AwaitsCompression || info.Pending {
+				continue
+			}
+			if err := s.compressFile(ctx, info.Key); err != nil && !IsLost(err) {
+				lastErr = err
+			}
+		}
+	}
+	return lastErr
+}
+
+// compressFile makes the blob key final, if it is large.
+func (s *Store) compressFile(ctx context.Context, key Key) error {
+	s.changingBlobs.addExclusive(key)
+	defer s.changingBlobs.remove(key)
+	row, exists, err := s.getRecord(key)
+	m := s.findMount(row.Disk)
+	if !exists || row.Segment != 0 || m == nil {
+		return err
+	}
+	// OpenReader may return a shared Reader, whose file has been replaced or moved.
+	source, err := m.openBlobFile(key, m.getFilePath(key), row)
+	if err != nil {
+		return err
+	}
+	defer source.file.Close()
+	final := source.row
+	if !final.Encoding.has(flagFinal) {
+		if final, err = source.rewriteFile(ctx); err != nil {
+			return err
+		}
+	}
+	final.Encoding |= flagFinal
+	isDeleted := true
+	err = s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
+		isDeleted = false
+		t.replaceRecord(key, &current, new(current.copyStoredForm(final)))
+	})
+	if err != nil || !isDeleted {
+		return err
+	}
+	// The rename may have followed the unlink of a concurrent Delete, whose row may not be durable yet.
+	if err := s.syncCatalog(); err != nil {
+		return err
+	}
+	return m.unlinkFiles(key)
+}
+
+// rewriteFile replaces the file of r if compression shortens it, and returns the stored form of the result.
+func (r *Reader) rewriteFile(ctx context.Context) (record, error) {
+	if isWorthwhile, err := r.predictShorterFile(ctx); err != nil || !isWorthwhile {
+		return r.row, err
+	}
+	file, err := r.mount.createUploadFile(1, disk.Background)
+	if err != nil {
+		return r.row, err
+	}
+	w := &Writer{store: r.store, file: file, expectedSize: r.row.StoredSize, isDirect: true}
+	defer w.Close()
+	err = r.visitFinalBlocks(ctx, func(block StoredBlock, end Checkpoint, _ int) (bool, error) {
+		err := w.AppendStoredBlock(block, end)
+		if err == nil && w.file != file { // the Writer has continued on a disk, to which the blob will move first
+			err = fmt.Errorf("%w: %s cannot hold a second form of blob %s", core.ErrNoSpace, r.mount.directory, r.key)
+		}
+		return true, err
+	})
+	rewritten := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flagCompressed | flagFinal}
+	if err != nil || r.store.getTableEnd(rewritten) >= r.store.getTableEnd(r.row) {
+		return r.row, err
+	}
+	// The new bytes are durable before the rename, so a crash leaves one whole file or the other.
+	if err := w.finishFile(r.layout, rewritten.Encoding); err != nil {
+		return r.row, err
+	}
+	path := r.mount.getFilePath(r.key)
+	if err := r.mount.fs.Rename(file.getPath(), path); err != nil {
+		return r.row, err
+	}
+	coverage.Mark("blob file compressed in the background")
+	return rewritten, r.mount.syncDirectory(r.store.fs.PathDir(path))
+}
+
+// predictShorterFile reads until compression has saved more than an offset table costs. An incompressible
+// blob is therefore read once and never written.
+func (r *Reader) predictShorterFile(ctx context.Context) (bool, error) {
+	remainingCost := r.layout.CountBlocks() * offsetEntrySize
+	err := r.visitFinalBlocks(ctx, func(_ StoredBlock, _ Checkpoint, savedBytes int) (bool, error) {
+		remainingCost -= int64(savedBytes)
+		return remainingCost > 0, nil
+	})
+	return remainingCost <= 0, err
+}
+
+// visitFinalBlocks verifies each block and compresses it if it is raw. It idles for half of the time.
+func (r *Reader) visitFinalBlocks(
+	ctx context.Context, visit func(block StoredBlock, end Checkpoint, savedBytes int) (shouldContinue bool, err error),
+) error {
+	input, output := getScratchBuffer(int(r.layout.BlockSize)), getScratchBuffer(int(r.layout.BlockSize))
+	defer scratchPool.Put(input)
+	defer scratchPool.Put(output)
+	for index := range r.layout.CountBlocks() {
+		start := time.Now()
+		if err := r.PrefetchBlock(ctx, index, disk.Background); err != nil {
+			return err
+		}
+		encoded, err := r.ReadBlock(index, *input)
+		if err != nil {
+			return err
+		}
+		block, end := r.layout.SplitBlock(index, encoded)
+		storedSize := len(block.Data)
+		if !block.IsFinal {
+			block = CompressBlock(block.Data, *output)
+		}
+		if shouldContinue, err := visit(block, end, storedSize-len(block.Data)); err != nil || !shouldContinue {
+			return err
+		}
+		core.Sleep(ctx, time.Since(start))
+	}
+	return nil
+}
+
+// matchFileLength corrects r.row if the file is another intact form of the same content. That follows a
+// crash during rewriteFile, an open that races with it, and a restore of only the catalog or only the files.
+func (r *Reader) matchFileLength() error {
+	s := r.store
+	info, err := r.file.Stat()
+	if err != nil || info.Size() == s.getTableEnd(r.row)+headerSize {
+		return err
+	}
+	found, err := s.readTrailer(r.key, r.file, info.Size())
+	if err != nil || found.Corrupt || found.Encoding.has(flagFragment) || found.getRawSize() != r.row.getRawSize() {
+		return err // the file is damaged, which its reads report
+	}
+	r.row = r.row.copyStoredForm(found)
+	// Only compressFile excludes a concurrent replacement of the file, so the row is left to it.
+	return s.updateRecords([]Key{r.key}, func(t *transaction, key Key, current record) {
+		queued := current
+		queued.Encoding &^= flagFinal
+		t.replaceRecord(key, &current, &queued)
+	})
+}
