@@ -20,6 +20,8 @@ type request struct {
 	data       []byte
 	section    *io.SectionReader
 	onProgress func(int64)
+	// trailingHash, if not nil, is sent after section.
+	trailingHash *pendingHash
 	// write is nil for a request without an idempotency key.
 	write *writeState
 	// isLong means that a healthy node may be silent for long, or that a hedge is expensive.
@@ -54,6 +56,9 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	if call.section != nil {
 		message.Body, message.GetBody, message.ContentLength = &a.upload, nil, call.section.Size()
 		message.Header.Set("Expect", "100-continue") // A refusal or a duplicate then costs no upload.
+	}
+	if call.trailingHash != nil {
+		attachTrailingHash(message, &a.upload, call.trailingHash)
 	}
 	if a.response, err = c.transport.RoundTrip(message); err != nil {
 		if failure := a.upload.failure.Load(); failure != nil {

@@ -32,10 +32,11 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	transport     *http.Transport
-	authorization []string
-	retryTimeout  time.Duration
-	seeds         []*endpoint
+	transport      *http.Transport
+	authorization  []string
+	retryTimeout   time.Duration
+	minOverlapSize int64
+	seeds          []*endpoint
 	// tiers holds the endpoints in groups of decreasing preference.
 	tiers    atomic.Pointer[[][]*endpoint]
 	rotation atomic.Uint64
@@ -63,9 +64,10 @@ func New(config Config) (*Client, error) {
 	// Small first records would split a typical file into six writes.
 	tlsConfig.DynamicRecordSizingDisabled = true
 	c := &Client{
-		authorization: []string{"Bearer " + strings.TrimSpace(config.Token)},
-		retryTimeout:  cmp.Or(config.RetryTimeout, time.Minute),
-		seeds:         seeds,
+		authorization:  []string{"Bearer " + strings.TrimSpace(config.Token)},
+		retryTimeout:   cmp.Or(config.RetryTimeout, time.Minute),
+		minOverlapSize: defaultMinOverlapSize,
+		seeds:          seeds,
 		// HTTP/1.1 only: on HTTP/2, small saves would queue behind large ones in one connection.
 		transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,

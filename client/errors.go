@@ -30,6 +30,7 @@ var (
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
+	errHashRequired  = errors.New("hash required")
 	errKeyExpired    = errors.New("idempotency key expired")
 	errWrongProtocol = errors.New("wrong protocol")
 )
@@ -38,7 +39,7 @@ var errorsByCode = map[string]error{
 	"not_found": ErrNotFound, "content_missing": ErrContentMissing, "precondition_failed": ErrPrecondition,
 	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
 	"key_expired": errKeyExpired, "immutable": ErrImmutable, "quota_exceeded": ErrQuotaExceeded,
-	"corrupt": ErrCorrupt,
+	"corrupt": ErrCorrupt, "hash_required": errHashRequired,
 }
 
 // codesByStatus classifies the responses to HEAD, which have no body.

@@ -20,7 +20,8 @@ const (
 	maxBufferedSize = 1 << 20
 )
 
-// Put saves the rest of source at path. A large body is sent only if the cluster lacks its content.
+// Put saves the rest of source at path. A large body is sent only if the cluster lacks its content;
+// from 128 MiB on, a body that is likely to be new is sent while it is hashed.
 // A source with Seek and ReadAt, such as a file, is read twice and must not change meanwhile; any
 // other source of more than 1 MiB is spooled to a temporary file, so that an upload can be retried.
 func (c *Client) Put(ctx context.Context, path string, source io.Reader, options *WriteOptions) (result SaveResult, err error) {
@@ -33,7 +34,6 @@ func (c *Client) Put(ctx context.Context, path string, source io.Reader, options
 		err = c.runWrite(wire.Put, body.size, func(write *writeState) error {
 			return c.saveBody(ctx, &body, &result, func() *request {
 				call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
-				call.header.Set(wire.ChecksumHeader, body.sha256)
 				call.isLong = body.size > maxBufferedSize
 				return call
 			})
@@ -43,23 +43,42 @@ func (c *Client) Put(ctx context.Context, path string, source io.Reader, options
 }
 
 func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request) error {
+	if body.sha256 == "" && body.size >= c.minOverlapSize {
+		if err := c.saveWhileHashing(ctx, body, result, newRequest); !errors.Is(err, errHashRequired) {
+			return err
+		}
+	}
+	if body.sha256 == "" {
+		sha256, err := hashSection(ctx, body.section, body.size)
+		if err != nil {
+			return err
+		}
+		body.sha256 = sha256
+	}
 	isLinkForbidden := false
 	if body.size > maxSingleRequestSize && !c.lacksLinkGrant.Load() {
 		link := newRequest()
-		link.header.Set(wire.DeployHeader, "true")
-		link.header.Set(wire.SizeHeader, strconv.FormatInt(body.size, 10))
+		link.declareLink(body.sha256, body.size)
 		err := c.exchangeJSON(ctx, link, result)
 		if isLinkForbidden = errors.Is(err, ErrForbidden); !isLinkForbidden && !errors.Is(err, ErrContentMissing) {
 			return err
 		}
 	}
 	upload := newRequest()
+	upload.header.Set(wire.ChecksumHeader, body.sha256)
 	upload.data, upload.section, upload.onProgress = body.data, body.section, body.onProgress
 	err := c.exchangeJSON(ctx, upload, result)
 	if err == nil && isLinkForbidden {
 		c.lacksLinkGrant.Store(true)
 	}
 	return err
+}
+
+// declareLink makes r a save by hash.
+func (r *request) declareLink(sha256 string, size int64) {
+	r.header.Set(wire.ChecksumHeader, sha256)
+	r.header.Set(wire.DeployHeader, "true")
+	r.header.Set(wire.SizeHeader, strconv.FormatInt(size, 10))
 }
 
 // putBody is input that can be read repeatedly: data up to maxBufferedSize, or else section.
@@ -72,20 +91,18 @@ type putBody struct {
 	onProgress func(int64)
 }
 
+// loadSource hashes source only if it has to copy it.
 func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) {
 	size, section := measureSource(source)
+	if size > maxBufferedSize {
+		b.section, b.size = section, size
+		return nil
+	}
 	hash := newHasher()
 	source = contextReader{ctx, source}
 	if b.sha256 == "" {
 		source = io.TeeReader(source, hash)
 		defer func() { b.sha256 = hash.formatSum() }()
-	}
-	if size > maxBufferedSize {
-		b.section, b.size = section, size
-		if b.sha256 == "" {
-			_, err = copyBulk(io.Discard, io.LimitReader(source, size))
-		}
-		return err
 	}
 	// A small size is only a hint: files under /proc, for example, report zero.
 	buffer := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -56,6 +57,8 @@ func decodeFile(path string, response *http.Response) (file File, offset int64, 
 	file.Modified, _ = http.ParseTime(header.Get("Last-Modified"))
 	if response.StatusCode == http.StatusPartialContent {
 		_, err = fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/%d", &offset, new(int64), &file.Size)
+	} else if isFramed(response) {
+		file.Size, err = strconv.ParseInt(header.Get(wire.SizeHeader), 10, 64)
 	}
 	if err != nil || file.Size < 0 || len(file.SHA256) != 2*sha256.Size {
 		return File{}, 0, fmt.Errorf("the response of %s lacks a valid size or SHA-256", response.Request.URL.Host)

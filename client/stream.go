@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
 // stream is one response body. Its watchdog aborts a Read that is blocked on a failed node.
@@ -13,6 +16,7 @@ type stream struct {
 	client   *Client
 	isClosed bool
 	reply    *attempt
+	body     io.Reader // decoded
 	watchdog *time.Timer
 	// blockedSince is the start of the current Read, or nil between reads.
 	blockedSince atomic.Pointer[time.Time]
@@ -25,13 +29,15 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d", options.Offset, uint64(options.Offset)+uint64(options.Length)-1))
 	} else if options.Offset > 0 {
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
+	} else {
+		call.header.Set("Accept-Encoding", wire.ZstdEncoding)
 	}
 	reply, err := c.sendRequest(ctx, call)
 	if err != nil {
 		return File{}, nil, err
 	}
 	c.activeCount.Add(1)
-	s := &stream{client: c, reply: reply}
+	s := &stream{client: c, reply: reply, body: reply.response.Body}
 	s.watchdog = time.AfterFunc(stallTimeout, s.checkStall)
 	file, offset, err := decodeFile(path, reply.response)
 	if err == nil && offset != options.Offset {
@@ -40,14 +46,22 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 	if err != nil {
 		s.close()
 	}
+	if isFramed(reply.response) {
+		s.body = newFrameReader(s.body, file.Size)
+	}
 	return file, s, err
+}
+
+// isFramed tells the server's encoding from a Content-Encoding that an S3 client has stored with the file.
+func isFramed(response *http.Response) bool {
+	return response.Header[wire.SizeHeader] != nil && response.Header.Get("Content-Encoding") == wire.ZstdEncoding
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {
 	s.blockedSince.Store(new(time.Now()))
 	defer s.blockedSince.Store(nil)
 	s.watchdog.Reset(probeTimeout)
-	return s.reply.response.Body.Read(buffer)
+	return s.body.Read(buffer)
 }
 
 func (s *stream) checkStall() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -32,6 +33,7 @@ var errorClasses = []struct {
 	{ErrIncompleteBody, ErrorClass{http.StatusBadRequest, "incomplete_body"}},
 	{ErrRangeNotSatisfiable, ErrorClass{http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable"}},
 	{ErrMethodNotAllowed, ErrorClass{http.StatusMethodNotAllowed, "method_not_allowed"}},
+	{volume.ErrHashRequired, ErrorClass{http.StatusPreconditionRequired, "hash_required"}},
 	{core.ErrUnavailable, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
 	{core.ErrInvalid, ErrorClass{http.StatusBadRequest, "invalid_argument"}},
 	{core.ErrInvalidPath, ErrorClass{http.StatusBadRequest, "invalid_path"}},

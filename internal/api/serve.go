@@ -23,7 +23,19 @@ const DefaultContentType = "application/octet-stream"
 func ServeFile(
 	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path, amendHeader func(http.Header, core.File),
 ) error {
-	read := fileRead{header: r.Header}
+	return serveRead(w, r, source, path, &fileRead{header: r.Header}, amendHeader)
+}
+
+// ServeEncodedFile is ServeFile, except that a client which accepts zstd gets compressed content as it is stored.
+func ServeEncodedFile(w http.ResponseWriter, r *http.Request, source FileSource, path core.Path) error {
+	w.Header().Set("Vary", "Accept-Encoding")
+	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: acceptsZstd(r.Header)}, nil)
+}
+
+func serveRead(
+	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path,
+	read *fileRead, amendHeader func(http.Header, core.File),
+) error {
 	body, err := read.openBody(r, source, path)
 	if body != nil {
 		defer body.Close()
@@ -43,6 +55,7 @@ func ServeFile(
 		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", read.selected.Offset, last, read.file.Size))
 	}
 	read.setHeaders(header)
+	setEncodingHeaders(header, body)
 	if amendHeader != nil {
 		amendHeader(header, read.file)
 	}
@@ -59,10 +72,11 @@ func ServeFile(
 
 // fileRead holds the version of a file that a request resolved to, and the bytes that it selected.
 type fileRead struct {
-	header    http.Header
-	file      core.File
-	selected  volume.Range
-	isPartial bool
+	header      http.Header
+	file        core.File
+	selected    volume.Range
+	isPartial   bool
+	acceptsZstd bool
 }
 
 // openBody returns a nil reader for HEAD.
@@ -90,6 +104,8 @@ func (f *fileRead) selectRange(file core.File) (volume.Range, error) {
 		requested = ""
 	}
 	f.selected, f.isPartial, err = ParseRange(requested, file.Size)
+	isEncodedByClient := file.Attributes.Metadata["content-encoding"] != ""
+	f.selected.AcceptsZstd = f.acceptsZstd && !f.isPartial && !isEncodedByClient
 	return f.selected, err
 }
 

@@ -35,7 +35,7 @@ func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) 
 	if err != nil {
 		return err
 	}
-	return api.ServeFile(w, r, h.volume, path, nil)
+	return api.ServeEncodedFile(w, r, h.volume, path)
 }
 
 func (h handler) serveListing(w http.ResponseWriter, r *http.Request) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -20,6 +21,8 @@ type writeRequest struct {
 	body         io.Reader
 	// expectsContinue means that the client withholds body until the server asks for it.
 	expectsContinue bool
+	// trailed, if not nil, is the request whose trailer declares the hash of body.
+	trailed *http.Request
 }
 
 type saveBody struct {
@@ -90,10 +93,16 @@ func (h handler) saveContent(ctx context.Context, request *writeRequest, target 
 	if request.Kind == wire.Link {
 		return h.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, Claimant: request.Path})
 	}
-	return h.volume.Put(ctx, volume.PutRequest{
+	put := volume.PutRequest{
 		Target: target, Body: request.body, Size: size, Fingerprint: fingerprint,
 		MaySkipBody: request.expectsContinue && !fingerprint.IsZero() && h.token.HasGrant(auth.Link),
-	})
+	}
+	if request.trailed != nil {
+		if err := amendForTrailer(&put, request.trailed, h.token.HasGrant(auth.Link)); err != nil {
+			return result, err
+		}
+	}
+	return h.volume.Put(ctx, put)
 }
 
 // copyFile keeps the source's content type and metadata, each unless target sets it.

@@ -23,6 +23,15 @@ const (
 	MetadataPrefix = "X-Amz-Meta-"
 )
 
+// PrefixChecksumHeader has the SHA-256 of the first PrefixSize bytes of a body whose hash follows as a trailer.
+const (
+	PrefixChecksumHeader = "X-Prefix-Sha256"
+	PrefixSize           = 1 << 20
+)
+
+// ZstdEncoding is the Content-Encoding of a response that has one zstd frame for each MiB of a file.
+const ZstdEncoding = "zstd"
+
 // The limits of one batch request.
 const (
 	MaxBatchOperations = 256

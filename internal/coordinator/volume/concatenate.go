@@ -58,7 +58,7 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	defer hasher.Release()
 	result, err := v.uploadClaimed(ctx, &request, handle)
 	if err == nil {
-		v.recordAlias(ctx, aliasPath, result.File.Fingerprint)
+		v.saveHint(ctx, aliasPath, map[string]string{aliasMetadataKey: result.File.Fingerprint.String()}, aliasLifetime)
 	}
 	return result, err
 }
@@ -77,15 +77,6 @@ func (v *Volume) linkAlias(ctx context.Context, target Target, aliasPath core.Pa
 		return SaveResult{}, err
 	}
 	return v.Link(ctx, LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, CanUpload: true})
-}
-
-// recordAlias may fail, which costs the next identical concatenation a read of its parts.
-func (v *Volume) recordAlias(ctx context.Context, aliasPath core.Path, fingerprint core.Fingerprint) {
-	attributes := core.Attributes{
-		Metadata: map[string]string{aliasMetadataKey: fingerprint.String()},
-		Expires:  core.NewTimestamp(v.config.Clock().Add(aliasLifetime)),
-	}
-	_, _ = v.Link(ctx, LinkRequest{Target: Target{Path: aliasPath, Attributes: attributes}, Fingerprint: core.EmptyFingerprint})
 }
 
 // partsReader reads parts in order, with one open at a time.

@@ -102,6 +102,9 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 		current, err := v.refreshEntry(ctx, fingerprint)
 		return current.ToContent(fingerprint), err
 	}
+	if selected.AcceptsZstd {
+		return v.config.Content.OpenFrames(ctx, entry.ToContent(fingerprint), refresh)
+	}
 	return v.config.Content.Open(ctx, entry.ToContent(fingerprint), selected.Offset, selected.Length, refresh)
 }
 

@@ -22,6 +22,9 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	if err := v.checkQuota(ctx, request.Path, request.Size); err != nil {
 		return SaveResult{}, err
 	}
+	if !request.PrefixHash.IsZero() {
+		return v.putByPrefix(ctx, &request)
+	}
 	for fingerprint, claimant := range request.HeldClaims {
 		handle := v.newClaimHandle(index.Claim{Fingerprint: fingerprint, Claimant: claimant})
 		defer handle.startRenewals(ctx, &request.Body, request.UploadOffset)()
@@ -55,7 +58,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
 	stage := v.config.Content.Stage
-	if request.isDigestFirst() {
+	if request.isDigestFirst() || !request.PrefixHash.IsZero() {
 		stage = v.config.Content.StageNew
 	}
 	upload, err := stage(ctx, request.Body, request.Size)
@@ -63,6 +66,14 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		return SaveResult{}, err
 	}
 	defer upload.Close()
+	if request.GetTrailingFingerprint != nil {
+		if request.Fingerprint, err = request.GetTrailingFingerprint(); err != nil {
+			return SaveResult{}, err
+		}
+	}
+	if upload.Size() >= minMarkedSize && upload.PrefixHash() != request.PrefixHash {
+		defer v.recordMarker(ctx, computeMarkerKey(upload.Size(), upload.PrefixHash()))
+	}
 	// Safety rule 8: only the computed hash names new bytes.
 	fingerprint := upload.Fingerprint()
 	if !request.Fingerprint.IsZero() && request.Fingerprint != fingerprint {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content"
 )
 
 // MaxKeyLifetime limits how far in the future an idempotency key may expire.
@@ -43,6 +44,11 @@ type PutRequest struct {
 	// MaySkipBody lets Put link stored content by Fingerprint, or wait for another upload of it,
 	// without a single read of Body. It requires the link grant.
 	MaySkipBody bool
+	// PrefixHash, if nonzero, is the SHA-256 of the first block of a body whose Size is known and whose hash is
+	// not. Put then reads Body only if it is likely to be new, or returns ErrHashRequired. It requires the link grant.
+	PrefixHash core.Fingerprint
+	// GetTrailingFingerprint, if not nil, supplies Fingerprint after Body was read.
+	GetTrailingFingerprint func() (core.Fingerprint, error)
 	// AmendAttributes, if not nil, runs after Body was read, to add values from trailers.
 	AmendAttributes func(*core.Attributes)
 	// GetMD5, if not nil, returns the MD5 of the bytes that Body has yielded. Put calls it after Body
@@ -90,7 +96,14 @@ type DeleteRequest struct {
 }
 
 // Range selects Length bytes of a file, starting at Offset.
-type Range struct{ Offset, Length int64 }
+type Range struct {
+	Offset, Length int64
+	// AcceptsZstd makes the reader of a nonempty file a FrameReader. The range must be the whole file.
+	AcceptsZstd bool
+}
+
+// FrameReader may yield the stored zstd frames of a file instead of its bytes.
+type FrameReader = content.FrameReader
 
 // RangeSelector chooses the bytes to read once the file is known. An error ends the read.
 type RangeSelector func(core.File) (Range, error)

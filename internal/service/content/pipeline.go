@@ -86,6 +86,9 @@ func (u *Upload) forwardBlock(ctx context.Context, source *bodyReader, consume f
 func (u *Upload) hashAndStoreBlock(ctx context.Context, digest hash.Hash, declaredSize int64, block *buffer) error {
 	hashBlock := func() blob.Checkpoint {
 		digest.Write(block.data)
+		if u.prefixHash.IsZero() {
+			u.prefixHash = core.Fingerprint(digest.Sum(nil))
+		}
 		return blob.GetCheckpoint(digest)
 	}
 	if !u.hasSpooled && u.mayWasteCompression(block) {

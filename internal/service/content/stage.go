@@ -26,6 +26,7 @@ type uploader struct {
 type Upload struct {
 	uploader    *uploader
 	fingerprint core.Fingerprint
+	prefixHash  core.Fingerprint
 	size        int64
 	isNew       bool
 	// A small body is in memory, and a large one in sessions and then in spool, which may be nil.
@@ -95,6 +96,9 @@ func (u *Upload) receiveBody(ctx context.Context, source *bodyReader) (err error
 
 // Fingerprint returns the SHA-256 of the body.
 func (u *Upload) Fingerprint() core.Fingerprint { return u.fingerprint }
+
+// PrefixHash returns the SHA-256 of the first block of a large body.
+func (u *Upload) PrefixHash() core.Fingerprint { return u.prefixHash }
 
 // Size returns the length of the body.
 func (u *Upload) Size() int64 { return u.size }
