@@ -44,5 +44,8 @@ func (n *Node) measureUsage() control.Usage {
 		ContentHealth:       n.Repairer.GetHealth(),
 		MayLackBlobs:        usage.CorruptCount+usage.OfflineCount > 0 || n.Maintenance.MayLackBlobs(),
 		ReclaimableBytes:    n.Maintenance.GetReclaimableBytes(),
+
+		SavedBytes:             usage.SavedBytes,
+		CompressionQueuedCount: usage.CountUncompressed(),
 	}
 }

@@ -87,6 +87,7 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 	w.writeGauge("cluster_logical_bytes", "Sum of the sizes of all files and images.", status.LogicalBytes, nil)
 	w.writeGauge("cluster_distinct_bytes", "Sum of the sizes of all distinct contents.", status.DistinctBytes, nil)
 	w.writeGauge("cluster_reclaimable_bytes", "Distinct bytes that no path names.", status.ReclaimableBytes, nil)
+	w.writeGauge("cluster_uncompressed_bytes", "The physical bytes without compression.", status.UncompressedBytes, nil)
 	w.writeGauge("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
 	w.writeGauge("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
 	w.writeRedundancy(&status.Redundancy)

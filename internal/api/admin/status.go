@@ -132,6 +132,8 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	node.Disks, b.dataFreePercents[node.ID] = describeDisks(node, usage.Disks), usage.DataFreePercent
 	if node.Liveness != core.Dead.String() {
 		b.PhysicalBytes += usage.ContentBytes
+		b.UncompressedBytes += usage.ContentBytes + usage.SavedBytes
+		b.CompressionQueuedCount += usage.CompressionQueuedCount
 		b.CapacityBytes += usage.CapacityBytes
 		b.FreeBytes += usage.FreeBytes
 	}

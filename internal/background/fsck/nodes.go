@@ -128,6 +128,7 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 	report.recordProblem(UnmovedBlobs, files.UnmovedBlobs, "node %s: %d blobs", self, files.UnmovedBlobs)
 	usage := c.config.Blobs.GetUsage()
 	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed", self, usage.PendingCount, usage.UploadCount)
+	report.recordProblem(UncompressedBlobs, usage.CountUncompressed(), "node %s: %d blobs", self, usage.CountUncompressed())
 	report.recordProblem(GarbageBytes, usage.GarbageBytes, "node %s: %d bytes", self, usage.GarbageBytes)
 	return report, maintenance.VisitBlobs(c.config.Blobs.Scan, func(infos []blob.Info) error {
 		for _, info := range infos {

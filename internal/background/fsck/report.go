@@ -35,6 +35,7 @@ const (
 	PendingRefs       Problem = "pending_refs"       // a ref of format 1 that is not resolved yet
 	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
 	UnmovedBlobs      Problem = "unmoved_blobs"      // a large blob that has yet to move to a disk, or off a draining one
+	UncompressedBlobs Problem = "uncompressed_blobs" // a blob that awaits compression
 	GarbageBytes      Problem = "garbage_bytes"      // a byte of a deleted small blob that is not erased yet
 	OutboxRows        Problem = "outbox_rows"        // a queued acquisition, release or deletion
 	AwaitingEncoding  Problem = "awaiting_encoding"  // an entry that does not have its final scheme

@@ -31,13 +31,16 @@ func printStatus(w io.Writer, status *schema.Status) {
 	fmt.Fprintf(w, "Files\t%s (%s distinct)\n", humanize.Comma(status.FileCount), humanize.Comma(status.ContentCount))
 	referencedBytes := status.DistinctBytes - status.ReclaimableBytes
 	fmt.Fprintf(w, "Logical\t%s\nDistinct\t%s", formatSize(status.LogicalBytes), formatSize(referencedBytes))
-	if status.LogicalBytes > referencedBytes && referencedBytes > 0 {
-		fmt.Fprintf(w, " (deduplicated %.2fx)", float64(status.LogicalBytes)/float64(referencedBytes))
-	}
+	printSaving(w, "deduplicated", status.LogicalBytes, referencedBytes)
 	if status.ReclaimableBytes > 0 {
 		fmt.Fprintf(w, "\nDeleted\t%s, not yet reclaimed", formatSize(status.ReclaimableBytes))
 	}
-	fmt.Fprintf(w, "\nPhysical\t%s, redundancy included\nFree\t%s\n", formatSize(status.PhysicalBytes), formatSize(status.FreeBytes))
+	fmt.Fprintf(w, "\nPhysical\t%s, redundancy included", formatSize(status.PhysicalBytes))
+	printSaving(w, "compressed", status.UncompressedBytes, status.PhysicalBytes)
+	fmt.Fprintf(w, "\nFree\t%s\n", formatSize(status.FreeBytes))
+	if status.CompressionQueuedCount > 0 {
+		fmt.Fprintf(w, "Compression\t%s queued\n", humanize.Comma(status.CompressionQueuedCount))
+	}
 	printRedundancy(w, &status.Redundancy)
 	if status.RepairQueuedCount > 0 {
 		fmt.Fprintf(w, "Repair\t%s queued\n", humanize.Comma(status.RepairQueuedCount))
@@ -62,6 +65,13 @@ func printRedundancy(w io.Writer, status *schema.Redundancy) {
 	fmt.Fprintln(w)
 	if status.EncodingQueuedCount > 0 {
 		fmt.Fprintf(w, "Encoding\t%s queued\n", humanize.Comma(status.EncodingQueuedCount))
+	}
+}
+
+func printSaving(w io.Writer, method string, originalBytes, remainingBytes int64) {
+	if originalBytes > remainingBytes && remainingBytes > 0 {
+		ratio := float64(originalBytes) / float64(remainingBytes)
+		fmt.Fprintf(w, " (%s %.2fx), saving %s", method, ratio, formatSize(originalBytes-remainingBytes))
 	}
 }
 

@@ -1054,8 +1054,8 @@ func (z storedSizeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, (z.Checkpoint)[:])
 	// array header, size 2
@@ -1079,6 +1079,7 @@ func (z *uploadCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsFinal)
+	o = msgp.AppendInt64(o, z.SavedBytes)
 	return
 }
 
@@ -1185,6 +1186,14 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SavedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SavedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1199,7 +1208,7 @@ func (z *uploadCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Digest.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + z.Key.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Digest.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

@@ -63,7 +63,7 @@ func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResul
 		return nil, err
 	}
 	sealedAt := time.Now()
-	locations, epoch, err := writer.sealFragments(ctx, job.Content.Fingerprint, layout.GetFragmentSize())
+	locations, epoch, err := writer.sealFragments(ctx, job.Content, layout)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResul
 	// The index fences a pending blob after an epoch, so a long verification is followed by new blobs, which
 	// are links to the verified files.
 	if time.Since(sealedAt) > c.endpoint.Epochs().Interval()/2 {
-		encoding.Fragments, epoch, err = writer.sealFragments(ctx, job.Content.Fingerprint, layout.GetFragmentSize())
+		encoding.Fragments, epoch, err = writer.sealFragments(ctx, job.Content, layout)
 	}
 	return &codingResult{Encoding: encoding, Epoch: epoch}, err
 }

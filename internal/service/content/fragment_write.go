@@ -11,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 )
 
 // fragmentWriter streams some fragments of one encoding to their hosts. None of its errors is a loss of content.
@@ -79,18 +80,19 @@ func (w *fragmentWriter) appendCells(ctx context.Context, cells [][]byte) error 
 	})
 }
 
-// sealFragments makes the fragments, of size bytes each, durable as pending blobs with new IDs. It returns their
+// sealFragments makes the fragments durable as pending blobs with new IDs. It returns their
 // locations by fragment index, and their lowest epoch.
 func (w *fragmentWriter) sealFragments(
-	ctx context.Context, fingerprint core.Fingerprint, size int64,
+	ctx context.Context, content core.Content, layout erasure.Layout,
 ) ([]core.Location, core.Epoch, error) {
 	locations := make([]core.Location, w.fragmentCount)
 	err := w.forEachUpload(func(upload *fragmentUpload) (err error) {
 		command := uploadCommand{
-			Kind:   commandSealFragment,
-			Key:    blob.Key{Fingerprint: fingerprint, ID: core.NewID[core.BlobID]()},
-			Size:   size,
-			Digest: core.Fingerprint(upload.digest.Sum(nil)),
+			Kind:       commandSealFragment,
+			Key:        blob.Key{Fingerprint: content.Fingerprint, ID: core.NewID[core.BlobID]()},
+			Size:       layout.GetFragmentSize(),
+			SavedBytes: max(content.Size-layout.StoredSize, 0) / int64(layout.DataCount),
+			Digest:     core.Fingerprint(upload.digest.Sum(nil)),
 		}
 		locations[upload.fragment] = core.Location{Node: upload.node, Blob: command.Key.ID}
 		upload.epoch, err = upload.session.callCommand(ctx, command)

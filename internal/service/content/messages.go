@@ -71,7 +71,7 @@ const (
 	commandAppend                   // has Checkpoint, Size, IsNew and IsFinal; a stored block follows; no response
 	commandPull                     // has Source
 	commandSeal                     // has Key and Size
-	commandSealFragment             // has Key, Size and Digest
+	commandSealFragment             // has Key, Size, Digest and SavedBytes
 )
 
 type uploadCommand struct {
@@ -87,6 +87,8 @@ type uploadCommand struct {
 	Digest core.Fingerprint
 	// IsFinal is that of blob.StoredBlock.
 	IsFinal bool
+	// SavedBytes is the growth of a fragment if its content were not compressed.
+	SavedBytes int64
 }
 
 type blockRequest struct {

@@ -63,7 +63,7 @@ func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingRe
 			return nil, err
 		}
 	}
-	locations, epoch, err := writer.sealFragments(ctx, job.Content.Fingerprint, layout.GetFragmentSize())
+	locations, epoch, err := writer.sealFragments(ctx, job.Content, layout)
 	return &codingResult{Encoding: core.Encoding{Fragments: locations}, Epoch: epoch}, err
 }
 

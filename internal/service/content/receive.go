@@ -38,6 +38,7 @@ func (r *receiver) executeOperation(
 			return 0, err
 		}
 		if command.Kind == commandSealFragment {
+			writer.SetFragmentSaving(command.SavedBytes)
 			return r.vetoSeal(writer.SealFragment(command.Key, command.Digest, command.Size))
 		}
 		return r.vetoSeal(writer.Seal(command.Key, command.Size))

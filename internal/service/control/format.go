@@ -176,6 +176,9 @@ type Usage struct {
 	HasFailingCleanup   bool
 	// ReclaimableBytes is the size of the content without refs in the index shards that the node leads.
 	ReclaimableBytes int64
+	// SavedBytes is what ContentBytes would grow by without compression.
+	SavedBytes             int64
+	CompressionQueuedCount int64
 
 	Disks []disk.Status
 	// DataFreePercent is the free share of the data directory alone.

@@ -22,6 +22,10 @@ type Status struct {
 	RepairCopiedBytes    int64  `json:"repair_copied_bytes"`
 	ReclamationSuspended bool   `json:"reclamation_suspended"`
 	Redundancy
+	// UncompressedBytes is what PhysicalBytes would be without compression.
+	UncompressedBytes int64 `json:"uncompressed_bytes"`
+	// CompressionQueuedCount is the number of blobs that await compression in the background.
+	CompressionQueuedCount int64 `json:"compression_queued_count"`
 	// ReclaimableBytes is the part of DistinctBytes that no path names anymore.
 	ReclaimableBytes int64     `json:"reclaimable_bytes"`
 	Problems         []Problem `json:"problems"`
