@@ -3,6 +3,7 @@
 # paths are deleted. The default REQUEST_COUNT stores about 10 GB of distinct content.
 #
 #   [BASE_PORT=PORT] measure-space.sh [REQUEST_COUNT]    requires jq
+#   CORPUS=DIR measure-space.sh                          saves the files of DIR instead
 set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
@@ -33,7 +34,11 @@ print_ratio() {
 dedupvol cluster up --dir "$directory" --base-port "${BASE_PORT:-11600}" -- --reclaim-delay 0s >/dev/null
 # shellcheck source=/dev/null
 source "$directory/env"
-dedupvol bench --keep --count "${1:-480000}" mixed-capacity >/dev/null
+if [[ -n ${CORPUS:-} ]]; then
+  dedupvol put -r "$CORPUS" bench >/dev/null
+else
+  dedupvol bench --keep --count "${1:-480000}" mixed-capacity >/dev/null
+fi
 print_ratio saved
 dedupvol ls -r --json bench/ | jq --raw-output .path | awk 'rand() < 0.9' | xargs --max-procs "$(nproc)" --max-args 1 dedupvol rm >/dev/null
 print_ratio '90% deleted'

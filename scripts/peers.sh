@@ -21,6 +21,7 @@
 #   Benchmarks: Garage does not set TCP_NODELAY, and serial PUTs show 40 ms stalls, so use
 #   concurrent requests. boto3 rejects the checksum of a multipart object on GET (the bytes
 #   are correct) unless AWS_RESPONSE_CHECKSUM_VALIDATION=when_required.
+#   Compression is off, which suits random data. For a corpus, set GARAGE_COMPRESSION_LEVEL=1.
 #
 # seaweedfs (4.18): 4 volume servers, 4 S3 gateways, 1 master, 1 filer; replication 001.
 #   Does NOT meet the target. Both replicas are written before the response, but an S3 PUT
@@ -154,7 +155,7 @@ has_garage_layout() {
 }
 
 start_garage() {
-  local index node_id node_ids=()
+  local index node_id node_ids=() compression_level=${GARAGE_COMPRESSION_LEVEL:-'"none"'}
   for index in "${SERVER_INDEXES[@]}"; do
     cat >"node$index/garage.toml" <<TOML
 metadata_dir = "$PWD/node$index/metadata"
@@ -164,7 +165,7 @@ replication_factor = 2
 consistency_mode = "consistent"
 data_fsync = true
 metadata_fsync = true
-compression_level = "none"
+compression_level = $compression_level
 block_size = "10MiB"
 block_ram_buffer_max = "1GiB"
 disable_scrub = true
