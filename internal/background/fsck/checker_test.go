@@ -151,7 +151,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 		"wrong ref count": {(*fixture).raiseRefCount, []fsck.Problem{fsck.WrongRefCounts}},
 
 		"blob without entry": {func(f *fixture) error {
-			_, err := f.Nodes[1].Blobs.Put(blob.Key{Fingerprint: sha256.Sum256([]byte("x"))}, []byte("x"))
+			_, err := f.Nodes[1].Blobs.PutBlock(blob.Key{Fingerprint: sha256.Sum256([]byte("x"))}, blob.CompressBlock([]byte("x"), nil))
 			return err
 		}, []fsck.Problem{fsck.OrphanedBlobs, fsck.PendingBlobs}},
 
@@ -159,7 +159,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 			replicas := f.entry.Replicas
 			for _, n := range f.Nodes {
 				if !slices.ContainsFunc(replicas, func(location core.Location) bool { return location.Node == n.ID() }) {
-					_, err := n.Blobs.Put(blob.Key{Fingerprint: f.ref.Fingerprint}, smallData)
+					_, err := n.Blobs.PutBlock(blob.Key{Fingerprint: f.ref.Fingerprint}, blob.CompressBlock(smallData, nil))
 					require.NoError(f, err)
 					replicas = append(replicas, core.Location{Node: n.ID()})
 				}

@@ -102,7 +102,9 @@ func (u *Upload) spoolBlock(ctx context.Context, block *buffer, hashBlock func()
 	if flushErr := u.flushSpool(ctx); flushErr != nil || err == nil {
 		return flushErr
 	}
-	u.uploader.peers.recordFailure(u.uploader.self, err)
+	if !isNoSpace(err) { // the node may have space on its other disks
+		u.uploader.peers.markSlow(u.uploader.self)
+	}
 	// A stalled write still reads block, which compression would overwrite.
 	return u.sendBlock(ctx, copyBuffer(block), end)
 }

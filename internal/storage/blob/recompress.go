@@ -88,7 +88,7 @@ func (s *Store) compressFile(ctx context.Context, key Key) error {
 	defer s.changingBlobs.remove(key)
 	row, exists, err := s.getRecord(key)
 	m := s.findMount(row.Disk)
-	if !exists || row.Segment != 0 || m == nil {
+	if !exists || row.Segment != 0 || m == nil || m.selectMoveTarget(row.StoredSize) != nil { // a move goes first
 		return err
 	}
 	// OpenReader may return a shared Reader, whose file has been replaced or moved.
@@ -121,6 +121,10 @@ func (s *Store) compressFile(ctx context.Context, key Key) error {
 
 // rewriteFile replaces the file of r if compression shortens it, and returns the stored form of the result.
 func (r *Reader) rewriteFile(ctx context.Context) (record, error) {
+	// Both forms exist for a while. Taking at most half of the free space leaves the rest to saves.
+	if err := r.mount.admitWrite(2 * r.row.StoredSize); err != nil {
+		return r.row, err
+	}
 	if isWorthwhile, err := r.predictShorterFile(ctx); err != nil || !isWorthwhile {
 		return r.row, err
 	}
@@ -173,6 +177,9 @@ func (r *Reader) visitFinalBlocks(
 	defer scratchPool.Put(output)
 	for index := range r.layout.CountBlocks() {
 		start := time.Now()
+		if err := r.checkStillInPlace(); err != nil {
+			return err
+		}
 		if err := r.PrefetchBlock(ctx, index, disk.Background); err != nil {
 			return err
 		}
@@ -191,6 +198,15 @@ func (r *Reader) visitFinalBlocks(
 		core.Sleep(ctx, time.Since(start))
 	}
 	return nil
+}
+
+// checkStillInPlace ends a long rewrite that would retain a deleted blob, or delay the drain of a disk.
+func (r *Reader) checkStillInPlace() error {
+	_, exists, err := r.store.getRecord(r.key)
+	if err == nil && (!exists || r.mount.selectMoveTarget(r.row.StoredSize) != nil) {
+		return fmt.Errorf("%w: blob %s is leaving %s", core.ErrContentMissing, r.key, r.mount.directory)
+	}
+	return err
 }
 
 // matchFileLength corrects r.row if the file is another intact form of the same content. That follows a

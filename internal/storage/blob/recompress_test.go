@@ -114,3 +114,15 @@ func TestBackgroundCompressionKeepsIntactBlocksOfDamagedBlob(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestBackgroundCompressionLeavesFreeSpaceToSaves(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.isCompressible = true
+		f.addRawBlob(largeSize)
+		f.setAvailableBytes(uint64(f.config.ReserveBytes) + largeSize)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, f.GetUsage().CountUncompressed())
+		f.setAvailableBytes(uint64(f.config.ReserveBytes) + 2*largeSize)
+		require.Positive(t, f.waitForCompression().SavedBytes)
+	})
+}

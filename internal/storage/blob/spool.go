@@ -35,6 +35,9 @@ func (s *Store) CreateSpool() (*Spool, error) {
 func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
 	m, size := s.file.mount, int64(len(data))
 	entry := SpoolEntry{offset: s.size, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
+	if m.store.selectUploadMount(size) != m {
+		return entry, fmt.Errorf("%w: %s has no headroom for a spool", core.ErrNoSpace, m.directory)
+	}
 	if err := m.admitWrite(size); err != nil {
 		return entry, err
 	}
