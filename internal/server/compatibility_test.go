@@ -5,6 +5,7 @@ package server
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/json"
 	"encoding/xml"
 	"errors"
 	"flag"
@@ -22,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -112,6 +114,11 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS) {
 	} {
 		require.Contains(t, c.requireSuccess("GET "+target, ""), expected)
 	}
+	require.Equal(t, strings.Contains(t.Name(), "format-1"), strings.Contains(c.requireSuccess("GET /v1/retention", ""), `"files_only":true`),
+		"a rule of format 1 must not start to delete images")
+	var usage schema.Usage
+	require.NoError(t, json.Unmarshal([]byte(c.requireSuccess("GET /v1/usage", "")), &usage))
+	require.Equal(t, converged.LogicalBytes, usage.LogicalBytes)
 	header := c.useToken(scopedToken).sendRequest("HEAD /v1/files/files/small", "").Header()
 	require.Equal(t, []string{"text/plain", "7"}, []string{header.Get("Content-Type"), header.Get("X-Amz-Meta-Build")})
 	require.Equal(t, http.StatusNotFound, c.sendRequest("GET /v1/files/files/deleted", "").Code)

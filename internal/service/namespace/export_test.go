@@ -1,9 +1,12 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -11,4 +14,34 @@ import (
 func (c Client) LinkAsFormat1(ctx context.Context, path core.Path, file core.File) error {
 	_, err := linkCommand.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &linkRequest{File: file})
 	return err
+}
+
+// LinkAll links files, whose content need not exist, in one batch.
+func (c Client) LinkAll(ctx context.Context, files []core.File) (err error) {
+	calls := make([]shard.Call[linkRequest, linkResult], len(files))
+	for index, file := range files {
+		calls[index].Header = shard.Header{Key: shard.Key(file.Path), Epoch: c.router.Endpoint().Epochs().Now()}
+		file.Path, file.Ref = "", core.NewID[core.RefID]()
+		calls[index].Request.File = file
+	}
+	linkCommand.CallBatch(ctx, c.router, calls)
+	for _, call := range calls {
+		err = cmp.Or(err, call.Err)
+	}
+	return err
+}
+
+// UnlinkAll unlinks paths in one batch. It accepts an absent one, because its commands may be repeated.
+func (c Client) UnlinkAll(ctx context.Context, paths []core.Path) error {
+	calls := make([]shard.Call[core.Precondition, codec.Empty], len(paths))
+	for index, path := range paths {
+		calls[index].Key = shard.Key(path)
+	}
+	unlinkCommand.CallBatch(ctx, c.router, calls)
+	for _, call := range calls {
+		if call.Err != nil && !errors.Is(call.Err, core.ErrNotFound) {
+			return call.Err
+		}
+	}
+	return nil
 }

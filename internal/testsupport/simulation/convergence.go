@@ -40,6 +40,7 @@ func (s *simulation) waitForConvergence() {
 	}
 	s.operateUntil("hosts and zones are distinct", func() error { return s.callAnyNode(s.checkPlacement) })
 	s.operateUntil("fsck is clean", s.runFsck)
+	s.operateUntil("usage and trash are consistent", func() error { return s.callAnyNode(checkPrefixes) })
 	s.operateUntil("deleted blobs are erased", s.checkErasure)
 	s.operateUntil("the status is healthy", s.checkStatus)
 	s.hasBitRot, s.victim.disk.isCloned = false, false
@@ -154,7 +155,10 @@ func deleteAllFiles(ctx context.Context, n *node.Node) error {
 		// The key shows that one wrong clock has not made the namespace refuse keys.
 		expiry := core.NewTimestamp(time.Now().Add(time.Minute))
 		idempotency := volume.Idempotency{Key: file.Ref.String(), Expires: expiry}
-		err = errors.Join(err, n.Volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Idempotency: idempotency}))
+		deleteErr := n.Volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Idempotency: idempotency})
+		if !errors.Is(deleteErr, core.ErrImmutable) { // immutable files are empty
+			err = errors.Join(err, deleteErr)
+		}
 	}
-	return err
+	return errors.Join(err, purgeTrash(ctx, n, ""))
 }

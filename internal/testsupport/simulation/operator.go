@@ -149,6 +149,7 @@ func deleteLostFiles(ctx context.Context, n *node.Node) error {
 	for _, example := range slices.Concat(lost.Examples, dangling.Examples) {
 		if match := pathPattern.FindStringSubmatch(example); match != nil {
 			err = errors.Join(err, n.Volume.Delete(ctx, volume.DeleteRequest{Path: core.Path(match[1])}))
+			err = errors.Join(err, purgeTrash(ctx, n, core.Path(match[1])))
 		}
 	}
 	return err

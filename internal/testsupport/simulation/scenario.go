@@ -34,6 +34,8 @@ type scenario struct {
 	faults            []fault
 	hasOperatorFaults bool
 	paths             []core.Path
+	// trashAge is zero in the seeds without policies.
+	trashAge time.Duration
 	// contents are those that the clients save. allContents also has those of stalled saves.
 	contents    [][]byte
 	allContents map[core.Fingerprint][]byte
@@ -55,6 +57,7 @@ func drawScenario() *scenario {
 		rounds:      slices.Repeat([]disturbance{(*simulation).injectFaults}, choose(1, 1, 2)),
 		allContents: map[core.Fingerprint][]byte{},
 	}
+	s.trashAge = choose(0, 0, 0, 3*time.Second, 24*time.Hour)
 	s.hasOperatorFaults = drawBool(0.6)
 	s.faults = drawFaults(s.hasOperatorFaults)
 	if drawBool(0.15) { // A large cluster costs several times the CPU.

@@ -132,6 +132,7 @@ func (s *simulation) createCluster() {
 	s.waitUntil("the cluster is created", func() error { return s.instances[0].callNode(initialize) })
 	s.cluster = s.instances[0].getNode().Endpoint.Cluster()
 	s.waitUntil("the cluster is ready", s.checkReadiness)
+	s.waitUntil("the trash is created", func() error { return s.callAnyNode(s.createTrash) })
 }
 
 // runRound runs clients under faults, and then requires that the cluster repairs itself.
@@ -146,6 +147,7 @@ func (s *simulation) runRound(disturb disturbance) {
 	for range s.clientCount {
 		activities.Go(func() { s.runClient(ctx) })
 	}
+	activities.Go(func() { s.runPolicyClient(ctx) })
 	activities.Go(func() { s.monitorInvariants(ctx) })
 	activities.Go(func() { disturb(s, ctx) })
 	activities.Wait()

@@ -1,0 +1,90 @@
+package namespace
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// generateArtifact returns a file of a build with 256 files, in one of 100 pipelines.
+func generateArtifact(number int) core.File {
+	build := number / 256
+	path := fmt.Sprintf("team/pipeline-%02d/build-%07d/artifacts/%016x.tar.gz", build%100, build, rand.Uint64())
+	return core.File{Path: core.Path(path), Ref: core.NewID[core.RefID]()}
+}
+
+// BenchmarkUsage measures a shard of the size at which it splits.
+func BenchmarkUsage(b *testing.B) {
+	const linkCount = 1_000_000
+	db, err := database.Open(database.Config{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(b, err)
+	defer db.Close()
+	full := shard.NewStandalone(db, NewMachine(MachineConfig{}))
+	for number := range linkCount {
+		file := generateArtifact(number)
+		_, err := linkCommand.CallStandalone(full, shard.Header{Key: shard.Key(file.Path)}, &linkRequest{File: core.File{Ref: file.Ref}})
+		require.NoError(b, err)
+	}
+	reader, usage, index := full.NewReader(), &usageIndexes{}, &usageIndex{}
+	usage.byShard.Store(reader.Descriptor().ID, index)
+	b.Run("build", func(b *testing.B) {
+		for b.Loop() {
+			index.blocks = scanBlocks(reader, keyRange{"", maxKey})
+		}
+	})
+	keys := makePrefixRange("team/")
+	request := &usageRequest{End: keys.end, Prefix: "team/", Limit: core.MaxListLimit}
+	b.Run("total", func(b *testing.B) {
+		for b.Loop() {
+			response, _ := usage.serveTotal(b.Context(), reader, keys.start, request)
+			require.EqualValues(b, linkCount, response.Total.FileCount)
+		}
+	})
+	b.Run("100 directories", func(b *testing.B) {
+		for b.Loop() {
+			response, _ := usage.serveChildren(b.Context(), reader, keys.start, request)
+			require.Len(b, response.Children, 100)
+		}
+	})
+	benchmarkUpdate := func(b *testing.B, update func(*shard.Transaction, *core.File)) {
+		machine := &shard.Machine{Kind: shard.Namespace}
+		linkCommand.Handle(machine, func(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+			defer update(tx, &request.File)
+			return linkWriter{&usageIndexes{}}.applyLink(tx, key, request)
+		})
+		for updated := shard.NewStandalone(db, machine); b.Loop(); {
+			file := generateArtifact(rand.IntN(linkCount))
+			_, err := linkCommand.CallStandalone(updated, shard.Header{Key: shard.Key(file.Path)}, &linkRequest{File: file})
+			require.NoError(b, err)
+		}
+	}
+	for range 3 {
+		b.Run("link", func(b *testing.B) { benchmarkUpdate(b, func(*shard.Transaction, *core.File) {}) })
+		b.Run("link and block", func(b *testing.B) {
+			benchmarkUpdate(b, func(tx *shard.Transaction, file *core.File) { usage.recordChange(tx, file, summarizeLink) })
+		})
+		b.Run("link and directory rows", func(b *testing.B) { benchmarkUpdate(b, addToDirectoryRows) })
+	}
+}
+
+// addToDirectoryRows is the alternative to blocks: a stored sum for each directory of a path.
+func addToDirectoryRows(tx *shard.Transaction, file *core.File) {
+	const directoryTable shard.Table = 12
+	for index, character := range file.Path {
+		if character == '/' {
+			var sum Usage
+			row := shard.Row{Table: directoryTable, Partition: 0, Key: shard.Key(file.Path[:index+1])}
+			tx.Get(row, &sum)
+			sum.Add(summarizeLink(file).Usage)
+			tx.Set(row, &sum)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package namespace_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+// usageModel holds the links of the namespace.
+type usageModel map[core.Path]core.File
+
+// measurePrefix returns the total, and the directories and the files directly under prefix, in order.
+func (m usageModel) measurePrefix(prefix core.Path) (total namespace.Usage, directories, files []namespace.Child) {
+	byPath := map[core.Path]namespace.Child{}
+	for _, file := range m {
+		path, _ := file.Path.GetPolicyPath()
+		if !path.HasPrefix(prefix) {
+			continue
+		}
+		childPath := prefix + core.Path(strings.SplitAfterN(string(path[len(prefix):]), "/", 2)[0])
+		child, usage := byPath[childPath], namespace.Usage{LogicalBytes: file.Size}
+		if !file.Path.IsHidden() {
+			usage.FileCount, child.Modified = 1, max(child.Modified, file.Modified)
+		}
+		total.Add(usage)
+		child.Usage.Add(usage)
+		child.Path = childPath
+		byPath[childPath] = child
+	}
+	delete(byPath, prefix) // the repository of that name
+	for _, path := range slices.Sorted(maps.Keys(byPath)) {
+		if strings.HasSuffix(string(path), "/") {
+			directories = append(directories, byPath[path])
+		} else {
+			files = append(files, byPath[path])
+		}
+	}
+	return total, directories, files
+}
+
+func (m usageModel) requireUsage(t *testing.T, client namespace.Client, prefix core.Path) {
+	expectedTotal, expected, _ := m.measurePrefix(prefix)
+	for index := range expected {
+		expected[index].Modified = 0
+	}
+	total, err := client.MeasureUsage(t.Context(), prefix)
+	require.NoError(t, err)
+	require.Equal(t, expectedTotal, total, "prefix %q", prefix)
+	var directories, page []namespace.Child
+	for after, hasMore := core.Path(""), true; hasMore; hasMore = after != "" {
+		page, after, err = client.MeasureDirectories(t.Context(), prefix, after)
+		require.NoError(t, err)
+		directories = append(directories, page...)
+	}
+	require.Equal(t, expected, directories, "prefix %q", prefix)
+}
+
+func (m usageModel) requireNewest(t *testing.T, client namespace.Client, prefix core.Path, count int) {
+	newest, err := client.FindNewest(t.Context(), prefix, count, nil)
+	require.NoError(t, err)
+	_, directories, files := m.measurePrefix(prefix)
+	for _, children := range [][]namespace.Child{directories, files} {
+		slices.Reverse(children)
+		slices.SortStableFunc(children, func(a, b namespace.Child) int { return cmp.Compare(b.Modified, a.Modified) })
+		for rank, child := range children {
+			require.Equal(t, rank < count && child.Modified != 0, newest.Contains(child.Path), "%q has rank %d", child.Path, rank)
+		}
+	}
+}
+
+// generateLinks draws from a flat directory, a few large ones, over a page of small ones, and repositories whose
+// keys do not sort as their names do.
+func generateLinks(random *rand.Rand, count int) (links []core.File) {
+	for range count {
+		repository := []string{"a", "a/b", "a0", "a-b", "c/7"}[random.IntN(5)]
+		path := []string{
+			fmt.Sprintf("a/%d", random.IntN(2000)),
+			fmt.Sprintf("b/%d/x/%d", random.IntN(2), random.IntN(1000)),
+			fmt.Sprintf("c/%d/%d", random.IntN(4000), random.IntN(2)),
+			fmt.Sprintf("%s%s:blobs/%d/pin", core.RegistryPrefix, repository, random.IntN(200)),
+		}[random.IntN(4)]
+		links = append(links, core.File{Path: core.Path(path), Size: 1 + random.Int64N(1000), Modified: core.Timestamp(1 + random.IntN(5000))})
+	}
+	return links
+}
+
+func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows = 2500 })
+		client, model, random := namespace.NewClient(cluster.Nodes[0].Router), usageModel{}, rand.New(rand.NewPCG(1, 0))
+		countShards := func() int { return len(cluster.Nodes[0].Router.Map().List(shard.Namespace)) }
+		changeLinks := func(addedCount int, removedFraction float64) {
+			added := generateLinks(random, addedCount)
+			require.NoError(t, client.LinkAll(t.Context(), added))
+			for _, file := range added {
+				model[file.Path] = file
+			}
+			var removed []core.Path
+			for _, path := range slices.Sorted(maps.Keys(model)) {
+				if random.Float64() < removedFraction {
+					removed = append(removed, path)
+					delete(model, path)
+				}
+			}
+			require.NoError(t, client.UnlinkAll(t.Context(), removed))
+			for _, prefix := range []core.Path{"", "a", "a/", "a/1", "b/", "b/1/", "c/", "c/7", "c/7/", "d"} {
+				model.requireUsage(t, client, prefix)
+				model.requireNewest(t, client, prefix, 1+random.IntN(4))
+			}
+		}
+		for range 8 {
+			changeLinks(900, 0.05)
+			time.Sleep(time.Duration(random.IntN(6000)) * time.Millisecond)
+		}
+		_, directories, _ := model.measurePrefix("c/")
+		require.Greater(t, len(directories), core.MaxListLimit)
+		require.Greater(t, countShards(), 1)
+		for index := 1; index < 3; index++ {
+			cluster.StopNode(index)
+			changeLinks(100, 0.3)
+			require.NoError(t, cluster.StartNode(index))
+			time.Sleep(5 * time.Second)
+		}
+		changeLinks(0, 0.95)
+		for start := time.Now(); countShards() > 1; time.Sleep(10 * time.Second) {
+			require.Less(t, time.Since(start), 10*time.Minute)
+			changeLinks(2, 0.01)
+		}
+		changeLinks(300, 0.1)
+	})
+}
