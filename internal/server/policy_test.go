@@ -97,7 +97,7 @@ func TestImmutablePrefixOnAllFrontEnds(t *testing.T) {
 		f.root.requireSuccess("PUT /v1/retention?prefix=team/&max_age=20s", "")
 		for target, code := range map[string]string{"/v1/files/team/a": "immutable", "/team/b": "ObjectImmutable"} {
 			f.team.requireSuccess("PUT "+target, "1")
-			f.team.requireSuccess("PUT "+target, "1", "X-Amz-Meta-Build", "2")
+			require.NotContains(t, f.team.requireSuccess("PUT "+target, "1", "X-Amz-Meta-Build", "2"), "build")
 			f.team.requireRefusal(http.StatusConflict, code, "PUT "+target, "")
 			f.root.requireRefusal(http.StatusConflict, code, "DELETE "+target, "")
 			require.Empty(t, f.team.sendRequest("HEAD "+target, "").Header().Get("X-Amz-Meta-Build"))

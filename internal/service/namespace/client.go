@@ -37,6 +37,9 @@ func (c Client) Link(
 		Path: core.Path(header.Key), Attributes: file.Attributes, IsTemporary: file.IsTemporary,
 		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
 	}
+	if linked.KeptAttributes != nil {
+		file.Attributes = *linked.KeptAttributes
+	}
 	return Linked{File: file, IsOverwrite: linked.IsOverwrite}, err
 }
 

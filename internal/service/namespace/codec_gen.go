@@ -311,8 +311,8 @@ func (z *linkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -335,6 +335,15 @@ func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsOverwrite)
+	if z.KeptAttributes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.KeptAttributes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptAttributes")
+			return
+		}
+	}
 	return
 }
 
@@ -395,6 +404,25 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.KeptAttributes = nil
+		} else {
+			if z.KeptAttributes == nil {
+				z.KeptAttributes = new(core.Attributes)
+			}
+			bts, err = z.KeptAttributes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptAttributes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -410,6 +438,11 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *linkResult) Msgsize() (s int) {
 	s = 1 + z.Ref.Msgsize() + z.Fingerprint.Msgsize() + msgp.Int64Size + z.Modified.Msgsize() + z.MD5.Msgsize() + msgp.BoolSize
+	if z.KeptAttributes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.KeptAttributes.Msgsize()
+	}
 	return
 }
 

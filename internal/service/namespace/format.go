@@ -88,6 +88,8 @@ type linkResult struct {
 	Modified    core.Timestamp
 	MD5         core.MD5
 	IsOverwrite bool
+	// KeptAttributes are those of an immutable link that the command has left in place.
+	KeptAttributes *core.Attributes
 }
 
 // listRequest lists from the operation's key to the end of the prefix or of the shard.

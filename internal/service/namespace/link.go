@@ -24,7 +24,9 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	switch {
 	case current == nil:
 	case protection.ImmutablePolicy != nil && !current.Path.IsHidden() && current.Fingerprint == file.Fingerprint:
-		return newLinkResult(current, false), nil
+		kept := newLinkResult(current, false)
+		kept.KeptAttributes = &current.Attributes
+		return kept, nil
 	case protection.ImmutablePolicy != nil:
 		return linkResult{}, newImmutableError(current.Path, protection.ImmutablePolicy)
 	case isIdentical(current, file):
