@@ -18,6 +18,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/server"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -82,7 +83,9 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			if err := completeServerConfig(command, &config); err != nil {
 				return err
 			}
-			reduceTimerSlack()
+			if !experiment.IsOn("default-slack") {
+				reduceTimerSlack()
+			}
 			growDescriptorTable()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)

@@ -1772,8 +1772,8 @@ func (z reportRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Operations)))
@@ -1784,6 +1784,7 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.WitnessGeneration)
 	return
 }
 
@@ -1841,6 +1842,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WitnessGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1859,14 +1868,15 @@ func (z *request) Msgsize() (s int) {
 	for za0001 := range z.Operations {
 		s += z.Operations[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		// array header, size 3
@@ -1889,6 +1899,15 @@ func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Descriptors[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Descriptors", za0002)
+			return
+		}
+	}
+	if z.Term == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Term.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
 			return
 		}
 	}
@@ -1988,6 +2007,25 @@ func (z *response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Term = nil
+		} else {
+			if z.Term == nil {
+				z.Term = new(termReport)
+			}
+			bts, err = z.Term.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2009,6 +2047,11 @@ func (z *response) Msgsize() (s int) {
 	s += z.Leader.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Descriptors {
 		s += z.Descriptors[za0002].Msgsize()
+	}
+	if z.Term == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Term.Msgsize()
 	}
 	return
 }
@@ -2757,5 +2800,107 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
 	s = 1 + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.LoggedEpoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *termReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Replica))
+	o = msgp.AppendUint64(o, z.Term)
+	o, err = z.Sender.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vector)))
+	for za0001 := range z.Vector {
+		o, err = z.Vector[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vector", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *termReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replica")
+				return
+			}
+			z.Replica = ReplicaID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Sender.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sender")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vector")
+			return
+		}
+		if cap(z.Vector) >= int(zb0003) {
+			z.Vector = (z.Vector)[:zb0003]
+		} else {
+			z.Vector = make([]rpc.Process, zb0003)
+		}
+		for za0001 := range z.Vector {
+			bts, err = z.Vector[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vector", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *termReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Sender.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Vector {
+		s += z.Vector[za0001].Msgsize()
+	}
 	return
 }

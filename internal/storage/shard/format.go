@@ -9,6 +9,7 @@ import (
 
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
 //msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
+//msgp:vartuple termReport
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
 // Kind names a key space and the state machine that runs on it.
@@ -167,6 +168,9 @@ type request struct {
 	Kind       Kind
 	Shard      ID
 	Operations []operation
+	// WitnessGeneration, if nonzero, asks for a termReport. It is that of the descriptor by which the
+	// router counts a majority.
+	WitnessGeneration uint64
 }
 
 type response struct {
@@ -175,6 +179,16 @@ type response struct {
 	Leader  core.NodeID
 	// Descriptors cover the keys that were not served.
 	Descriptors []Descriptor
+	// Term, if not nil, means that Results are linearizable only if witnesses confirm it.
+	Term *termReport
+}
+
+// termReport is a voter's current term (witness.go).
+type termReport struct {
+	Replica ReplicaID
+	Term    uint64
+	Sender  rpc.Process
+	Vector  []rpc.Process
 }
 
 type reportRequest struct {

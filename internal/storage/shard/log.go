@@ -55,6 +55,7 @@ func (r *replica) appendToLog(write *logWrite, request *raftpb.Message) {
 	if request.GetTerm() != 0 {
 		write.mustSync = request.GetTerm() != r.hardState.Term || request.GetVote() != r.hardState.Vote
 		r.hardState = hardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
+		r.term.Store(r.hardState.Term)
 	}
 	if count := len(write.entries); count > 0 {
 		write.mustSync = true

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -31,6 +32,10 @@ type route struct {
 	leader     atomic.Uint64
 	// isProbing admits one leader probe at a time.
 	isProbing atomic.Bool
+	// coalescers maps the code of an operation to its *coalescer.
+	coalescers sync.Map
+	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
+	readIndexEnd atomic.Pointer[time.Time]
 }
 
 func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }

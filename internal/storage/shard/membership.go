@@ -60,6 +60,7 @@ func (l *Leader) changeReplicas(ctx context.Context, change *replicaChange) erro
 		isProposed := r.isSettledLeader() && change.isValid(&r.state) && r.raft.ProposeConfChange(change.toRaft()) == nil
 		if r.trackProposal([]*submission{submitted}, isProposed); isProposed {
 			r.leadership.changeIndex = r.leadership.lastIndex
+			r.descriptorIndex.Store(r.leadership.lastIndex)
 		}
 	})
 	select {

@@ -52,6 +52,7 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 	}
 	r.ctx, r.cancel = context.WithCancel(s.group.Context())
 	s.endpoint.Epochs().Observe(max(loaded.Floor, loaded.LoggedEpoch))
+	r.term.Store(r.hardState.Term)
 	r.publishView()
 	return r, nil
 }

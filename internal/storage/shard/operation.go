@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/experiment"
 )
 
 // Header routes an operation and, for a command, says when it may apply.
@@ -36,6 +37,7 @@ type caller[Request, Response any] struct {
 	kind      Kind
 	code      uint8
 	isCommand bool
+	isStale   bool
 }
 
 // Call runs the operation on the leader of the shard that covers header.Key, with retries. If no
@@ -44,7 +46,7 @@ type caller[Request, Response any] struct {
 func (c caller[Request, Response]) Call(ctx context.Context, router *Router, header Header, request *Request) (Response, error) {
 	var response Response
 	routed := c.encodeCall(header, request)
-	router.executeCalls(ctx, c.kind, []*routedCall{routed})
+	c.executeCalls(ctx, router, routed)
 	err := routed.decodeResult(codec.AsMessage(&response))
 	return response, err
 }
@@ -55,7 +57,7 @@ func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router
 	for index := range calls {
 		routed[index] = c.encodeCall(calls[index].Header, &calls[index].Request)
 	}
-	router.executeCalls(ctx, c.kind, routed)
+	c.executeCalls(ctx, router, routed...)
 	for index := range calls {
 		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
 		calls[index].IsAnswered = routed[index].isAnswered
@@ -94,8 +96,17 @@ func (c caller[Request, Response]) CallAllShards(
 	return answered, nil
 }
 
+func (c caller[Request, Response]) executeCalls(ctx context.Context, router *Router, calls ...*routedCall) {
+	isCoalesced := c.kind == Namespace && c.code <= 3 || c.kind == Index && (c.code == 17 || c.code == 8 || c.code == 10 && experiment.IsOn("claims"))
+	if isCoalesced && len(calls) == 1 && experiment.IsOn("coalesce") {
+		router.executeCoalesced(ctx, c.kind, calls[0])
+	} else {
+		router.executeCalls(ctx, c.kind, calls)
+	}
+}
+
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
-	return &routedCall{isCommand: c.isCommand, operation: operation{
+	return &routedCall{isCommand: c.isCommand, isStale: c.isStale, operation: operation{
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
 		Payload: codec.Encode(codec.AsMessage(request)),
 	}}
@@ -136,10 +147,7 @@ func (c Command[Request, Response]) ApplyWithin(tx *Transaction, key Key, id cor
 }
 
 // Query is a typed read on a shard's leader.
-type Query[Request, Response any] struct {
-	caller[Request, Response]
-	isStale bool
-}
+type Query[Request, Response any] struct{ caller[Request, Response] }
 
 // NewQuery declares a linearizable query. Queries and commands share one set of codes.
 func NewQuery[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](kind Kind, code uint8) Query[Request, Response] {

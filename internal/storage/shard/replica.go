@@ -33,6 +33,11 @@ type replica struct {
 	isIdle  atomic.Bool
 	load    loadSampler
 	backlog outboxBacklog
+	// term is hardState.Term. It rises before any message of a term is sent, which view does not.
+	term atomic.Uint64
+	// descriptorIndex is the index of the last change of the descriptor that the replica has proposed.
+	descriptorIndex atomic.Uint64
+	applier         applier
 
 	mu       sync.Mutex
 	inbox    inbox
@@ -215,7 +220,7 @@ func (r *replica) processReady() error {
 		if ready.SoftState != nil || isTermStale {
 			r.updateRole()
 		}
-		if committed != nil && !r.needsSnapshot {
+		if committed != nil && !r.needsSnapshot && !r.tryApplyAsynchronously(committed) {
 			if err := r.applyEntries(committed.GetEntries()); err != nil {
 				return err
 			}

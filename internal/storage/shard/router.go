@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -47,6 +48,7 @@ func (r *Router) Map() *Map { return r.shards }
 type routedCall struct {
 	operation  operation
 	isCommand  bool
+	isStale    bool
 	wasSent    bool
 	isAnswered bool
 	result     result
@@ -130,6 +132,13 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 		defer cancel()
 		r.waitForLeaderChange(ctx, min(attemptTimeout, time.Until(deadline)), target, leader)
 	})
+	var round *witnessRound
+	if !calls[0].isCommand && !calls[0].isStale && experiment.IsOn("witness") {
+		round = r.startWitnessRound(ctx, target, leader)
+	}
+	if round != nil {
+		sent.WitnessGeneration = target.descriptor.Generation
+	}
 	received, err := executeMethod.Call(ctx, r.endpoint, leader, sent)
 	watchdog.Stop()
 	for _, call := range calls {
@@ -145,6 +154,10 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 		target.rotateLeader(leader)
 	}
 	r.followRedirect(target, received)
+	if received.Term != nil && !r.confirmTerm(round, received.Term) {
+		target.readIndexEnd.Store(new(time.Now().Add(readIndexPeriod)))
+		return calls, errUnconfirmedTerm
+	}
 	var remaining []*routedCall
 	for index, call := range calls {
 		if index < len(received.Results) && !received.Results[index].IsMisrouted {

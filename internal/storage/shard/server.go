@@ -15,11 +15,16 @@ var executeMethod = rpc.NewMethod[request, response]("shard.execute")
 func (s *Store) serveRequest(ctx context.Context, received *request) (*response, error) {
 	reply := &response{}
 	if r := s.findReplica(received.Shard); r != nil {
-		if len(received.Operations) == 0 || !r.view.Load().isLeader {
+		switch current := r.view.Load(); {
+		case len(received.Operations) == 0:
 			r.enqueueWake()
-		} else {
+			reply.Term = r.reportTerm(current, received.WitnessGeneration)
+		case !current.isLeader:
+			r.enqueueWake()
+		default:
 			var err error
-			if reply.Results, err = r.executeOperations(ctx, received.Operations); err != nil {
+			reply.Term = r.reportLeaderTerm(received.WitnessGeneration)
+			if reply.Results, err = r.executeOperations(ctx, received.Operations, reply.Term != nil); err != nil {
 				return nil, err
 			}
 		}
@@ -38,14 +43,15 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 }
 
 // executeOperations returns no results if the replica does not lead, or stops leading first.
-func (r *replica) executeOperations(ctx context.Context, operations []operation) ([]result, error) {
+func (r *replica) executeOperations(ctx context.Context, operations []operation, hasWitnesses bool) ([]result, error) {
 	first := &operations[0]
 	r.load.recordRequest(first.Key, len(operations))
 	switch registered := &r.machine.handlers[first.Code]; {
 	case registered.query != nil:
 		// A new leader may not have applied what its predecessor acknowledged.
 		current := r.view.Load()
-		if needsBarrier := !registered.isStale || current.state.Applied.Term != current.term; needsBarrier && !r.runSubmission(ctx, &submission{}) {
+		needsBarrier := !registered.isStale || current.state.Applied.Term != current.term
+		if needsBarrier && !hasWitnesses && !r.runSubmission(ctx, &submission{}) {
 			return nil, nil
 		}
 		return r.runQueries(ctx, registered, operations), nil

@@ -89,6 +89,7 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 		case submitted.operations[0].changesDescriptor():
 			r.proposeBatch([]*submission{submitted})
 			r.leadership.resizeIndex = r.leadership.lastIndex
+			r.descriptorIndex.Store(r.leadership.lastIndex)
 		default:
 			batch = append(batch, submitted)
 			for index := range submitted.operations {

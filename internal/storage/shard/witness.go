@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// A linearizable query needs proof that no later leader was elected before it began. Raft's ReadIndex
+// gets that proof by a second round trip, from the leader to its followers. The router instead asks
+// followers, its witnesses, for their terms while it asks the leader for the answer. If a majority of
+// the voters is still in the leader's term, none of them has voted in a later one.
+//
+// Each report carries its sender's crash vector, so a superseded process is not counted (incarnation.go).
+// After any doubt, the router repeats the query with ReadIndex.
+
+const (
+	// witnessTimeout is how long a router waits for its witnesses after the leader has answered.
+	witnessTimeout = 20 * time.Millisecond
+	// readIndexPeriod is how long a router uses ReadIndex for a shard after its witnesses have failed.
+	readIndexPeriod = 5 * time.Second
+)
+
+var errUnconfirmedTerm = errors.New("no majority has confirmed the leader's term")
+
+// witnessRound is the requests to the witnesses of one attempt. A nil report stands for a failed call.
+type witnessRound struct {
+	witnesses []Replica
+	reports   chan *termReport
+}
+
+// selectWitnesses returns the voters that form a majority with leader, and prefers that on node self.
+func (d *Descriptor) selectWitnesses(leader, self core.NodeID) []Replica {
+	isExcluded := func(member Replica) bool { return member.IsLearner || member.Node == leader }
+	followers := slices.DeleteFunc(slices.Clone(d.Replicas), isExcluded)
+	rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	if index := slices.IndexFunc(followers, func(member Replica) bool { return member.Node == self }); index > 0 {
+		followers[0], followers[index] = followers[index], followers[0]
+	}
+	return followers[:d.CountVoters()/2]
+}
+
+// startWitnessRound returns nil if the query must use ReadIndex. On the leader's node, that takes one
+// round trip too, and is shared by more queries.
+func (r *Router) startWitnessRound(ctx context.Context, target *route, leader core.NodeID) *witnessRound {
+	self := r.endpoint.Self()
+	if end := target.readIndexEnd.Load(); leader == self || end != nil && time.Now().Before(*end) {
+		return nil
+	}
+	witnesses := target.descriptor.selectWitnesses(leader, self)
+	round := &witnessRound{witnesses: witnesses, reports: make(chan *termReport, len(witnesses))}
+	for _, witness := range witnesses {
+		if witness.Node == self {
+			round.reports <- r.requestTerm(ctx, target, witness)
+		} else {
+			go func() { round.reports <- r.requestTerm(ctx, target, witness) }()
+		}
+	}
+	return round
+}
+
+func (r *Router) requestTerm(ctx context.Context, target *route, witness Replica) *termReport {
+	descriptor := &target.descriptor
+	sent := &request{Kind: descriptor.Kind, Shard: descriptor.ID, WitnessGeneration: descriptor.Generation}
+	received, err := executeMethod.Call(ctx, r.endpoint, witness.Node, sent)
+	if err != nil || received.Term == nil || received.Term.Replica != witness.ID {
+		return nil
+	}
+	return received.Term
+}
+
+// confirmTerm reports whether all witnesses of round are in the term of leader, and no report is from a
+// process that another report shows to be superseded.
+func (r *Router) confirmTerm(round *witnessRound, leader *termReport) bool {
+	var timeout <-chan time.Time
+	if len(round.reports) < len(round.witnesses) {
+		timeout = time.After(witnessTimeout)
+	}
+	reports := append(make([]*termReport, 0, 3), leader)
+	for range round.witnesses {
+		select {
+		case received := <-round.reports:
+			if received == nil || received.Term != leader.Term {
+				return false
+			}
+			reports = append(reports, received)
+		case <-timeout:
+			return false
+		}
+	}
+	incarnations := r.endpoint.Incarnations()
+	for _, received := range reports {
+		for _, process := range received.Vector {
+			incarnations.Observe(process)
+		}
+	}
+	return !slices.ContainsFunc(reports, func(received *termReport) bool { return !incarnations.Observe(received.Sender) })
+}
+
+// reportTerm returns nil unless the replica is a voter at generation that remembers all its votes.
+func (r *replica) reportTerm(current *view, generation uint64) *termReport {
+	descriptor := &current.state.Descriptor
+	if descriptor.Generation != generation || current.isRecovering || r.ctx.Err() != nil {
+		return nil
+	}
+	incarnations := r.store.endpoint.Incarnations()
+	return &termReport{
+		Replica: current.state.Self, Term: r.term.Load(),
+		Sender: incarnations.GetOwn(), Vector: descriptor.buildVector(incarnations.GetTable()),
+	}
+}
+
+// reportLeaderTerm is reportTerm for a leader that has applied every write that was acknowledged in its
+// term or before. That excludes one with an unapplied split: the right half may already serve writes.
+func (r *replica) reportLeaderTerm(generation uint64) *termReport {
+	current := r.view.Load()
+	report := r.reportTerm(current, generation)
+	applied := current.state.Applied
+	if report == nil || !current.isLeader || applied.Term != report.Term || applied.Index < r.descriptorIndex.Load() {
+		return nil
+	}
+	return report
+}
