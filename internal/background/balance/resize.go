@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -25,10 +24,6 @@ func ListInitialSplitKeys() map[shard.Kind][]shard.Key {
 	for index := 1; index < initialIndexShards; index++ {
 		boundary := core.Fingerprint{byte(index * 256 / initialIndexShards)}
 		keys = append(keys, shard.Key(boundary[:]))
-	}
-	if experiment.IsOn("presplit") {
-		paths := []shard.Key{"bench/cron/pipeline-002", "bench/cron/pipeline-035", "bench/cron/pipeline-068"}
-		return map[shard.Kind][]shard.Key{shard.Index: keys, shard.Namespace: paths}
 	}
 	return map[shard.Kind][]shard.Key{shard.Index: keys}
 }

@@ -9,7 +9,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -66,9 +65,6 @@ func Run(ctx context.Context, store Store, name string, parameters Parameters) (
 	parameters.Duration = cmp.Or(parameters.Duration, defaults.Duration)
 	parameters.Rate = cmp.Or(parameters.Rate, defaults.Rate)
 	prefix := name + "-" + strings.ToLower(cryptorand.Text()[:10]) + "/"
-	if name == "cron" && experiment.IsOn("presplit") {
-		prefix = "cron/"
-	}
 	report, err := newRun(store, prefix, parameters).executeAndVerify(ctx, Workloads[index].execute)
 	if err != nil {
 		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, prefix, err)

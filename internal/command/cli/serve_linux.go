@@ -18,7 +18,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/background/balance"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/server"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -83,9 +82,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			if err := completeServerConfig(command, &config); err != nil {
 				return err
 			}
-			if !experiment.IsOn("default-slack") {
-				reduceTimerSlack()
-			}
+			reduceTimerSlack()
 			growDescriptorTable()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)

@@ -90,7 +90,7 @@ func (s *save) runSteps(ctx context.Context) (step, error) {
 			return 0, fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
 				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts)
 		}
-		next, err := s.runExperimentalStep(ctx)
+		next, err := s.runStep(ctx)
 		if err != nil {
 			return 0, err
 		}

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Acquisition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Content.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Content")
@@ -22,7 +22,6 @@ func (z *Acquisition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
-	o = msgp.AppendBytes(o, z.Data)
 	return
 }
 
@@ -51,14 +50,6 @@ func (z *Acquisition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -73,7 +64,7 @@ func (z *Acquisition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Acquisition) Msgsize() (s int) {
-	s = 1 + z.Content.Msgsize() + z.Epoch.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + z.Content.Msgsize() + z.Epoch.Msgsize()
 	return
 }
 
@@ -90,8 +81,8 @@ func (z *Resolution) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Acquisition == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
+		// array header, size 2
+		o = append(o, 0x92)
 		o, err = z.Acquisition.Content.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Acquisition", "Content")
@@ -102,7 +93,6 @@ func (z *Resolution) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Acquisition", "Epoch")
 			return
 		}
-		o = msgp.AppendBytes(o, z.Acquisition.Data)
 	}
 	return
 }
@@ -157,14 +147,6 @@ func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0002--; zb0002 == 0 {
 					break
 				}
-				z.Acquisition.Data, bts, err = msgp.ReadBytesBytes(bts, z.Acquisition.Data)
-				if err != nil {
-					err = msgp.WrapError(err, "Acquisition", "Data")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
 				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -195,7 +177,7 @@ func (z *Resolution) Msgsize() (s int) {
 	if z.Acquisition == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Acquisition.Content.Msgsize() + z.Acquisition.Epoch.Msgsize() + msgp.BytesPrefixSize + len(z.Acquisition.Data)
+		s += 1 + z.Acquisition.Content.Msgsize() + z.Acquisition.Epoch.Msgsize()
 	}
 	return
 }
@@ -203,8 +185,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -231,7 +213,6 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBytes(o, z.Data)
 	return
 }
 
@@ -302,14 +283,6 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -332,7 +305,6 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 

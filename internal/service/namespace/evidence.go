@@ -12,11 +12,9 @@ type Evidence struct {
 	Blobs []core.Location
 	// IsSealed means that the save has created Blobs, so the index may not list them yet.
 	IsSealed bool
-	Data     []byte
 }
 
 func (r *linkRequest) setEvidence(evidence Evidence) {
-	r.Data = evidence.Data
 	if evidence.IsSealed {
 		r.Blobs = evidence.Blobs
 	}

@@ -57,7 +57,6 @@ type linkRequest struct {
 	Blobs []core.Location
 	// Confirmers lists the nodes that have sealed or confirmed the content for this save.
 	Confirmers []core.NodeID
-	Data       []byte
 }
 
 // Acquisition is what the index must learn of a link.
@@ -66,7 +65,6 @@ type Acquisition struct {
 	Content core.Content
 	// Epoch is that of the link's command. It holds the watermark back.
 	Epoch core.Epoch
-	Data  []byte
 }
 
 // Resolution is a link, and its Acquisition until the index has acknowledged that.

@@ -74,7 +74,7 @@ func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *li
 	}
 	if file.Size > 0 && !tx.IsFormat1() { // format 1 added the ref before the link
 		content := core.Content{Fingerprint: file.Fingerprint, Size: file.Size, Replicas: request.Blobs, MD5: file.MD5}
-		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch(), Data: request.Data})
+		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch()})
 	}
 	tx.Counters().Add(measureLink(file))
 	w.usage.recordChange(tx, file, summarizeLink)

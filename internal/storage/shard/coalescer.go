@@ -74,7 +74,7 @@ func (r *Router) sendBatches(kind Kind, c *coalescer, first *callBatch) {
 func (c *coalescer) admitCall(call *routedCall) (batch *callBatch, queued *routedCall) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.runningCount < requestLimit {
+	if c.runningCount < maxConcurrentRequests {
 		c.runningCount++
 		return nil, nil
 	}

@@ -37,7 +37,6 @@ type replica struct {
 	term atomic.Uint64
 	// descriptorIndex is the index of the last change of the descriptor that the replica has proposed.
 	descriptorIndex atomic.Uint64
-	applier         applier
 
 	mu       sync.Mutex
 	inbox    inbox
@@ -220,7 +219,7 @@ func (r *replica) processReady() error {
 		if ready.SoftState != nil || isTermStale {
 			r.updateRole()
 		}
-		if committed != nil && !r.needsSnapshot && !r.tryApplyAsynchronously(committed) {
+		if committed != nil && !r.needsSnapshot {
 			if err := r.applyEntries(committed.GetEntries()); err != nil {
 				return err
 			}

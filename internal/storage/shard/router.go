@@ -12,7 +12,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -133,7 +132,7 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 		r.waitForLeaderChange(ctx, min(attemptTimeout, time.Until(deadline)), target, leader)
 	})
 	var round *witnessRound
-	if !calls[0].isCommand && !calls[0].isStale && experiment.IsOn("witness") {
+	if !calls[0].isCommand && !calls[0].isStale {
 		round = r.startWitnessRound(ctx, target, leader)
 	}
 	if round != nil {

@@ -43,6 +43,7 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 }
 
 // executeOperations returns no results if the replica does not lead, or stops leading first.
+// hasWitnesses means that the router confirms the leadership for a query.
 func (r *replica) executeOperations(ctx context.Context, operations []operation, hasWitnesses bool) ([]result, error) {
 	first := &operations[0]
 	r.load.recordRequest(first.Key, len(operations))

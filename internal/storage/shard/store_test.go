@@ -59,7 +59,7 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 		deposed := c.findLeader("a")
 		c.isolateNode(1)
 		require.True(c, deposed.GetStatus().IsLeader)
-		results, err := deposed.replica.executeOperations(c.Context(), []operation{{Code: counterQuery.code, Key: "a"}})
+		results, err := deposed.replica.executeOperations(c.Context(), []operation{{Code: counterQuery.code, Key: "a"}}, false)
 		require.NoError(c, err)
 		require.Empty(c, results)
 	})
