@@ -32,6 +32,8 @@ type request struct {
 	firstEndpoint *endpoint
 	// checkReply, if not nil, may fail an attempt by the body of its successful response.
 	checkReply func([]byte) error
+	// attemptCount is the number of attempts that sendRequest has started.
+	attemptCount int
 }
 
 // attempt is one exchange with one endpoint.

@@ -107,6 +107,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	a := &attempt{endpoint: target, start: time.Now(), cancel: cancel, isPending: true, upload: uploadBody{section: e.call.section, onProgress: e.call.onProgress}}
 	e.attempts, e.lastActivity = append(e.attempts, a), a.start
 	e.pendingCount++
+	e.call.attemptCount++
 	go func() {
 		a.err = e.client.runAttempt(ctx, e.call, a)
 		e.finished <- a

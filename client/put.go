@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -39,6 +38,9 @@ func (c *Client) Put(ctx context.Context, path string, source io.Reader, options
 			})
 		})
 	}
+	if body.buffer != nil && !body.mayBeInUse {
+		body.buffer.release()
+	}
 	return result, wrapError("put", path, err)
 }
 
@@ -68,6 +70,8 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 	upload.header.Set(wire.ChecksumHeader, body.sha256)
 	upload.data, upload.section, upload.onProgress = body.data, body.section, body.onProgress
 	err := c.exchangeJSON(ctx, upload, result)
+	// A node answers an upload with success only after it has received the whole body.
+	body.mayBeInUse = body.mayBeInUse || err != nil || upload.attemptCount > 1
 	if err == nil && isLinkForbidden {
 		c.lacksLinkGrant.Store(true)
 	}
@@ -89,6 +93,9 @@ type putBody struct {
 	sha256     string
 	spool      *os.File
 	onProgress func(int64)
+	// buffer holds data. mayBeInUse means that the transport may still read it for an abandoned attempt.
+	buffer     *bodyBuffer
+	mayBeInUse bool
 }
 
 // loadSource hashes source only if it has to copy it.
@@ -105,16 +112,17 @@ func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) 
 		defer func() { b.sha256 = hash.formatSum() }()
 	}
 	// A small size is only a hint: files under /proc, for example, report zero.
-	buffer := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-	if b.size, err = buffer.ReadFrom(io.LimitReader(source, maxBufferedSize+1)); err != nil || b.size <= maxBufferedSize {
-		b.data = buffer.Bytes()
+	b.buffer = newBodyBuffer(size)
+	b.size, err = b.buffer.ReadFrom(io.LimitReader(source, maxBufferedSize+1))
+	if err != nil || b.size <= maxBufferedSize {
+		b.data = b.buffer.Bytes()
 		return err
 	}
 	if b.spool, err = os.CreateTemp("", "dedupvol-put-"); err != nil {
 		return err
 	}
 	_ = os.Remove(b.spool.Name()) // A killed process then leaves nothing. Windows refuses until Close.
-	b.size, err = io.Copy(b.spool, io.MultiReader(buffer, source))
+	b.size, err = io.Copy(b.spool, io.MultiReader(b.buffer, source))
 	b.section = io.NewSectionReader(b.spool, 0, b.size)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -95,6 +96,7 @@ func (r *run) runClosedLoop(ctx context.Context, clientCount int, operations ite
 
 // runOpenLoop starts each operation at its offset, however slow the store is, and times it from then.
 func (r *run) runOpenLoop(ctx context.Context, operations iter.Seq[operation]) error {
+	runtime.GC() // The garbage of the preparation would otherwise bring a collection forward into a burst.
 	return r.measureCost(ctx, func() (int, error) { return r.runPhase(ctx, maxInFlight, operations, true) })
 }
 
