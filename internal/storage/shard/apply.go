@@ -26,7 +26,7 @@ type application struct {
 func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.needsSnapshot {
 		a := &application{Transaction: newTransaction(r.store.config.DB, &r.state), replica: r}
-		a.application = a
+		a.application, a.setting = a, &r.setting
 		if r.machine.HasHotRows {
 			a.cache, a.primaryTable = &r.rows, r.machine.PrimaryTable
 		}

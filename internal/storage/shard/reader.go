@@ -18,7 +18,9 @@ type Reader struct {
 	descriptor *Descriptor
 	state      *state // nil unless a Machine gets the Reader
 	// cache, if not nil, holds rows of primaryTable.
-	cache     *rowCache
+	cache *rowCache
+	// setting, if not nil, holds the shard's setting.
+	setting   *settingCache
 	keyBuffer []byte
 	err       error
 	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.

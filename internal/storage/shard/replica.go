@@ -63,6 +63,7 @@ type replica struct {
 	quietTickCount    int
 	results           resultFilter
 	rows              rowCache
+	setting           settingCache
 	// peakRowCount is the highest row count since the last split or requested compaction.
 	peakRowCount int64
 	// eagerUntilTick is the last tick on which the replica campaigns without an election timeout.

@@ -25,4 +25,6 @@ func (c *rowCache) setValue(key Key, value []byte) {
 }
 
 // clearCaches frees their memory. It must follow any write of rows that bypasses Transaction.
-func (r *replica) clearCaches() { r.results, r.rows = resultFilter{}, rowCache{} }
+func (r *replica) clearCaches() {
+	r.results, r.rows, r.setting = resultFilter{}, rowCache{}, settingCache{}
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -12,14 +13,30 @@ import (
 // right therefore reaches every key.
 const settingTable Table = 63
 
+// settingCache spares each command a read of the setting. It belongs to the replica's goroutine.
+type settingCache struct {
+	isLoaded bool
+	value    msgp.Raw
+}
+
 // GetSetting decodes the shard's setting into value, if it has one.
 func (r *Reader) GetSetting(value codec.Message) {
-	r.Get(Row{Table: settingTable, Key: r.descriptor.Start}, value)
+	cache := cmp.Or(r.setting, &settingCache{})
+	if !cache.isLoaded {
+		r.Get(Row{Table: settingTable, Key: r.descriptor.Start}, &cache.value)
+		cache.isLoaded = true
+	}
+	if len(cache.value) > 0 {
+		r.Decode(cache.value, value)
+	}
 }
 
 // SetSetting replaces the shard's setting.
 func (t *Transaction) SetSetting(value codec.Message) {
 	t.Set(Row{Table: settingTable, Key: t.descriptor.Start}, value)
+	if t.setting != nil {
+		*t.setting = settingCache{}
+	}
 }
 
 // copySetting gives the shard's setting to the shard that will begin at start.
