@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
@@ -58,7 +59,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
 	stage := v.config.Content.Stage
-	if request.isDigestFirst() || !request.PrefixHash.IsZero() {
+	if request.isDigestFirst() || !request.PrefixHash.IsZero() || v.novelty.expectsNewContent() && experiment.IsOn("predict") {
 		stage = v.config.Content.StageNew
 	}
 	upload, err := stage(ctx, request.Body, request.Size)
@@ -109,6 +110,9 @@ func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *co
 	_, err := s.runSteps(ctx)
 	if err != nil && claim.Claimant != "" && s.next == stepSeal {
 		v.newClaimHandle(claim).abandonClaim(ctx)
+	}
+	if err == nil && !isSmall && !request.isDigestFirst() {
+		v.novelty.recordUpload(s.result.Deduplicated)
 	}
 	return s.result, err
 }

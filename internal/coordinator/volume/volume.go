@@ -42,6 +42,7 @@ type Volume struct {
 	epochs    *core.EpochClock
 	namespace namespace.Client
 	index     *index.Client
+	novelty   noveltyPredictor
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	// queuedReads holds the paths whose reads are not recorded yet.
