@@ -2,23 +2,18 @@ package volume
 
 import "sync/atomic"
 
-// minNewUploadStreak is rare by chance: with 70% duplicates, 9% of uploads follow two new ones.
-const minNewUploadStreak = 2
+// minStreakLength makes a prediction by chance rare: 9% of the time for an outcome with a share of 30%.
+const minStreakLength = 2
 
-// noveltyPredictor guesses from the node's last large uploads whether the next one has new content.
-//
-// Without a declared hash, that is known only at the end of the body. A duplicate is best discarded in the
-// page cache. New content is best written while it arrives, and without the cost of allocating those pages.
-type noveltyPredictor struct{ newUploadStreak atomic.Int64 }
+// streakPredictor expects an outcome if the node's last saves have had it. A wrong guess costs only time.
+type streakPredictor struct{ streakLength atomic.Int64 }
 
-func (p *noveltyPredictor) expectsNewContent() bool {
-	return p.newUploadStreak.Load() >= minNewUploadStreak
-}
+func (p *streakPredictor) isExpected() bool { return p.streakLength.Load() >= minStreakLength }
 
-func (p *noveltyPredictor) recordUpload(isDuplicate bool) {
-	if isDuplicate {
-		p.newUploadStreak.Store(0)
-	} else {
-		p.newUploadStreak.Add(1)
+func (p *streakPredictor) recordOutcome(hasOccurred bool) {
+	if !hasOccurred {
+		p.streakLength.Store(0)
+	} else if !p.isExpected() {
+		p.streakLength.Add(1)
 	}
 }

@@ -59,7 +59,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
 	stage := v.config.Content.Stage
-	if request.isDigestFirst() || !request.PrefixHash.IsZero() || v.novelty.expectsNewContent() && experiment.IsOn("predict") {
+	if request.isDigestFirst() || !request.PrefixHash.IsZero() || v.newUploads.isExpected() && experiment.IsOn("predict") {
 		stage = v.config.Content.StageNew
 	}
 	upload, err := stage(ctx, request.Body, request.Size)
@@ -112,7 +112,7 @@ func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *co
 		v.newClaimHandle(claim).abandonClaim(ctx)
 	}
 	if err == nil && !isSmall && !request.isDigestFirst() {
-		v.novelty.recordUpload(s.result.Deduplicated)
+		v.newUploads.recordOutcome(!s.result.Deduplicated)
 	}
 	return s.result, err
 }

@@ -1151,8 +1151,8 @@ func (z *message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, z.Code)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Payload)
@@ -1171,6 +1171,7 @@ func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Expires")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsSpeculative)
 	return
 }
 
@@ -1235,6 +1236,14 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSpeculative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSpeculative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1249,7 +1258,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *operation) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1879,15 +1888,11 @@ func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, z.Results[za0001].Payload)
-		o, err = z.Results[za0001].Failure.MarshalMsg(o)
+		o, err = z.Results[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Failure")
+			err = msgp.WrapError(err, "Results", za0001)
 			return
 		}
-		o = msgp.AppendBool(o, z.Results[za0001].IsMisrouted)
 	}
 	o, err = z.Leader.MarshalMsg(o)
 	if err != nil {
@@ -1935,44 +1940,10 @@ func (z *response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Results = make([]result, zb0002)
 		}
 		for za0001 := range z.Results {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Results[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Results", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Results[za0001].Payload, bts, err = msgp.ReadBytesBytes(bts, z.Results[za0001].Payload)
-				if err != nil {
-					err = msgp.WrapError(err, "Results", za0001, "Payload")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Results[za0001].Failure.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Results", za0001, "Failure")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Results[za0001].IsMisrouted, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Results", za0001, "IsMisrouted")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1986,16 +1957,16 @@ func (z *response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Descriptors")
 			return
 		}
-		if cap(z.Descriptors) >= int(zb0004) {
-			z.Descriptors = (z.Descriptors)[:zb0004]
+		if cap(z.Descriptors) >= int(zb0003) {
+			z.Descriptors = (z.Descriptors)[:zb0003]
 		} else {
-			z.Descriptors = make([]Descriptor, zb0004)
+			z.Descriptors = make([]Descriptor, zb0003)
 		}
 		for za0002 := range z.Descriptors {
 			bts, err = z.Descriptors[za0002].UnmarshalMsg(bts)
@@ -2042,7 +2013,7 @@ func (z *response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *response) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
-		s += 1 + msgp.BytesPrefixSize + len(z.Results[za0001].Payload) + z.Results[za0001].Failure.Msgsize() + msgp.BoolSize
+		s += z.Results[za0001].Msgsize()
 	}
 	s += z.Leader.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Descriptors {
@@ -2059,8 +2030,8 @@ func (z *response) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Payload)
 	o, err = z.Failure.MarshalMsg(o)
 	if err != nil {
@@ -2068,6 +2039,7 @@ func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsMisrouted)
+	o = msgp.AppendBool(o, z.IsProvisional)
 	return
 }
 
@@ -2104,6 +2076,14 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsProvisional, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProvisional")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2118,7 +2098,7 @@ func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *result) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Payload) + z.Failure.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len(z.Payload) + z.Failure.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

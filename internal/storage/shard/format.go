@@ -120,6 +120,8 @@ type operation struct {
 	Epoch   core.Epoch
 	ID      core.CommandID
 	Expires core.Timestamp
+
+	IsSpeculative bool
 }
 
 type result struct {
@@ -127,6 +129,8 @@ type result struct {
 	Failure core.Failure
 	// IsMisrouted means that the shard does not serve the key, and did nothing.
 	IsMisrouted bool
+	// IsProvisional marks the recorded rejection of a speculative command.
+	IsProvisional bool
 }
 
 // signal marks a message that is not for Raft.

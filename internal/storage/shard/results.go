@@ -23,8 +23,9 @@ func (a *application) applyOnce(command *operation) result {
 		prunedBelow = a.state.ExpiryFloor
 	}
 	var recorded result
+	isRecorded := a.replica.results.addRow(&a.Reader, row) && a.Get(row, &recorded)
 	switch {
-	case a.replica.results.addRow(&a.Reader, row) && a.Get(row, &recorded):
+	case isRecorded && (command.IsSpeculative || !recorded.IsProvisional):
 		coverage.Mark("repeated command got its recorded result")
 	case row.Partition < prunedBelow:
 		coverage.Mark("command refused after its result was pruned")
@@ -34,6 +35,7 @@ func (a *application) applyOnce(command *operation) result {
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))
 	default:
 		recorded = a.runCommand(command)
+		recorded.IsProvisional = command.IsSpeculative && recorded.Failure != core.Failure{}
 		a.Set(row, &recorded)
 	}
 	return recorded
