@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
@@ -59,7 +58,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
 	stage := v.config.Content.Stage
-	if request.isDigestFirst() || !request.PrefixHash.IsZero() || v.newUploads.isExpected() && experiment.IsOn("predict") {
+	if request.isDigestFirst() || !request.PrefixHash.IsZero() || v.newUploads.isExpected() {
 		stage = v.config.Content.StageNew
 	}
 	upload, err := stage(ctx, request.Body, request.Size)

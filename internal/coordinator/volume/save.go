@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -118,7 +117,7 @@ func (s *save) runStep(ctx context.Context) (step, error) {
 	case stepRenew:
 		return s.renewEntry(ctx)
 	case stepProbe:
-		if s.canSpeculate() && !experiment.IsOn("no-speculation") {
+		if s.canSpeculate() {
 			return s.probeAndLink(ctx)
 		}
 		return s.confirmReplicas(ctx)

@@ -48,7 +48,7 @@ func (u *uploader) Stage(ctx context.Context, body io.Reader, size int64) (*Uplo
 	return u.stageBody(ctx, &Upload{uploader: u}, body, size)
 }
 
-// StageNew is Stage for a body that the index was just seen to lack. A large one is compressed at
+// StageNew is Stage for a body that is probably new. A large one is compressed at
 // once and goes straight to the disks, whereas Stage hopes to discard a duplicate in the page cache.
 func (u *uploader) StageNew(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
 	return u.stageBody(ctx, &Upload{uploader: u, isNew: true}, body, size)

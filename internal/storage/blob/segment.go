@@ -129,7 +129,7 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) error {
 // that extends the file also writes paddingSize zeros for its successors. With large batches, writing
 // every byte twice would cost more than the metadata write. See journal/raft-log.md.
 func (l *segmentLog) writeBuffer(paddingSize int64) error {
-	if err := l.writeBatch(); err != nil {
+	if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
 		return err
 	}
 	size := int64(len(l.buffer))

@@ -32,8 +32,6 @@ type route struct {
 	leader     atomic.Uint64
 	// isProbing admits one leader probe at a time.
 	isProbing atomic.Bool
-	// coalescers maps the code of an operation to its *coalescer.
-	coalescers sync.Map
 	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
 	readIndexEnd atomic.Pointer[time.Time]
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
 )
 
 // Header routes an operation and, for a command, says when it may apply.
@@ -49,7 +48,7 @@ type caller[Request, Response any] struct {
 func (c caller[Request, Response]) Call(ctx context.Context, router *Router, header Header, request *Request) (Response, error) {
 	var response Response
 	routed := c.encodeCall(header, request)
-	c.executeCalls(ctx, router, routed)
+	router.executeCalls(ctx, c.kind, []*routedCall{routed})
 	err := routed.decodeResult(codec.AsMessage(&response))
 	return response, err
 }
@@ -60,7 +59,7 @@ func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router
 	for index := range calls {
 		routed[index] = c.encodeCall(calls[index].Header, &calls[index].Request)
 	}
-	c.executeCalls(ctx, router, routed...)
+	router.executeCalls(ctx, c.kind, routed)
 	for index := range calls {
 		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
 		calls[index].IsAnswered = routed[index].isAnswered
@@ -97,15 +96,6 @@ func (c caller[Request, Response]) CallAllShards(
 		answered = append(answered, calls...)
 	}
 	return answered, nil
-}
-
-func (c caller[Request, Response]) executeCalls(ctx context.Context, router *Router, calls ...*routedCall) {
-	isCoalesced := c.kind == Namespace && c.code <= 3 || c.kind == Index && (c.code == 17 || c.code == 8 || c.code == 10 && experiment.IsOn("claims"))
-	if isCoalesced && len(calls) == 1 && experiment.IsOn("coalesce") {
-		router.executeCoalesced(ctx, c.kind, calls[0])
-	} else {
-		router.executeCalls(ctx, c.kind, calls)
-	}
 }
 
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {

@@ -5,8 +5,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/core/experiment"
-	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
 // Transaction is a command's view of its shard. Reads see earlier writes, and all writes of a
@@ -73,9 +71,7 @@ func (t *Transaction) saveState(saved *state) {
 
 // commit writes the batch, unless an error was recorded, and releases it.
 func (t *Transaction) commit(options *pebble.WriteOptions) error {
-	if t.err == nil && t.application != nil && experiment.IsOn("sort") {
-		t.err = database.CommitSorted(t.application.replica.store.config.DB, t.batch, options)
-	} else if t.err == nil {
+	if t.err == nil {
 		t.err = t.batch.Commit(options)
 	}
 	t.recordError(t.batch.Close())
