@@ -98,12 +98,12 @@ measure_reads() {
 # measure_saves LABEL CLUSTER [FLAG...]
 measure_saves() {
   echo "$1:"
-  (source "$work/$2/env" && "$dedupvol" bench mixed --size 512KiB --rate 200 --duration 8s --heap 0 "${@:3}")
+  (source "$work/$2/env" && "$dedupvol" bench mixed --size 512KiB --rate 200 --duration 8s --heap 256MiB "${@:3}")
 }
 
 trap clean_up EXIT
 create_disks
-start_cluster "$dedupvol" plain --base-port $((base_port + 10))
+start_cluster "$dedupvol" plain --base-port $((base_port + 2 * node_count))
 start_cluster "$dedupvol" disks --base-port "$base_port" --disks 1
 for _ in {1..4}; do
   for index in {1..9}; do save_file $((node_count == 3 ? index % 2 * 2 + 1 : index % node_count + 1)) & done
@@ -128,11 +128,18 @@ done
 
 "$dedupvol" cluster down --dir "$work/disks"
 start_cluster "$dedupvol" disks
+sleep 30
 for _ in $(seq "${SAVE_RUNS:-$run_count}"); do
   measure_saves "no --disk" plain
-  measure_reads "beside the saves" "$node_count" "${all_hashes[@]}" &
-  measure_saves "disks saturated by reads" disks
-  wait $!
+  measure_saves "idle disks" disks
+  # The cluster without disks shares the processors with the same reads.
+  for cluster in plain disks; do
+    sleep 10
+    measure_reads "beside the saves" "$node_count" "${all_hashes[@]}" &
+    sleep 1
+    measure_saves "$cluster, while reads saturate the disks" $cluster
+    wait $!
+  done
   measure_saves "no --disk, beside large saves" plain --bulk-rate 100MB
   measure_saves "disks, beside large saves and their moves" disks --bulk-rate 100MB
 done
