@@ -33,6 +33,26 @@ func (f *fetcher) getHedgeDelay() time.Duration {
 	return diskHedgeDelay
 }
 
+// isOnDisks predicts where the fragments are, also for a read without a pin. It assumes that the other
+// hosts are equipped like this one.
+func (s *codedSource) isOnDisks() bool { return s.store.HasDisks() && !s.isSmall(s.fetcher.layout.Size) }
+
+// getHedgeDelay is long on disks even for one block, because a hedge costs a seek on each of DataCount others.
+func (s *codedSource) getHedgeDelay() time.Duration {
+	if s.isOnDisks() {
+		return max(s.fetcher.getHedgeDelay(), diskHedgeDelay)
+	}
+	return s.fetcher.getHedgeDelay()
+}
+
+// getLeaseHedgeDelay allows for the seeks that open a fragment on a disk.
+func (h *host) getLeaseHedgeDelay() time.Duration {
+	if h.store.HasDisks() {
+		return maxHedgeDelay
+	}
+	return minHedgeDelay
+}
+
 // diskAffinity keeps a sequential read on the replica whose disk has already loaded its next blocks.
 type diskAffinity struct {
 	// isEnabled is set by pinContent if the content is on a hard disk.

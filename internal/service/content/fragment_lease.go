@@ -24,7 +24,7 @@ func (s *fragmentSet) pinFragments(ctx context.Context, count int) (contentPin, 
 	responses, err := fragmentOperation[*pinResponse]{
 		requiredCount: count,
 		candidates:    s.listFragments(),
-		hedgeDelay:    minHedgeDelay,
+		hedgeDelay:    s.getLeaseHedgeDelay(),
 		attempt: func(ctx context.Context, fragment int) (*pinResponse, error) {
 			node, request := s.locations[fragment].Node, &lease{Key: s.getKey(fragment), ID: core.NewShortID[uint64]()}
 			response, err := leaseMethod.Call(ctx, s.endpoint, node, request)

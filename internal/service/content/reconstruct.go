@@ -61,7 +61,7 @@ func (s *codedSource) copyExtent(ctx context.Context, extent erasure.Extent, rea
 	}
 	parts, err := hedge[*buffer]{
 		requiredCount: 1,
-		delay:         s.fetcher.getHedgeDelay(),
+		delay:         s.getHedgeDelay(),
 		selectNode:    newListSelector(sources),
 		attempt: func(ctx context.Context, source core.NodeID) (*buffer, error) {
 			if source == otherFragments {
@@ -107,7 +107,7 @@ func (s *codedSource) decodeParts(
 	buffers, err := fragmentOperation[*buffer]{
 		requiredCount: s.layout.DataCount,
 		candidates:    candidates,
-		hedgeDelay:    s.fetcher.getHedgeDelay(),
+		hedgeDelay:    s.getHedgeDelay(),
 		attempt: func(ctx context.Context, fragment int) (*buffer, error) {
 			parallel := extent
 			parallel.Fragment = fragment

@@ -59,7 +59,7 @@ func (m *mount) adoptFiles(ctx context.Context) {
 			return err
 		case !exists || row.Disk != m.id:
 			return m.adoptFile(key)
-		case m.disk == nil && m.store.hasDisks() && row.isMovable(): // tableFiles lacks a row from before the disks.
+		case m.disk == nil && m.store.HasDisks() && row.isMovable(): // tableFiles lacks a row from before the disks.
 			return m.store.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
 				t.replaceRecord(key, &current, &current)
 			})

@@ -52,7 +52,7 @@ func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 }
 
 func (s *Store) isAwaitingMove(key Key) bool {
-	if !s.hasDisks() {
+	if !s.HasDisks() {
 		return false
 	}
 	row, exists, _ := s.getRecord(key) // CheckPresence reports a failing catalog

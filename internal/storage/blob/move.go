@@ -18,7 +18,7 @@ const moveInterval = 2 * time.Second
 // maintainFiles runs the background work of a mount until ctx ends.
 func (m *mount) maintainFiles(ctx context.Context) {
 	m.adoptFiles(ctx)
-	for m.store.hasDisks() && core.Sleep(ctx, core.ComputeTickDelay(moveInterval)) {
+	for m.store.HasDisks() && core.Sleep(ctx, core.ComputeTickDelay(moveInterval)) {
 		if m.selectMoveTarget(1) == nil {
 			continue
 		}

@@ -19,7 +19,8 @@ const (
 // hasHeadroom reports whether Config.Directory can take size bytes and keep percent of its capacity free.
 func (s *Store) hasHeadroom(size, percent int64) bool {
 	usage, err := s.fs.GetDiskUsage(s.config.Directory)
-	return err != nil || s.subtractReserve(usage)-size >= int64(usage.TotalBytes)/100*percent
+	capacityBytes := int64(usage.UsedBytes + usage.AvailBytes) // TotalBytes includes the blocks reserved for root.
+	return err != nil || s.subtractReserve(usage)-size >= capacityBytes/100*percent
 }
 
 // listActiveMounts returns the mounts of the disks that are online and not draining.
@@ -45,13 +46,14 @@ func (s *Store) selectDisk(size int64) *mount {
 
 // selectUploadMount returns Config.Directory, unless that lacks the headroom for size bytes and a disk has space.
 func (s *Store) selectUploadMount(size int64) *mount {
-	if s.hasDisks() && !s.hasHeadroom(size, uploadHeadroomPercent) {
+	if s.HasDisks() && !s.hasHeadroom(size, uploadHeadroomPercent) {
 		return cmp.Or(s.selectDisk(size), s.data)
 	}
 	return s.data
 }
 
-func (s *Store) hasDisks() bool { return len(s.config.Disks.Directories) > 0 }
+// HasDisks reports whether any disk is configured.
+func (s *Store) HasDisks() bool { return len(s.config.Disks.Directories) > 0 }
 
 // addDiskUsage extends usage, which describes Config.Directory, to the disks. The blobs of a draining disk
 // count against the free space of the others, so that the node sheds the bytes for which they lack space.

@@ -124,7 +124,7 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	if previous != nil && before.isMovable() {
 		t.deleteRow(encodeRowKey(tableFiles.appendNumber(uint64(before.Disk)), key))
 	}
-	if next != nil && after.isMovable() && (after.Disk != 0 || t.store.hasDisks()) {
+	if next != nil && after.isMovable() && (after.Disk != 0 || t.store.HasDisks()) {
 		t.setRow(encodeRowKey(tableFiles.appendNumber(uint64(after.Disk)), key), value)
 	}
 	if before.Segment == after.Segment && before.Offset == after.Offset && before.StoredSize == after.StoredSize {
