@@ -49,8 +49,12 @@ func TestStaleCoordinatorDoesNotCountOnALostNode(t *testing.T) {
 		others := slices.DeleteFunc(slices.Clone(cluster.Nodes), hasControlReplica)
 		coordinator, lost := others[0], others[1]
 		saveFiles(t, lost, "a")
-		coordinator.Shards.Drain(t.Context())
-		lost.Shards.Drain(t.Context())
+		for _, follower := range others {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			follower.Drain(ctx)
+			require.NoError(t, ctx.Err(), "the handover chose a node that is draining too")
+			cancel()
+		}
 		staleAddress.Store(cluster.Addresses[slices.Index(cluster.Nodes, coordinator)])
 		time.Sleep(3 * time.Second)
 		link := volume.LinkRequest{Target: volume.Target{Path: "b"}, Fingerprint: sha256.Sum256([]byte("a/0")), Size: 3}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -128,17 +129,25 @@ func (r *replica) inspectFollowers() {
 }
 
 // transferLeadership hands over to the responsive voter with the longest log, if that reaches minIndex.
+// It prefers a member that is alive, because one that has announced its stop responds and refuses to lead.
 func (r *replica) transferLeadership(minIndex uint64) {
-	var successor uint64
+	isAlive := func(id ReplicaID) bool {
+		member, _ := r.store.config.Members.GetMember(r.findNode(id))
+		return r.isResponsive(id) && member.Liveness == core.Alive
+	}
+	r.markActive()
+	if successor := cmp.Or(r.findSuccessor(minIndex, isAlive), r.findSuccessor(minIndex, r.isResponsive)); successor != 0 {
+		r.raft.TransferLeader(successor)
+	}
+}
+
+func (r *replica) findSuccessor(minIndex uint64, isEligible func(ReplicaID) bool) (successor uint64) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if ReplicaID(id) != r.state.Self && !progress.IsLearner && r.isResponsive(ReplicaID(id)) && progress.Match >= minIndex {
+		if ReplicaID(id) != r.state.Self && !progress.IsLearner && isEligible(ReplicaID(id)) && progress.Match >= minIndex {
 			successor, minIndex = id, progress.Match+1
 		}
 	})
-	r.markActive()
-	if successor != 0 {
-		r.raft.TransferLeader(successor)
-	}
+	return successor
 }
 
 func (r *replica) markActive() {
