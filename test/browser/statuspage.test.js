@@ -78,6 +78,7 @@ testPage("overview shows health, savings and traffic", async (page) => {
   await signIn(page);
   await page.getByRole("heading", { name: "Healthy" }).waitFor();
   await waitForText(page, "119 KiB");
+  await waitForText(page, /Uncompressed\s*[\d.]+ KiB/);
   const writer = setInterval(() => saveFile("empty", ""), 200);
   await waitForText(page, /Write p99\s*\d/).finally(() => clearInterval(writer));
 });

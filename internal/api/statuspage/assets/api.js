@@ -10,7 +10,7 @@
  * @typedef {{healthy: boolean, cluster_id: string, file_count: number, content_count: number,
  *   logical_bytes: number, distinct_bytes: number, physical_bytes: number, capacity_bytes: number,
  *   reclaimable_bytes: number, free_bytes: number, repair_queued_count: number, repair_copied_bytes: number,
- *   problems: Problem[], nodes: Member[], shards: Shard[]}} Status
+ *   uncompressed_bytes: number, scheme: string, problems: Problem[], nodes: Member[], shards: Shard[]}} Status
  * @typedef {{requests_per_second: number, errors_per_second: number, bytes_per_second: number,
  *   p50_seconds?: number, p99_seconds?: number}} Rates
  * @typedef {{reads: Rates, writes: Rates}} Period

@@ -59,13 +59,16 @@ function createFigures(status) {
   const [nodeNote, shardNote] = [explainPartial(nodeCount, "node"), explainPartial(shardCount, "shard")];
   // The index learns of a delete after the namespace, so the difference can briefly be negative.
   const savedBytes = Math.max(logical_bytes - (distinct_bytes - reclaimable_bytes), 0);
+  const compressionSavings = Math.max(status.uncompressed_bytes - physical_bytes, 0);
   const ratio = distinct_bytes && !nodeNote ? `${(physical_bytes / distinct_bytes).toFixed(2)}×` : "–";
   return createElement("div", "columns narrow",
-    createFigure("Space saved", shardNote ? "–" : formatBytes(savedBytes),
+    createFigure("Saved by deduplication", shardNote ? "–" : formatBytes(savedBytes),
       shardNote ?? `${formatPercent(savedBytes / logical_bytes)} of the logical bytes`),
+    createFigure("Saved by compression", markPartial(formatBytes(compressionSavings), nodeCount),
+      nodeNote ?? `${formatPercent(compressionSavings / status.uncompressed_bytes)} of the uncompressed bytes`),
     createFigure("Files", markPartial(formatNumber(file_count), shardCount),
       shardNote ?? `with ${formatCount(content_count, "distinct content")}`),
-    createFigure("Replication", ratio, nodeNote ?? "physical bytes per distinct byte"),
+    createFigure(`Stored as ${status.scheme}`, ratio, nodeNote ?? "physical bytes per distinct byte"),
     createFigure("Free space", markPartial(formatBytes(free_bytes), nodeCount),
       nodeNote ?? `${formatPercent(free_bytes / capacity_bytes)} of ${formatBytes(capacity_bytes)}`));
 }
@@ -73,10 +76,12 @@ function createFigures(status) {
 /** @param {Status} status */
 function createSpaceCard(status) {
   const { nodeCount, shardCount } = countUnreported(status);
-  const sizes = { Logical: status.logical_bytes, Distinct: status.distinct_bytes, Physical: status.physical_bytes };
+  const sizes = {
+    Logical: status.logical_bytes, Distinct: status.distinct_bytes, Uncompressed: status.uncompressed_bytes, Physical: status.physical_bytes,
+  };
   const maximum = Math.max(...Object.values(sizes));
   const cells = Object.entries(sizes).flatMap(([label, size]) => {
-    const text = markPartial(formatBytes(size), label === "Physical" ? nodeCount : shardCount);
+    const text = markPartial(formatBytes(size), ["Logical", "Distinct"].includes(label) ? shardCount : nodeCount);
     return [createElement("span", "muted", label), createBar(size / maximum), createElement("b", "number", text)];
   });
   return createCard("Space", createElement("div", "sizes", ...cells));
