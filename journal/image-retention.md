@@ -42,3 +42,9 @@ always writes one.
 
 Paths sort `app-2:` before `app:`, but the catalog must be in the order of names. Sorting all names for each page would
 be quadratic. A name that a page of paths has skipped must be a prefix of that page's last name, so only those are probed.
+
+## Trial
+
+Four nodes on an 8-core VM, a rule of `1s --untagged`, and one node killed after 20 of 50 s. Each of 40 crane clients pushed
+one of three images to its own `latest`, waited up to 3 s and pulled it. All 1,302 pushes were acknowledged and pulled whole,
+while retention deleted 535 images.
