@@ -23,6 +23,9 @@ const conversionDelayEpochs = 1
 // failureDelay keeps a slot after a failed conversion, so that a long queue is not retried at full speed.
 const failureDelay = 200 * time.Millisecond
 
+// maxClassDuration bounds the share of one class in a pass, so that a long queue delays no other class.
+const maxClassDuration = 5 * time.Second
+
 // converter brings the entries of one shard to their target scheme. It finds them by their class, so new
 // content, popular content and a change of the cluster's size are all the same case.
 type converter struct {
@@ -33,6 +36,8 @@ type converter struct {
 	slots      *semaphore.Weighted
 	running    sync.WaitGroup
 	warning    rate.Sometimes
+	// cursors has the key at which to continue in each class that the last pass has not finished.
+	cursors map[redundancy.Class]shard.Key
 }
 
 // convertReplicas is the task that encodes replicated content, or changes its number of replicas.
@@ -48,14 +53,16 @@ func (r *Repairer) convertCodes(ctx context.Context, leader *shard.Leader) {
 func (c *converter) runPasses(ctx context.Context) {
 	defer c.running.Wait()
 	c.warning.Interval = retryInterval
-	for core.Sleep(ctx, c.epochs.Interval()/2) {
+	for ctx.Err() == nil && (len(c.cursors) > 0 || core.Sleep(ctx, c.epochs.Interval()/2)) {
 		_, membersChanged := c.config.Members.ListMembers()
 		shardChanged := c.leader.Changed()
 		var classes []redundancy.Class
 		err := c.leader.Read(func(reader *shard.Reader) { classes = index.ListClasses(reader) })
 		classes = slices.DeleteFunc(classes, func(class redundancy.Class) bool { return !c.needsConversion(class) })
+		cursors := c.cursors
+		c.cursors = map[redundancy.Class]shard.Key{}
 		for _, class := range classes {
-			err = cmp.Or(err, c.convertClass(ctx, class))
+			err = cmp.Or(err, c.convertClass(ctx, class, cursors[class]))
 		}
 		c.leader.LogFailure(ctx, "convert content", err)
 		if err == nil && len(classes) == 0 {
@@ -69,9 +76,14 @@ func (c *converter) needsConversion(class redundancy.Class) bool {
 }
 
 // convertClass does not wait for its last conversions, so that a large file delays no other.
-func (c *converter) convertClass(ctx context.Context, class redundancy.Class) error {
+func (c *converter) convertClass(ctx context.Context, class redundancy.Class, next shard.Key) error {
+	start := time.Now()
 	dueEpoch := max(c.epochs.Now(), conversionDelayEpochs) - conversionDelayEpochs
-	for next, hasNext := shard.Key(""), true; hasNext && c.needsConversion(class); hasNext = next != "" {
+	for hasNext := true; hasNext && c.needsConversion(class); hasNext = next != "" {
+		if time.Since(start) > maxClassDuration {
+			c.cursors[class] = next
+			break
+		}
 		var page []core.Content
 		err := c.leader.Read(func(reader *shard.Reader) { page, next = index.ReadClass(reader, class, next, dueEpoch) })
 		if err != nil {
@@ -91,7 +103,7 @@ func (c *converter) convertClass(ctx context.Context, class redundancy.Class) er
 func (c *converter) convertContent(ctx context.Context, fingerprint core.Fingerprint) {
 	defer c.slots.Release(1)
 	start := time.Now()
-	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint})
+	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint, isConversion: true})
 	if c.countFailure(ctx, err) {
 		c.warning.Do(func() { c.config.Logger.Warn("repair failed", "error", err) })
 		core.Sleep(ctx, failureDelay)

@@ -22,6 +22,9 @@ type goal struct {
 	fingerprint core.Fingerprint
 	// isUrgent means that a save waits: copy at full speed, and stop once the content is durable.
 	isUrgent bool
+	// isConversion permits the first encoding of the content. Any other repair restores its replicas, and so
+	// frees its slot for the next entry at risk.
+	isConversion bool
 	// evacuated, if nonzero, is a node that should give up its blob.
 	evacuated core.NodeID
 }
@@ -98,10 +101,20 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 }
 
 // chooseTarget asks for the stored size only if a code depends on it.
-func (s *step) chooseTarget(ctx context.Context, topology *redundancy.Topology, probed redundancy.ProbeResult) (err error) {
+func (s *step) chooseTarget(
+	ctx context.Context, topology *redundancy.Topology, probed redundancy.ProbeResult,
+) (err error) {
 	s.target = topology.ChooseScheme(s.entry.GetClass())
+	if !s.target.IsCoded() || s.stored.Encoding != nil {
+		return nil
+	}
+	if !s.isConversion {
+		replicaCount := min(max(len(s.stored.Replicas), redundancy.MinReplicaCount), redundancy.MinReplicaCount+1)
+		s.target = core.NewReplicaScheme(replicaCount)
+		return nil
+	}
 	present := probed.SelectLocations(core.Present)
-	if !s.target.IsCoded() || s.entry.StoredSize != 0 || len(present) == 0 || s.isUrgent {
+	if s.entry.StoredSize != 0 || len(present) == 0 {
 		return nil
 	}
 	s.measuredSize, err = s.config.Content.FetchStoredSize(ctx, s.fingerprint, present[0])
