@@ -19,11 +19,13 @@ groups:
           summary: "{{ $value }} nodes are silent. New content with both replicas on them is unreadable."
           action: Bring one back, and erase no disk. Remove dead nodes whose data has been copied.
       - alert: DedupvolRepairStalled
-        expr: dedupvol_node_repairs_queued > 0 and increase(dedupvol_node_repair_failures_total[5m]) > 0
+        expr: >-
+          (dedupvol_node_repairs_queued > 0 or dedupvol_node_repairs_queued and on (job) dedupvol_cluster_problems{code="repair_failing"})
+          and increase(dedupvol_node_repair_failures_total[5m]) > 0
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "Repairs keep failing on {{ $labels.instance }}, so some content may have one replica."
+          summary: "Repairs keep failing on {{ $labels.instance }}, so some content lacks redundancy."
           action: Search its log for "repair failed". Usual causes are full disks and too few hosts.
       - alert: DedupvolRedundancyReduced
         expr: >-
