@@ -31,7 +31,8 @@ become 3. Codes therefore ignore zones that together have under an eighth of the
 |---|---|
 | An existing code can always stay | A test saved 600 KiB of zeros whose replicas were not compressed yet. The encoder compressed them into six tiny fragments. A code is now replaced if its fragments are under a quarter of the minimum. |
 | Five voters stay when two of eight hosts die | The shards went back to three, and `tolerated_host_failures` showed 1 after the repair. The threshold was off by one. |
-| Any repair may go on to encode | The repair of a dead host would spend its slots on encodings while other entries had one replica. Only the converter makes a first encoding. |
+| Any repair may go on to encode | The repair of a dead host would spend its slots on encodings while other entries had one replica. A review added that in a full cluster which has just grown, the wider code cannot be placed, so nothing would be repaired or rebalanced. Only the converter changes a code. |
+| A fragment on a moved disk can be listed in place, under its new node | The same command queues the deletion of that blob ID on the old node. A review found that it removes the listed file if the disk moves back. The fragment is now copied to a new ID. |
 | One figure for tolerated failures is enough | It is always 1 under load, because new content has two replicas. The alert uses a second one without that content. |
 
 ## A status that was healthy too early

@@ -240,3 +240,17 @@ func TestRebalancingMovesOneFragment(t *testing.T) {
 		require.Subset(t, movedKeys, keys[1:])
 	})
 }
+
+func TestFragmentSurvivesTheLossOfItsNodeID(t *testing.T) {
+	runWithSamples(t, func(t *testing.T, f *fixture) {
+		positions, keys := f.listFragmentHolders()
+		f.deleteFragments(2)
+		f.StopNode(positions[2])
+		require.NoError(t, f.Disks[positions[2]].RemoveAll("/data/metadata"))
+		require.NoError(t, f.StartNode(positions[2]))
+		f.waitForConvergence()
+		_, repairedKeys := f.listFragmentHolders()
+		require.Subset(t, repairedKeys, keys[3:])
+		require.NotContains(t, repairedKeys, keys[2], "the deletion of that blob ID was queued")
+	})
+}

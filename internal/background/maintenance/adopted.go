@@ -51,7 +51,7 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 				return location.Blob == info.Key.ID && location.Node != s.self
 			})
 			if isInherited && info.Fragment {
-				return s.relistInheritedFragment(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
+				return s.replaceInheritedFragment(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
 			}
 			if isInherited {
 				return s.replaceInheritedBlob(ctx, info.Key, entry.ToContent(info.Key.Fingerprint))
@@ -91,23 +91,19 @@ func (s *Service) replaceInheritedBlob(ctx context.Context, key blob.Key, stored
 	return errUnresolved
 }
 
-// relistInheritedFragment is replaceInheritedBlob for a fragment, which is no source by itself. The entry
-// lists it under this node from now on, unless the former node still confirms its own copy.
-func (s *Service) relistInheritedFragment(ctx context.Context, key blob.Key, stored core.Content) error {
-	encoding := *stored.Encoding
-	fragmentIndex := slices.IndexFunc(encoding.Fragments, func(location core.Location) bool { return location.Blob == key.ID })
-	former := core.Content{Fingerprint: key.Fingerprint, Replicas: encoding.Fragments[fragmentIndex:][:1]}
-	if repair.ProbeDurability(ctx, s.config.Content, former).CombinePresence() == core.Present {
-		return s.deleteInheritedBlob(key)
+// replaceInheritedFragment is replaceInheritedBlob for a fragment, which is the source of one new fragment,
+// unless the former node still confirms its own copy.
+func (s *Service) replaceInheritedFragment(ctx context.Context, key blob.Key, stored core.Content) error {
+	fragments := stored.Encoding.Fragments
+	fragmentIndex := slices.IndexFunc(fragments, func(location core.Location) bool { return location.Blob == key.ID })
+	former := core.Content{Fingerprint: key.Fingerprint, Replicas: fragments[fragmentIndex:][:1]}
+	if repair.ProbeDurability(ctx, s.config.Content, former).CombinePresence() != core.Present {
+		local := core.Location{Node: s.self, Blob: key.ID}
+		if err := s.config.Repairer.ReplaceFragment(ctx, stored, fragmentIndex, local); err != nil {
+			return err
+		}
 	}
-	encoding.Fragments = slices.Clone(encoding.Fragments)
-	encoding.Fragments[fragmentIndex].Node = s.self
-	change := index.Relisting{Expected: stored, Content: stored, Epoch: s.epochs.Now()}
-	change.Content.Encoding = &encoding
-	if err := s.index.Relist(ctx, change); err != nil {
-		return err
-	}
-	return s.config.Blobs.Confirm([]blob.Key{key})
+	return s.deleteInheritedBlob(key)
 }
 
 func (s *Service) deleteInheritedBlob(key blob.Key) error {

@@ -22,8 +22,8 @@ type goal struct {
 	fingerprint core.Fingerprint
 	// isUrgent means that a save waits: copy at full speed, and stop once the content is durable.
 	isUrgent bool
-	// isConversion permits the first encoding of the content. Any other repair restores its replicas, and so
-	// frees its slot for the next entry at risk.
+	// isConversion asks for the final scheme. Any other repair only completes the listed one, and so frees
+	// its slot for the next entry at risk.
 	isConversion bool
 	// evacuated, if nonzero, is a node that should give up its blob.
 	evacuated core.NodeID
@@ -104,17 +104,13 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 func (s *step) chooseTarget(
 	ctx context.Context, topology *redundancy.Topology, probed redundancy.ProbeResult,
 ) (err error) {
-	s.target = topology.ChooseScheme(s.entry.GetClass())
-	if !s.target.IsCoded() || s.stored.Encoding != nil {
-		return nil
-	}
 	if !s.isConversion {
-		replicaCount := min(max(len(s.stored.Replicas), redundancy.MinReplicaCount), redundancy.MinReplicaCount+1)
-		s.target = core.NewReplicaScheme(replicaCount)
+		s.target = topology.ChooseRepairScheme(s.entry.GetClass())
 		return nil
 	}
+	s.target = topology.ChooseScheme(s.entry.GetClass())
 	present := probed.SelectLocations(core.Present)
-	if s.entry.StoredSize != 0 || len(present) == 0 {
+	if !s.target.IsCoded() || s.entry.StoredSize != 0 || len(present) == 0 {
 		return nil
 	}
 	s.measuredSize, err = s.config.Content.FetchStoredSize(ctx, s.fingerprint, present[0])
@@ -130,7 +126,7 @@ func (s *step) executePlan(ctx context.Context, plan redundancy.Plan) (isDone bo
 	case redundancy.Copy:
 		return s.addReplica(ctx, plan)
 	case redundancy.Rebuild, redundancy.Encode:
-		return s.addFragments(ctx, plan)
+		return s.addFragments(ctx, s.stored, plan)
 	}
 	if plan.Action == redundancy.None && s.measuredSize == 0 {
 		return true, nil
@@ -148,15 +144,17 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 	return s.relistContent(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
 }
 
-func (s *step) addFragments(ctx context.Context, plan redundancy.Plan) (isDone bool, _ error) {
-	encoding, epoch, err := s.createFragments(ctx, s.stored, plan)
+func (s *step) addFragments(ctx context.Context, source core.Content, plan redundancy.Plan) (isDone bool, _ error) {
+	encoding, epoch, err := s.createFragments(ctx, source, plan)
 	if err != nil {
 		return false, err
 	}
 	extended := s.stored
 	extended.Encoding = &encoding
-	// The encoder may compress further. Its own overhead must not lift the content into a wider code.
-	s.measuredSize = min(encoding.StoredSize, cmp.Or(s.entry.StoredSize, s.entry.Size))
+	if plan.Action == redundancy.Encode {
+		// The encoder may compress further. Its own overhead must not lift the content into a wider code.
+		s.measuredSize = min(encoding.StoredSize, cmp.Or(s.entry.StoredSize, s.entry.Size))
+	}
 	added := core.SubtractLocations(encoding.Fragments, plan.Keep)
 	probed := s.verifyBlobs(ctx, extended, false)
 	topology := s.GetTopology()

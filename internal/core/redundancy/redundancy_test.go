@@ -78,6 +78,23 @@ func TestChooseScheme(t *testing.T) {
 	}
 }
 
+func TestFullHostsBlockNoRepair(t *testing.T) {
+	members := listMembers(12)
+	coded := Class{StoredSize: 32 << 20, Scheme: newCode(4, 2)}
+	saved := Class{StoredSize: 32 << 20, Scheme: core.NewReplicaScheme(2)}
+	grown := NewTopology(members, blockSize)
+	require.Equal(t, newCode(6, 3), grown.ChooseScheme(coded))
+	require.Equal(t, coded.Scheme, grown.ChooseRepairScheme(coded))
+	require.Equal(t, saved.Scheme, grown.ChooseRepairScheme(saved))
+
+	for index := range 8 {
+		members[index].CapacityBytes = 1 << 40
+	}
+	full := NewTopology(members, blockSize)
+	require.Equal(t, coded.Scheme, full.ChooseScheme(coded))
+	require.Equal(t, newCode(2, 2), full.ChooseScheme(saved))
+}
+
 func TestRoundingKeepsEveryThreshold(t *testing.T) {
 	for _, code := range codes {
 		threshold := int64(code.DataCount * blockSize / minFragmentsPerBlock)

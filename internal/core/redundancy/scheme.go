@@ -76,7 +76,21 @@ func (t *Topology) isEligible(code core.Scheme, class Class) bool {
 		return 4*fragmentSize >= t.minFragmentSize
 	}
 	hasSpareHosts := t.isLarge() && code.CountBlobs()+spareHostCount <= t.hostCount
-	return fragmentSize >= t.minFragmentSize && hasSpareHosts && !class.IsReleased
+	hasSpace := code.CountBlobs() <= t.writableHostCount
+	return fragmentSize >= t.minFragmentSize && hasSpareHosts && hasSpace && !class.IsReleased
+}
+
+// ChooseRepairScheme is ChooseScheme for the replacement or move of a blob. It avoids an encoding, which
+// costs more than that, and may wait for space on many hosts.
+func (t *Topology) ChooseRepairScheme(class Class) core.Scheme {
+	listed, target := class.Scheme, t.ChooseScheme(class)
+	switch {
+	case listed.IsCoded() && listed.CountBlobs() <= t.usableHostCount:
+		return listed
+	case !listed.IsCoded() && target.IsCoded():
+		return core.NewReplicaScheme(min(max(listed.CountBlobs(), MinReplicaCount), MinReplicaCount+1))
+	}
+	return target
 }
 
 // IsFinal reports whether content of class has its target scheme.

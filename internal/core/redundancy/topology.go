@@ -10,6 +10,8 @@ import (
 const (
 	// minFreePercent is the free share of a disk below which no blob moves there for the sake of its zone.
 	minFreePercent = 2
+	// minWritablePermille is the free share below which no new code counts on the host.
+	minWritablePermille = 1
 	// maxZoneLoad bounds the fragments on each host of a small zone, as a multiple of the cluster's mean.
 	maxZoneLoad = 4
 )
@@ -18,8 +20,8 @@ const (
 type Topology struct {
 	members map[core.NodeID]core.Member
 	// hostCount includes dead and draining hosts, so that an outage does not change the target schemes.
-	// usableHostCount does not.
-	hostCount, usableHostCount int
+	// usableHostCount does not, and writableHostCount also omits full hosts.
+	hostCount, usableHostCount, writableHostCount int
 	// zoneHostCounts has the active hosts of each zone, dead ones too, and activeHostCount their sum. It is
 	// nil if codes ignore the zones.
 	zoneHostCounts  map[string]int
@@ -49,6 +51,9 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 	}
 	t.hostCount = countHosts(members, func(member core.Member) bool { return member.Role != core.Removed })
 	t.usableHostCount = countHosts(members, func(member core.Member) bool { return !member.NeedsReplacement() })
+	t.writableHostCount = countHosts(members, func(member core.Member) bool {
+		return !member.NeedsReplacement() && member.FreeBytes >= member.CapacityBytes/1000*minWritablePermille
+	})
 	t.zoneHostCounts, t.activeHostCount = countZoneHosts(members)
 	return t
 }
