@@ -66,6 +66,8 @@ func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *li
 	file := &request.File
 	if file.Modified == 0 || file.Modified > tx.Time() {
 		file.Modified = tx.Time()
+	} else {
+		file.LastRead = tx.Time() // a restored file must not expire at once under a rule that counts reads
 	}
 	tx.Set(shard.Row{Table: linkTable, Key: key}, file)
 	file.Path = core.Path(key)
