@@ -13,6 +13,7 @@ time_command() {
 get_first_child() { "$dedupvol" du "$1" | sed -n '2s/.*"\(.*\)"/\1/p'; }
 
 "$dedupvol" bench --keep --bucket usage --count "$path_count" fill
+sleep "${SETTLE_SECONDS:-60}" # for splits and the queues of the fill
 "$dedupvol" status --json | grep -c '"kind": "namespace"' | sed 's/$/ namespace shards/'
 root=$(get_first_child usage/)
 pipeline=$(get_first_child "$root")

@@ -66,25 +66,8 @@ func BenchmarkUsage(b *testing.B) {
 			require.NoError(b, err)
 		}
 	}
-	for range 3 {
-		b.Run("link", func(b *testing.B) { benchmarkUpdate(b, func(*shard.Transaction, *core.File) {}) })
-		b.Run("link and block", func(b *testing.B) {
-			benchmarkUpdate(b, func(tx *shard.Transaction, file *core.File) { usage.recordChange(tx, file, summarizeLink) })
-		})
-		b.Run("link and directory rows", func(b *testing.B) { benchmarkUpdate(b, addToDirectoryRows) })
-	}
-}
-
-// addToDirectoryRows is the alternative to blocks: a stored sum for each directory of a path.
-func addToDirectoryRows(tx *shard.Transaction, file *core.File) {
-	const directoryTable shard.Table = 12
-	for index, character := range file.Path {
-		if character == '/' {
-			var sum Usage
-			row := shard.Row{Table: directoryTable, Partition: 0, Key: shard.Key(file.Path[:index+1])}
-			tx.Get(row, &sum)
-			sum.Add(summarizeLink(file).Usage)
-			tx.Set(row, &sum)
-		}
-	}
+	b.Run("link", func(b *testing.B) { benchmarkUpdate(b, func(*shard.Transaction, *core.File) {}) })
+	b.Run("link and block", func(b *testing.B) {
+		benchmarkUpdate(b, func(tx *shard.Transaction, file *core.File) { usage.recordChange(tx, file, summarizeLink) })
+	})
 }
