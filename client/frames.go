@@ -32,7 +32,7 @@ var (
 	errFrameTooLong = errors.New("a zstd frame exceeds the size of a block")
 )
 
-// frameReader decodes a response body that has one zstd frame for each block. The library's stream
+// frameReader decodes a response body that has zstd frames of up to one block. The library's stream
 // decoder is slower than the hash, because it cannot decode frames in parallel.
 type frameReader struct {
 	source *bufio.Reader

@@ -29,7 +29,7 @@ const (
 	PrefixSize           = 1 << 20
 )
 
-// ZstdEncoding is the Content-Encoding of a response that has one zstd frame for each MiB of a file.
+// ZstdEncoding is the Content-Encoding of a response that has zstd frames of up to 1 MiB of content.
 const ZstdEncoding = "zstd"
 
 // The limits of one batch request.

@@ -16,6 +16,9 @@ const (
 	windowSize = 1 << 20
 	// A frame must save more than 1/minSavingDivisor of its block, to be worth decoding at every read.
 	minSavingDivisor = 128
+	// partSize takes about 1 ms to compress and verify.
+	partSize         = 128 << 10
+	maxFrameOverhead = 64
 	// fastDecoderSlack is the spare capacity of the output with which the decoder uses wide copies.
 	fastDecoderSlack = 16
 )
@@ -52,10 +55,46 @@ func newDecoder() *zstd.Decoder {
 // Two calls may return different frames for the same data.
 func CompressBlock(data, buffer []byte) []byte {
 	frame := encoder.EncodeAll(data, buffer[:0])
-	if len(frame) >= len(data)-len(data)/minSavingDivisor || !decodesTo(frame, data) {
+	if !isWorthDecoding(len(frame), len(data)) || !decodesTo(frame, data) {
 		return nil
 	}
 	return frame
+}
+
+// CompressParts is CompressBlock with a lower latency and a slightly lower ratio. It compresses the parts
+// of data in parallel, and returns their concatenated frames.
+func CompressParts(data, buffer []byte) []byte {
+	partCount := (len(data) + partSize - 1) / partSize
+	if partCount <= 1 {
+		return CompressBlock(data, buffer)
+	}
+	parts := slices.Collect(slices.Chunk(data, (len(data)+partCount-1)/partCount))
+	frames := make([][]byte, len(parts))
+	var workers sync.WaitGroup
+	for index, part := range parts {
+		output := partBuffers.Get().(*[partSize + maxFrameOverhead]byte)
+		defer partBuffers.Put(output)
+		workers.Go(func() {
+			if frames[index] = CompressBlock(part, output[:]); frames[index] == nil {
+				frames[index] = slices.Concat(FrameRawBlock(part)...)
+			}
+		})
+	}
+	workers.Wait()
+	buffer = buffer[:0]
+	for _, frame := range frames {
+		buffer = append(buffer, frame...)
+	}
+	if !isWorthDecoding(len(buffer), len(data)) {
+		return nil
+	}
+	return buffer
+}
+
+var partBuffers = sync.Pool{New: func() any { return new([partSize + maxFrameOverhead]byte) }}
+
+func isWorthDecoding(storedSize, rawSize int) bool {
+	return storedSize < rawSize-rawSize/minSavingDivisor
 }
 
 var verificationBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -69,7 +108,7 @@ func decodesTo(frame, expected []byte) bool {
 	return err == nil && bytes.Equal(actual, expected)
 }
 
-// DecompressBlock returns the content of frame. It fails if that exceeds the capacity of buffer, so
+// DecompressBlock returns the content of frame, which may be several frames. It fails if that exceeds the capacity of buffer, so
 // a corrupt frame cannot expand without bound.
 func DecompressBlock(frame, buffer []byte) ([]byte, error) {
 	data, err := decoder.DecodeAll(frame, buffer[:0])

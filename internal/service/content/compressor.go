@@ -6,8 +6,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 )
 
-// sampleSize is the part of a block that predicts whether compressing all of it is expensive.
-const sampleSize = 16 << 10
+const (
+	// sampleSize is the part of a block that predicts whether compressing all of it is expensive.
+	sampleSize         = 8 << 10
+	minSampledBodySize = 16 * sampleSize
+)
 
 // compressor compresses the blocks of all the node's large uploads. It leaves a quarter of the cores,
 // and of the encoders, to small saves.
@@ -32,7 +35,7 @@ func (c *compressor) startCompression(block *buffer) <-chan struct{} {
 	finished := make(chan struct{})
 	block.retain()
 	go func() {
-		compressInPlace(block)
+		compressInPlace(block, compression.CompressBlock)
 		block.release()
 		close(finished)
 		<-c.slots
@@ -40,11 +43,20 @@ func (c *compressor) startCompression(block *buffer) <-chan struct{} {
 	return finished
 }
 
-// compressInPlace replaces the bytes of block with a shorter zstd frame, unless they are incompressible.
-func compressInPlace(block *buffer) {
+// compressBody compresses a small body, for which its save waits.
+func compressBody(body *buffer) {
+	compress := compression.CompressBlock
+	if len(body.data) > minSampledBodySize && hasCompressibleSample(body.data) {
+		compress = compression.CompressParts
+	}
+	compressInPlace(body, compress)
+}
+
+// compressInPlace replaces the bytes of block with the result of compress, unless that is nil.
+func compressInPlace(block *buffer, compress func(data, buffer []byte) []byte) {
 	output := newBuffer(len(block.data))
 	defer output.release()
-	if frame := compression.CompressBlock(block.data, output.data); frame != nil {
+	if frame := compress(block.data, output.data); frame != nil {
 		block.data = append(block.data[:0], frame...)
 	}
 }

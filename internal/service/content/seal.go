@@ -65,7 +65,7 @@ func (u *uploader) checkDistinctHosts(first, second sealedBlob) error {
 func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 	memory := u.memory
 	if !u.isMemoryFinal && compressionVariant != "after" { // an attempt of an earlier Seal may still read memory
-		compressInPlace(memory)
+		compressBody(memory)
 		u.isMemoryFinal = true
 	}
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)

@@ -11,7 +11,7 @@ import (
 
 // StoredBlock is a block in the form that a blob holds. It may differ between replicas.
 type StoredBlock struct {
-	// Data is a zstd frame if it is shorter than RawSize, and otherwise the content bytes.
+	// Data consists of zstd frames if it is shorter than RawSize, and otherwise the content bytes.
 	Data    []byte
 	RawSize int
 	// IsFinal means that compression was attempted, so that the store need not attempt it again.
