@@ -91,7 +91,7 @@ func (u *Upload) hashAndStoreBlock(ctx context.Context, digest hash.Hash, declar
 		}
 		return blob.GetCheckpoint(digest)
 	}
-	if !u.hasSpooled && (u.mayWasteCompression(block) || compressionVariant == "spool" && !u.isNew) {
+	if !u.hasSpooled && u.mayWasteCompression(block) {
 		u.openSpool(declaredSize)
 	}
 	if u.spool != nil {
@@ -102,16 +102,13 @@ func (u *Upload) hashAndStoreBlock(ctx context.Context, digest hash.Hash, declar
 
 // mayWasteCompression reports whether block is slow to compress and may belong to a duplicate.
 func (u *Upload) mayWasteCompression(block *buffer) bool {
-	return compressionVariant != "after" && compressionVariant != "inline" && !u.isNew && hasCompressibleSample(block.data)
+	return !u.isNew && hasCompressibleSample(block.data)
 }
 
 // prepareAppend starts the compression of block, unless that could delay a duplicate. The store then
 // compresses the block after the seal.
 func (u *Upload) prepareAppend(block *buffer, end blob.Checkpoint) operation {
 	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, IsNew: u.isNew, Size: int64(len(block.data))}}
-	if compressionVariant == "after" {
-		return op
-	}
 	if compressor := u.uploader.compressor; compressor.hasSpareCore() || !u.mayWasteCompression(block) {
 		op.command.IsFinal, op.compressed = true, compressor.startCompression(block)
 	}

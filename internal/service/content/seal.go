@@ -64,7 +64,7 @@ func (u *uploader) checkDistinctHosts(first, second sealedBlob) error {
 
 func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 	memory := u.memory
-	if !u.isMemoryFinal && compressionVariant != "after" { // an attempt of an earlier Seal may still read memory
+	if !u.isMemoryFinal { // an attempt of an earlier Seal may still read memory
 		compressBody(memory)
 		u.isMemoryFinal = true
 	}
