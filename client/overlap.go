@@ -76,6 +76,8 @@ func (c *Client) saveWhileHashing(ctx context.Context, body *putBody, result *Sa
 	case linked != nil:
 		*result = *linked
 		return nil
+	case err == nil && hash.err == nil && result.SHA256 != hash.sha256: // The server has ignored the trailer.
+		return markOutcomeUnknown(fmt.Errorf("%w: saved SHA-256 %s, expected %s", ErrHashMismatch, result.SHA256, hash.sha256))
 	case hash.err == nil:
 		body.sha256 = hash.sha256
 	case errors.Is(err, errHashRequired):
