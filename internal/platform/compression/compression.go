@@ -51,9 +51,11 @@ func newDecoder() *zstd.Decoder {
 }
 
 // CompressBlock returns a frame that is shorter than data, in buffer if its capacity suffices. It
-// returns nil if data is incompressible, which the encoder finds 30 times faster than it compresses.
-// Two calls may return different frames for the same data.
+// returns nil if data is incompressible. Two calls may return different frames for the same data.
 func CompressBlock(data, buffer []byte) []byte {
+	if appearsRandom(data) {
+		return nil
+	}
 	frame := encoder.EncodeAll(data, buffer[:0])
 	if !isWorthDecoding(len(frame), len(data)) || !decodesTo(frame, data) {
 		return nil

@@ -27,3 +27,22 @@ func TestFramesRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatsOfRandomBytesAreCompressed(t *testing.T) {
+	data := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	require.True(t, appearsRandom(data))
+	for _, period := range []int{100_000, 4096, 300} {
+		repeated := bytes.Repeat(data[:period], len(data)/period)
+		require.False(t, appearsRandom(repeated), "period %d", period)
+	}
+}
+
+func BenchmarkRandomBlock(b *testing.B) {
+	data, buffer := make([]byte, 1<<20), make([]byte, 2<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		CompressBlock(data, buffer)
+	}
+}
