@@ -26,7 +26,7 @@ const (
 	tagName      = "tag"
 	tagHeader    = "X-Amz-Meta-" + tagName
 	// tagFormat holds a unique number and a Content, so that any read can be compared byte by byte.
-	tagFormat = "%d-%d-%d"
+	tagFormat = "%d-%d-%d-%t"
 )
 
 // Operation is a request on one path. Execute sets its Value.
@@ -73,7 +73,8 @@ type reply struct {
 func (w *Workload) ExecuteOperation(driver Driver, operation Operation) history.Outcome {
 	if number := w.operationCount.Add(1); operation.Kind == history.Put {
 		content := operation.Content
-		operation.Value = history.Value{Fingerprint: content.Hash().String(), Tag: fmt.Sprintf(tagFormat, number, content.Seed, content.Size)}
+		tag := fmt.Sprintf(tagFormat, number, content.Seed, content.Size, content.IsCompressible)
+		operation.Value = history.Value{Fingerprint: content.Hash().String(), Tag: tag}
 	}
 	driver.adaptOperation(&operation)
 	ctx, cancel := context.WithTimeout(w.t.Context(), cmp.Or(operation.Timeout, testcluster.WaitTimeout))
@@ -93,7 +94,7 @@ func (w *Workload) ExecuteOperation(driver Driver, operation Operation) history.
 
 func (w *Workload) verifyRead(operation Operation, received reply) history.Value {
 	var content Content
-	_, err := fmt.Sscanf(received.tag, tagFormat, new(int), &content.Seed, &content.Size)
+	_, err := fmt.Sscanf(received.tag, tagFormat, new(int), &content.Seed, &content.Size, &content.IsCompressible)
 	whole := content.Generate()
 	expected := whole
 	if operation.Variant == variantPartial {
