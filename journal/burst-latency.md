@@ -77,3 +77,17 @@ now send full records. That saves a little CPU time; the change in latency is wi
 | p99 in ms | 863; 660; 668 | 762; 661; 634 |
 | CPU of all nodes per save in ms | 1.60; 1.42; 1.43 | 1.48; 1.38; 1.29 |
 | CPU of the clients per save in ms | 0.70; 0.66; 0.65 | 0.68; 0.63; 0.62 |
+
+## What bounds the headline
+
+At a mean of 800 saves/s, the burst of `mixed --size 512KiB` offers 28,000 requests and over 2 GB a second. We suspected the disk,
+admission and the gate. A trace of four nodes on a 32-core VM shows no wait for admission or the gate, and a read's
+ReadIndex round, which needs no disk, took as large a share of the waits as the log writes did. On tmpfs, 1,200 saves/s still had
+a p99 of 459 and 341 ms, against 1,032 and 695 on the disk; that VM's host was busy.
+
+The bound is the CPU, which the load generator shares. On an 8-core VM, a burst leaves 6% of it idle, and the generator
+takes a third. On 32 cores it took 43%. Once requests queue, each further one opens a connection, which costs both
+sides more than the request does. The nodes' profile is as flat as that of [a save](save-cost.md).
+
+An eighth of the generator's time was page faults, most of them on a new buffer for each body. The client now reuses those
+(238c969). That was not timed by itself.

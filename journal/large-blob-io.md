@@ -41,3 +41,20 @@ replicas on one disk, loopback TLS, at a load average of 5 to 11:
 The cost is that the first read of a long file comes from the disk. Builds wait for saves, so saves
 take priority. An upload whose declared hash has missed the index is written directly from its first
 block; see [bulk-interference.md](bulk-interference.md).
+
+## Predicting new content
+
+New 32 MiB files through S3 reached 1,204 MB/s in one benchmark and 628 to 681 in another, and we blamed the MD5. A
+profile of a run at 627 MB/s shows 9% in the MD5, and 51% in the kernel's first touch of new page cache: the cold case
+above. The disk also idles while a body arrives, and the CPU while it is flushed. The p99 of 1 s did not recur; it was 522 ms.
+
+A node now writes an upload directly if its last two large uploads were new. Commit 3a47356 has the switch. Three
+alternating runs of 48 files through S3, on an 8-core VM:
+
+| | Always buffered | Predicted |
+|---|---|---|
+| New: MB/s | 429; 603; 586 | 865; 857; 841 |
+| New: CPU ms per file | 524; 376; 360 | 238; 248; 254 |
+| 70% duplicates, after those: MB/s | 812; 813; 804 | 1,010; 1,071; 985 |
+
+With 70% duplicates in random order, 9% of them are written to the disk and then discarded.

@@ -52,11 +52,54 @@ changed a shard's members and handed its leadership over at once. Raft ignores a
 is committed but not applied, and the old leader refuses commands until its election timeout. The successor now
 repeats the request after it has applied the change.
 
-## Not tried
+## Second round: the structure
 
-| Idea | What is known |
+Commit 192d140 has these variants behind switches; f4e43bf and a472cfd remove them. Three alternating rounds on a
+32-core VM. Its host was busy in the first, most of all during the first row.
+
+| Change | 512 clients, saves/s | CPU per save in ms | `cron` p99 in ms |
+|---|---|---|---|
+| None | 14,654; 21,323; 23,428 | 1.13; 0.95; 0.92 | 329; 466; 423 |
+| Beyond 4 requests in flight, a coordinator merges its calls to a shard | 18,601; 21,866; 21,825 | 0.99; 0.93; 0.90 | 370; 451; 547 |
+| The same, with lookups too | 18,634; 20,942; 21,022 | 0.97; 0.94; 0.94 | 566; 435; 383 |
+| Applied rows sorted before the memtable, and overwritten ones dropped | 20,010; 21,670; 22,279 | 0.98; 0.97; 0.93 | 617; 512; 449 |
+| The namespace leader applies on a second goroutine | 20,599; 21,894; 20,468 | 1.01; 0.99; 1.05 | 470; 530; 486 |
+| The paths of `cron` split into four shards beforehand; the first two columns are a control | 19,858; 21,222; 19,643 | 1.01; 0.98; 1.05 | 523; 467; 499 |
+| The kernel's default timer slack | 20,471; 21,026; 22,167 | 0.97; 0.99; 0.94 | 500; 427; 486 |
+
+None differs from the first row by more than the control does. We had expected 15 to 33% from merged calls, since
+[calling the leader](endpoint-selection.md) saved that much. But the transport already writes many calls at once, and
+the rest of a call is 2% of the profile. Probes were already merged for each peer. Seals were left alone, as their
+cost is their bytes.
+
+The same held on an 8-core VM, where the CPU is certainly the limit:
+
+| Change | 512 clients, saves/s | `mixed --rate 400 --size 512KiB`, p99 in ms | `cron` of 4,000 saves, p99 in ms |
+|---|---|---|---|
+| None | 10,449; 10,103; 9,715 | 155; 179; 199 | 369; 376; 436 |
+| Merged calls and lookups | 10,165; 9,320; 9,718 | 177; 191; 205 | 365; 293; 451 |
+| Sorted rows | 10,359; 8,939; 8,981 | | |
+| Direct I/O for segment batches from 128 KiB | 9,901; 9,534; 9,451 | 213; 246; 198 | 379; 331; 399 |
+
+Two more changes were never committed. Transparent huge pages gave 19,816 and 18,926 saves/s against 21,789 and 22,207.
+Growing the stacks of the goroutines that probe, seal and commit in one step gave 395; 372; 382; 394 ms for the small
+`cron`, against 368; 368; 370; 399.
+
+### What a save costs
+
+`perf`, with the kernel, of four nodes under 512 clients on the 32-core VM. The parts do not overlap.
+
+| Part | Share |
 |---|---|
-| One request for all of a coordinator's commands to a shard | Without that hop, a save took 15 to 33% less CPU ([endpoint-selection.md](endpoint-selection.md)). |
-| Applying off the Raft goroutine | It moves the work and removes none, so it cannot show on a VM that is out of CPU. It may matter for one hot prefix on separate hosts. |
-| A read in one round trip | The answers must carry crash vectors, or a twin could serve a stale read. |
-| Splitting ahead of load | |
+| The Go scheduler; over a third of it programs timers and wakes other virtual CPUs | 16% |
+| Applying entries: about 30 memtable insertions for each save, and its point reads | 15% |
+| Peer connections: TLS, system calls and loopback TCP | 12% |
+| HTTP, JSON, authentication and admission | 11% |
+| Pebble's flushes, compactions and write-ahead log, and the Raft log | 10% |
+| The coordinator's steps | 7% |
+| Segment writes, of which two thirds allocate page cache | 7% |
+| Serving and sending probes | 5% |
+| Receiving and hashing the body | 3% |
+| Everything else | 14% |
+
+The same code needs 0.62 to 0.67 ms on 8 cores, where the scheduler takes 6% and fewer threads sleep.
