@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -229,4 +230,21 @@ func TestRestoreKeepsOtherVersionsUnlessItOverwrites(t *testing.T) {
 	restored := cluster.readState()
 	require.EqualValues(t, len("old"), restored.files[0].Size)
 	require.Equal(t, []string{"latest"}, restored.tagsByDigest[oldImage])
+}
+
+func TestRestoreCountsAsRead(t *testing.T) {
+	ctx, cluster := t.Context(), startCluster(t)
+	lastYear := time.Now().AddDate(-1, 0, 0)
+	_, err := cluster.remote.Put(ctx, "team/old", strings.NewReader("old"), &client.WriteOptions{Modified: lastYear})
+	require.NoError(t, err)
+	options, _ := newOptions(directoryStore{t.TempDir()})
+	cluster.createBackup(options)
+	require.NoError(t, cluster.remote.Delete(ctx, "team/old", nil))
+	require.NoError(t, cluster.restoreLatest(options, RestoreMode{}))
+
+	restored, err := cluster.Nodes[0].Volume.Stat(ctx, "team/old")
+	require.NoError(t, err)
+	require.Equal(t, core.NewTimestamp(lastYear), restored.Modified)
+	rule := core.Policy{MaxAge: time.Hour, IsSinceRead: true}
+	require.Greater(t, rule.ComputeExpiry(&restored), core.NewTimestamp(time.Now()))
 }
