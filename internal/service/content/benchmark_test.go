@@ -61,11 +61,7 @@ func BenchmarkSaveAndRead(b *testing.B) {
 				durations["save"] += time.Since(start)
 				for index, name := range []string{"local-read", "remote-read"} {
 					start = time.Now()
-					reader, err := services[2*index].Open(b.Context(), content, 0, size, nil)
-					require.NoError(b, err)
-					_, err = io.Copy(io.Discard, reader)
-					require.NoError(b, err)
-					require.NoError(b, reader.Close())
+					readWholeContent(b, services[2*index], content)
 					durations[name] += time.Since(start)
 				}
 			}
@@ -74,4 +70,42 @@ func BenchmarkSaveAndRead(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkReadByScheme reads 256 MiB through a node that holds none of it.
+func BenchmarkReadByScheme(b *testing.B) {
+	const size = 256 << 20
+	for _, scheme := range []core.Scheme{core.NewReplicaScheme(2), {DataCount: 16, ParityCount: 4}} {
+		b.Run(scheme.String(), func(b *testing.B) {
+			services := startDiskCluster(b, 22, b.TempDir())
+			content := saveRandomContent(b, services[0], 0, size)
+			if scheme.IsCoded() {
+				require.NoError(b, convertContent(b, services[0], &content, scheme))
+			}
+			b.SetBytes(size)
+			for b.Loop() {
+				for _, service := range services {
+					service.server.redirector.blocks.Purge() // a hot block would be copied into the cache
+				}
+				readWholeContent(b, services[len(services)-1], content)
+			}
+		})
+	}
+}
+
+func saveRandomContent(b *testing.B, service *Service, seed byte, size int64) core.Content {
+	upload, err := service.Stage(b.Context(), io.LimitReader(rand.NewChaCha8([32]byte{seed}), size), size)
+	require.NoError(b, err)
+	defer upload.Close()
+	replicas, _, err := upload.Seal(b.Context())
+	require.NoError(b, err)
+	return core.Content{Fingerprint: upload.Fingerprint(), Size: size, Replicas: replicas}
+}
+
+func readWholeContent(b *testing.B, service *Service, content core.Content) {
+	reader, err := service.Open(b.Context(), content, 0, content.Size, nil)
+	require.NoError(b, err)
+	defer reader.Close()
+	_, err = io.Copy(io.Discard, reader)
+	require.NoError(b, err)
 }

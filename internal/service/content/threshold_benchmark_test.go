@@ -2,10 +2,7 @@ package content
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -34,13 +31,7 @@ func measureScheme(b *testing.B, size int, scheme core.Scheme) {
 	services := startDiskCluster(b, 22, directory)
 	var contents []core.Content
 	for index := range fileCount {
-		data := (&testCluster{random: rand.NewChaCha8([32]byte{byte(index)})}).generateData(size)
-		upload, err := services[0].Stage(b.Context(), bytes.NewReader(data), int64(size))
-		require.NoError(b, err)
-		replicas, _, err := upload.Seal(b.Context())
-		require.NoError(b, err)
-		contents = append(contents, core.Content{Fingerprint: upload.Fingerprint(), Size: upload.Size(), Replicas: replicas})
-		upload.Close()
+		contents = append(contents, saveRandomContent(b, services[0], byte(index), int64(size)))
 	}
 	start := time.Now()
 	for index := range contents {
@@ -64,10 +55,7 @@ func measureScheme(b *testing.B, size int, scheme core.Scheme) {
 	coordinator.cache.capacity = 1 // routes each read, and caches none
 	for index := range latencies {
 		start := time.Now()
-		reader, err := coordinator.Open(b.Context(), contents[index%fileCount], 0, int64(size), nil)
-		require.NoError(b, err)
-		_, err = io.Copy(io.Discard, reader)
-		require.NoError(b, errors.Join(err, reader.Close()))
+		readWholeContent(b, coordinator, contents[index%fileCount])
 		latencies[index] = time.Since(start).Seconds() * 1e3
 	}
 	slices.Sort(latencies)
