@@ -149,6 +149,21 @@ func TestCodedReadSurvivesDeletionAndReleasesItsLeases(t *testing.T) {
 	})
 }
 
+func TestPinnedFragmentsOutlastARefresh(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+		fetcher := c.nodes[0].newFetcher(content, nil, false)
+		pinned, err := fetcher.pinContent(t.Context())
+		require.NoError(t, err)
+		defer pinned.release()
+		recoded := c.encodeContent(content, testScheme)
+		fetcher.setSources(recoded)
+		c.deleteContent(recoded)
+		time.Sleep(2 * idleTimeout)
+		_, err = fetcher.fetchBlock(t.Context(), 0)
+		require.NoError(t, err)
+	})
+}
+
 func TestReadContinuesFromFragmentsAfterItsReplicaFails(t *testing.T) {
 	for _, event := range []string{"kill", "pause"} {
 		runWithCluster(t, 10, func(t *testing.T, c *testCluster) {

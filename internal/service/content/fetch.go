@@ -33,6 +33,8 @@ type fetcher struct {
 	refreshLock chan struct{}
 	// pinned holds the replica that pinContent chose, which stays readable if it is unlisted.
 	pinned []core.Location
+	// pinnedFragments is the encoding that it chose instead.
+	pinnedFragments *codedSource
 	// These are the values of blockRequest.Cacher and blockRequest.IsBackground.
 	cacher       core.NodeID
 	isBackground bool
@@ -112,6 +114,9 @@ func (o sourceOperation[Result]) runOnSources(ctx context.Context, f *fetcher) (
 	// Deleted content fails the refresh, yet a replica that was only slow may still pin it.
 	if !blob.IsLost(err) || f.sources.Load() != sources {
 		result, err = o.trySources(ctx, f, f.sources.Load(), progressTimeout-refreshDelay)
+	}
+	if blob.IsLost(err) && f.pinnedFragments != nil && f.pinnedFragments != f.sources.Load().coded {
+		result, err = o.attemptCoded(ctx, f.pinnedFragments)
 	}
 	if err != nil && refreshErr != nil {
 		err = fmt.Errorf("refresh locations: %w", refreshErr)

@@ -7,10 +7,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// sourcePin is a pin with the replica that it holds, if any.
+// sourcePin is a pin with the replica or the fragments that it holds.
 type sourcePin struct {
 	contentPin
-	replicas []core.Location
+	replicas  []core.Location
+	fragments *codedSource
 }
 
 // pinContent pins the nearest replica that responds, or enough fragments.
@@ -23,10 +24,11 @@ func (f *fetcher) pinContent(ctx context.Context) (contentPin, error) {
 		discard: func(late sourcePin) { late.release() },
 		attemptCoded: func(ctx context.Context, source *codedSource) (sourcePin, error) {
 			pinned, err := source.pinContent(ctx)
-			return sourcePin{contentPin: pinned}, err
+			return sourcePin{contentPin: pinned, fragments: source}, err
 		},
 	}.runOnSources(ctx, f)
 	f.pinned, f.isSequential, f.affinity.isEnabled = pinned.replicas, true, pinned.isOnDisk
+	f.pinnedFragments = pinned.fragments
 	return pinned.contentPin, err
 }
 
