@@ -108,7 +108,7 @@ type readBenchmark struct {
 
 const (
 	readFileSize   = 256 << 20
-	readRoundCount = 7
+	readRoundCount = 5
 )
 
 func startReadBenchmark(b *testing.B, config testcluster.Config, source []byte) *readBenchmark {
@@ -159,7 +159,7 @@ func killHosts(b *testing.B, cluster *testcluster.Cluster, count int) {
 	require.Zero(b, count)
 }
 
-// BenchmarkCodedRead alternates between reads of fragments and of the previous release's replicas.
+// BenchmarkCodedRead alternates between reads of fragments, of replicas and of the previous release's replicas.
 func BenchmarkCodedRead(b *testing.B) {
 	for _, shape := range []struct{ nodeCount, parityCount int }{{8, 2}, {24, 4}} {
 		b.Run(fmt.Sprint("random-", shape.nodeCount), func(b *testing.B) {
@@ -172,20 +172,23 @@ func BenchmarkCodedRead(b *testing.B) {
 func compareReads(b *testing.B, nodeCount, parityCount int, source []byte) {
 	config := testcluster.Config{NodeCount: nodeCount, ServeFlags: []string{"--dead-timeout=10m"}, Faults: &faultinject.Config{}}
 	coded := startReadBenchmark(b, config, source)
-	config.Binary, config.Faults = *releasedBinary, nil
+	config.NodeCount = codedHostCount - 1
+	replicated := startReadBenchmark(b, config, source)
+	config.NodeCount, config.Binary, config.Faults = nodeCount, *releasedBinary, nil
 	released := startReadBenchmark(b, config, source)
 	coded.WaitForTolerance(2)
-	for _, system := range []*readBenchmark{coded, released} {
+	for _, system := range []*readBenchmark{coded, replicated, released} {
 		system.loadPageCache()
 		system.readNextFile() // opens the connections
 	}
 	compareRates := func(name string) {
-		var codedRates, releasedRates []float64
+		var codedRates, replicatedRates, releasedRates []float64
 		for range readRoundCount {
 			codedRates = append(codedRates, coded.readNextFile())
+			replicatedRates = append(replicatedRates, replicated.readNextFile())
 			releasedRates = append(releasedRates, released.readNextFile())
 		}
-		b.Logf("%s: %.0f MB/s, released %.0f MB/s", name, codedRates, releasedRates)
+		b.Logf("%s: %.0f MB/s, replicas %.0f, released %.0f", name, codedRates, replicatedRates, releasedRates)
 		slices.Sort(codedRates)
 		slices.Sort(releasedRates)
 		b.ReportMetric(codedRates[readRoundCount/2]/releasedRates[readRoundCount/2], name+"-ratio")
@@ -206,7 +209,8 @@ func BenchmarkCodedRepair(b *testing.B) {
 func measureRepair(b *testing.B, nodeCount, dataCount int) {
 	const fileMiB = 32
 	cluster := testcluster.Start(b, testcluster.Config{
-		NodeCount: nodeCount, HasDefaultIntervals: true, ServeFlags: []string{"--dead-timeout=8s"}, Faults: &faultinject.Config{},
+		NodeCount: nodeCount, HasDefaultIntervals: true, Faults: &faultinject.Config{},
+		ServeFlags: []string{"--dead-timeout=8s", "--reclaim-delay=0s"},
 	})
 	b.ReportMetric(measureSaveP99(b, cluster, func() { time.Sleep(5 * time.Second) }), "p99-before-ms")
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
