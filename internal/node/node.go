@@ -149,6 +149,7 @@ func (n *Node) openServices() (err error) {
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
 	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
+	c.Maintenance.RefreshMembers = n.Mirror.Refresh
 	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")

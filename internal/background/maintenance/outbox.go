@@ -95,8 +95,12 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 
 // deleteBlobs reports whether the blobs are gone from node.
 func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob.Key) bool {
-	if member, _ := s.config.Members.GetMember(node); member.Role == core.Removed {
-		return true
+	if s.isRemoved(node) {
+		// A node that was removed for the loss of its address can return. The audit at its start removes
+		// these blobs only if that start comes after they were unlisted.
+		refreshCtx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+		defer cancel()
+		return s.config.RefreshMembers(refreshCtx) == nil && s.isRemoved(node)
 	}
 	if s.failingNodes.isFailing(node) || !s.isAlive(node) {
 		return false
@@ -108,6 +112,11 @@ func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob
 		return !s.isAlive(node) || s.config.Content.Delete(ctx, node, nil) == nil
 	})
 	return false
+}
+
+func (s *Service) isRemoved(node core.NodeID) bool {
+	member, _ := s.config.Members.GetMember(node)
+	return member.Role == core.Removed
 }
 
 func (s *Service) isAlive(node core.NodeID) bool {

@@ -76,7 +76,12 @@ func (s *Service) watchPlacement(ctx context.Context) {
 	for audited := (failureDomain{}); ctx.Err() == nil; {
 		_, membersChanged := s.config.Members.ListMembers()
 		current := s.getFailureDomain()
-		mayMoveConfined := s.placement.mayMoveConfined(s.config.Repairer.GetTopology())
+		topology := s.config.Repairer.GetTopology()
+		if !topology.HasSeveralZones() {
+			// A trim can now leave confirmed replicas in one zone, and no new blob would show that.
+			s.placement.recordConfinement(topology)
+		}
+		mayMoveConfined := s.placement.mayMoveConfined(topology)
 		if current != audited || mayMoveConfined {
 			s.placement.isReassessing.Store(mayMoveConfined)
 			s.placement.confinedUnder.Store(nil)

@@ -46,6 +46,8 @@ type Config struct {
 	ReclaimDelay time.Duration
 	// AuditInterval is the mean time between audits of the refs and confirmed blobs (24 hours).
 	AuditInterval time.Duration
+	// RefreshMembers returns once Members has every change that preceded the call.
+	RefreshMembers func(context.Context) error
 	// IsReclaimSuspended stops the removal of refs, entries and blobs while it returns true.
 	IsReclaimSuspended func() bool
 }

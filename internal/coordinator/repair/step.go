@@ -25,6 +25,9 @@ type goal struct {
 	// isConversion asks for the final scheme. Any other repair only completes the listed one, and so frees
 	// its slot for the next entry at risk.
 	isConversion bool
+	// isConcurrent means that another task works on the entry. That may be a long encoding, so this repair
+	// still acts while the content is not durable.
+	isConcurrent bool
 	// evacuated, if nonzero, is a node that should give up its blob.
 	evacuated core.NodeID
 }
@@ -33,10 +36,12 @@ type goal struct {
 func (r *Repairer) repairContent(ctx context.Context, target goal) (core.Content, error) {
 	if !target.isUrgent && target.evacuated == 0 {
 		// Several tasks can find one entry. They would all make the same copies.
-		if _, isActive := r.active.LoadOrStore(target.fingerprint, nil); isActive {
+		_, target.isConcurrent = r.active.LoadOrStore(target.fingerprint, nil)
+		if !target.isConcurrent {
+			defer r.active.Delete(target.fingerprint)
+		} else if target.isConversion {
 			return core.Content{}, errDeferred
 		}
-		defer r.active.Delete(target.fingerprint)
 	}
 	for range maxSteps {
 		entry, err := r.index.Lookup(ctx, target.fingerprint)
@@ -81,6 +86,9 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 	isDurable := probed.IsDurable(topology)
 	if s.isUrgent && isDurable {
 		return true, nil
+	}
+	if s.isConcurrent && isDurable {
+		return false, errDeferred
 	}
 	if err := s.chooseTarget(ctx, topology, probed); err != nil {
 		return false, err

@@ -95,6 +95,10 @@ func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated core.NodeID
 	if plan.IsComplete() {
 		return t.planZoneMove(plan)
 	}
+	// A node that is recorded as dead may answer. A second copy on it would be no progress.
+	for _, location := range core.SubtractLocations(present, plan.Keep) {
+		plan.Excluded = append(plan.Excluded, location.Node)
+	}
 	lacksOneSpare := plan.Scheme.ParityCount > 1 && len(plan.Keep) == requiredCount-1
 	if lacksOneSpare && slices.ContainsFunc(blobs.SelectLocations(core.Unknown), t.mayBeRebooting) {
 		plan.Action = Wait

@@ -180,10 +180,10 @@ func TestPlanReplicas(t *testing.T) {
 		"last node of a zone":   {members, 2, listLocations(1, 3), 3, "none keep=[1 3] excluded=[]"},
 		"third replica":         {members, 3, listLocations(1, 2), 0, "copy keep=[1 2] excluded=[]"},
 		"surplus in one zone":   {members, 2, listLocations(1, 2, 3), 0, "trim keep=[1 3] excluded=[]"},
-		"draining node":         {members, 2, listLocations(4, 2), 0, "copy keep=[2] excluded=[]"},
+		"draining node":         {members, 2, listLocations(4, 2), 0, "copy keep=[2] excluded=[4]"},
 		"evacuated node":        {members, 2, listLocations(1, 2), 1, "copy keep=[2] excluded=[1]"},
 		"no node to move to":    {members[:2], 2, listLocations(1, 2), 1, "none keep=[1 2] excluded=[]"},
-		"two nodes on one host": {members, 2, listLocations(1, 5), 0, "copy keep=[1] excluded=[]"},
+		"two nodes on one host": {members, 2, listLocations(1, 5), 0, "copy keep=[1] excluded=[5]"},
 	} {
 		probed := NewProbeResult(core.Content{Replicas: test.present}, confirmAll)
 		plan := NewTopology(test.members, blockSize).PlanStep(probed, core.NewReplicaScheme(test.replicaCount), test.evacuated)
@@ -202,18 +202,18 @@ func TestPlanFragments(t *testing.T) {
 		target              core.Scheme
 		expected            string
 	}{
-		"new":                   {listLocations(5, 6), nil, "++", code, "encode keep=[]"},
-		"one replica left":      {listLocations(5, 6), nil, "+-", code, "copy keep=[5]"},
-		"complete":              {nil, listLocations(1, 2, 3, 4), "++++", code, "none keep=[1 2 3 4]"},
-		"uploaded again":        {listLocations(5), listLocations(1, 2, 3, 4), "+++++", code, "trim keep=[1 2 3 4]"},
-		"replica beside a gap":  {listLocations(5), listLocations(1, 2, 3, 4), "++-++", code, "rebuild keep=[1 3 4]"},
-		"replica beside a loss": {listLocations(5), listLocations(1, 2, 3, 4), "++---", code, "encode keep=[]"},
-		"rebooting host":        {nil, listLocations(1, 2, 3, 4), "+++?", code, "wait keep=[1 2 3]"},
-		"reboot and damage":     {nil, listLocations(1, 2, 3, 4), "-++?", code, "rebuild keep=[2 3]"},
-		"draining node":         {nil, listLocations(1, 2, 3, 9), "++++", code, "rebuild keep=[1 2 3]"},
-		"two on one host":       {nil, listLocations(1, 2, 3, 10), "++++", code, "rebuild keep=[1 2 3]"},
-		"wider code":            {nil, listLocations(1, 2, 3, 4), "++++", newCode(4, 2), "encode keep=[]"},
-		"back to replicas":      {listLocations(5), listLocations(1, 2, 3, 4), "+++++", newCode(1, 1), "copy keep=[5]"},
+		"new":                   {listLocations(5, 6), nil, "++", code, "encode keep=[] excluded=[]"},
+		"one replica left":      {listLocations(5, 6), nil, "+-", code, "copy keep=[5] excluded=[]"},
+		"complete":              {nil, listLocations(1, 2, 3, 4), "++++", code, "none keep=[1 2 3 4] excluded=[]"},
+		"uploaded again":        {listLocations(5), listLocations(1, 2, 3, 4), "+++++", code, "trim keep=[1 2 3 4] excluded=[]"},
+		"replica beside a gap":  {listLocations(5), listLocations(1, 2, 3, 4), "++-++", code, "rebuild keep=[1 3 4] excluded=[]"},
+		"replica beside a loss": {listLocations(5), listLocations(1, 2, 3, 4), "++---", code, "encode keep=[] excluded=[]"},
+		"rebooting host":        {nil, listLocations(1, 2, 3, 4), "+++?", code, "wait keep=[1 2 3] excluded=[]"},
+		"reboot and damage":     {nil, listLocations(1, 2, 3, 4), "-++?", code, "rebuild keep=[2 3] excluded=[]"},
+		"draining node":         {nil, listLocations(1, 2, 3, 9), "++++", code, "rebuild keep=[1 2 3] excluded=[9]"},
+		"two on one host":       {nil, listLocations(1, 2, 3, 10), "++++", code, "rebuild keep=[1 2 3] excluded=[10]"},
+		"wider code":            {nil, listLocations(1, 2, 3, 4), "++++", newCode(4, 2), "encode keep=[] excluded=[]"},
+		"back to replicas":      {listLocations(5), listLocations(1, 2, 3, 4), "+++++", newCode(1, 1), "copy keep=[5] excluded=[]"},
 	} {
 		probed := ProbeResult{Content: core.Content{Replicas: test.replicas}}
 		if test.fragments != nil {
@@ -223,7 +223,7 @@ func TestPlanFragments(t *testing.T) {
 			probed.Presence = append(probed.Presence, presences[answer])
 		}
 		plan := topology.PlanStep(probed, test.target, 0)
-		require.Equal(t, test.expected+" excluded=[]", formatPlan(plan), name)
+		require.Equal(t, test.expected, formatPlan(plan), name)
 		require.Equal(t, plan.Action != Trim, plan.TrimContent(probed.Content).HasSameBlobs(probed.Content), name)
 	}
 }
