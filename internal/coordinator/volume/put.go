@@ -58,8 +58,10 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 		defer handle.startRenewals(ctx, &request.Body, 0)()
 	}
 	stage := v.config.Content.Stage
-	if request.isDigestFirst() || !request.PrefixHash.IsZero() || v.newUploads.isExpected() {
+	if request.isDigestFirst() || !request.PrefixHash.IsZero() {
 		stage = v.config.Content.StageNew
+	} else if v.newUploads.isExpected() {
+		stage = v.config.Content.StageDirect
 	}
 	upload, err := stage(ctx, request.Body, request.Size)
 	if err != nil {

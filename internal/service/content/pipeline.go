@@ -108,7 +108,8 @@ func (u *Upload) mayWasteCompression(block *buffer) bool {
 // prepareAppend starts the compression of block, unless that could delay a duplicate. The store then
 // compresses the block after the seal.
 func (u *Upload) prepareAppend(block *buffer, end blob.Checkpoint) operation {
-	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, IsNew: u.isNew, Size: int64(len(block.data))}}
+	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, Size: int64(len(block.data))}}
+	op.command.IsNew = u.isNew || u.isDirect
 	if compressor := u.uploader.compressor; compressor.hasSpareCore() || !u.mayWasteCompression(block) {
 		op.command.IsFinal, op.compressed = true, compressor.startCompression(block)
 	}

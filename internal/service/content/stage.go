@@ -29,6 +29,7 @@ type Upload struct {
 	prefixHash  core.Fingerprint
 	size        int64
 	isNew       bool
+	isDirect    bool
 	// A small body is in memory, and a large one in sessions and then in spool, which may be nil.
 	memory   *buffer
 	sessions []*session
@@ -52,6 +53,12 @@ func (u *uploader) Stage(ctx context.Context, body io.Reader, size int64) (*Uplo
 // once and goes straight to the disks, whereas Stage hopes to discard a duplicate in the page cache.
 func (u *uploader) StageNew(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
 	return u.stageBody(ctx, &Upload{uploader: u, isNew: true}, body, size)
+}
+
+// StageDirect is Stage for a body that is only predicted to be new. Its blocks bypass the page cache, but
+// compressible ones still wait for the lookup, because a wrong prediction would slow a duplicate down.
+func (u *uploader) StageDirect(ctx context.Context, body io.Reader, size int64) (*Upload, error) {
+	return u.stageBody(ctx, &Upload{uploader: u, isDirect: true}, body, size)
 }
 
 func (u *uploader) stageBody(ctx context.Context, upload *Upload, body io.Reader, size int64) (*Upload, error) {
