@@ -31,7 +31,9 @@ func hashSection(ctx context.Context, section *io.SectionReader, size int64) (st
 
 // saveWhileHashing uploads body during the pass that hashes it, unless the server expects a duplicate. The
 // error is then errHashRequired, and body has its hash.
-func (c *Client) saveWhileHashing(ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request) error {
+func (c *Client) saveWhileHashing(
+	ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request,
+) error {
 	prefixHash, err := hashSection(ctx, body.section, wire.PrefixSize)
 	if err != nil {
 		return err
@@ -77,7 +79,8 @@ func (c *Client) saveWhileHashing(ctx context.Context, body *putBody, result *Sa
 		*result = *linked
 		return nil
 	case err == nil && hash.err == nil && result.SHA256 != hash.sha256: // The server has ignored the trailer.
-		return markOutcomeUnknown(fmt.Errorf("%w: saved SHA-256 %s, expected %s", ErrHashMismatch, result.SHA256, hash.sha256))
+		err = fmt.Errorf("%w: saved SHA-256 %s, expected %s", ErrHashMismatch, result.SHA256, hash.sha256)
+		return markOutcomeUnknown(err)
 	case hash.err == nil:
 		body.sha256 = hash.sha256
 	case errors.Is(err, errHashRequired):
@@ -100,7 +103,7 @@ func attachTrailingHash(message *http.Request, body *uploadBody, hash *pendingHa
 
 func (b trailedBody) Read(buffer []byte) (int, error) {
 	count, err := b.uploadBody.Read(buffer)
-	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated input.
+	if err != io.EOF { // A wrapped io.EOF is a truncated input.
 		return count, err
 	}
 	if <-b.hash.done; b.hash.err != nil {

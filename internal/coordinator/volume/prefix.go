@@ -80,5 +80,6 @@ func (v *Volume) recordMarker(ctx context.Context, key core.Fingerprint) {
 // saveHint writes an empty, expiring file. A failure is ignored, because hints only save work.
 func (v *Volume) saveHint(ctx context.Context, path core.Path, metadata map[string]string, lifetime time.Duration) {
 	attributes := core.Attributes{Metadata: metadata, Expires: core.NewTimestamp(v.config.Clock().Add(lifetime))}
-	_, _ = v.Link(ctx, LinkRequest{Target: Target{Path: path, Attributes: attributes}, Fingerprint: core.EmptyFingerprint})
+	target := Target{Path: path, Attributes: attributes}
+	_, _ = v.Link(ctx, LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
 }

@@ -110,8 +110,8 @@ func decodesTo(frame, expected []byte) bool {
 	return err == nil && bytes.Equal(actual, expected)
 }
 
-// DecompressBlock returns the content of frame, which may be several frames. It fails if that exceeds the capacity of buffer, so
-// a corrupt frame cannot expand without bound.
+// DecompressBlock returns the content of frame, which may be several frames. It fails if that exceeds the
+// capacity of buffer, so a corrupt frame cannot expand without bound.
 func DecompressBlock(frame, buffer []byte) ([]byte, error) {
 	data, err := decoder.DecodeAll(frame, buffer[:0])
 	if err != nil {

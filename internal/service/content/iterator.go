@@ -65,7 +65,8 @@ func (d *downloader) openBlockIterator(
 ) (*blockIterator, error) {
 	iterator := &blockIterator{
 		ctx: ctx, source: source, form: form, downloader: d, nextIndex: firstIndex, endIndex: endIndex,
-		reservation: admission.NewReservation(ctx), depth: 1, blockCost: getBufferCost(source.getLayout().GetDataSize(0)),
+		reservation: admission.NewReservation(ctx), depth: 1,
+		blockCost: getBufferCost(source.getLayout().GetDataSize(0)),
 	}
 	if endIndex-firstIndex == 1 {
 		return iterator, iterator.reservation.Grow(ctx, iterator.blockCost)

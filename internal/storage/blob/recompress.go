@@ -141,7 +141,8 @@ func (r *Reader) rewriteFile(ctx context.Context) (record, error) {
 		}
 		return true, err
 	})
-	rewritten := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flagCompressed | flagFinal}
+	rewritten := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize}
+	rewritten.Encoding = flagCompressed | flagFinal
 	if err != nil || r.store.getTableEnd(rewritten) >= r.store.getTableEnd(r.row) {
 		return r.row, err
 	}

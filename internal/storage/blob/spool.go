@@ -55,7 +55,7 @@ func (s *Spool) ReadBlock(entry SpoolEntry, buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	if crc32.Checksum(data, castagnoli) != entry.checksum {
-		return nil, fmt.Errorf("%w: spooled block at offset %d does not match its checksum", core.ErrCorrupt, entry.offset)
+		return nil, fmt.Errorf("%w: spooled block at offset %d fails its checksum", core.ErrCorrupt, entry.offset)
 	}
 	return data, nil
 }
