@@ -35,7 +35,9 @@ func (f *fetcher) getHedgeDelay() time.Duration {
 
 // isOnDisks predicts where the fragments are, also for a read without a pin. It assumes that the other
 // hosts are equipped like this one.
-func (s *codedSource) isOnDisks() bool { return s.store.HasDisks() && !s.isSmall(s.fetcher.layout.Size) }
+func (s *codedSource) isOnDisks() bool {
+	return s.store.HasDisks() && !s.isSmall(s.fetcher.layout.Size)
+}
 
 // getHedgeDelay is long on disks even for one block, because a hedge costs a seek on each of DataCount others.
 func (s *codedSource) getHedgeDelay() time.Duration {
