@@ -98,7 +98,7 @@ measure_reads() {
 # measure_saves LABEL CLUSTER [FLAG...]
 measure_saves() {
   echo "$1:"
-  (source "$work/$2/env" && "$dedupvol" bench mixed --size 512KiB --rate 200 --duration 8s --heap 256MiB "${@:3}")
+  (source "$work/$2/env" && "$dedupvol" bench mixed --size 16KiB --rate 300 --duration 8s --heap 0 "${@:3}")
 }
 
 trap clean_up EXIT
