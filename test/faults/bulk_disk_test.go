@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/testsupport/faultinject"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
@@ -95,6 +96,10 @@ func (h *harness) hangDisk() {
 		return testcluster.Checkf(isRepaired, "the replica on the hung disk is not replaced")
 	})
 	victim.SetFaults(faultinject.Settings{})
+	if hung.FailureCount+1 >= disk.MaxFailureCount { // The node has given the disk up.
+		victim.Stop()
+		victim.Start()
+	}
 }
 
 func (h *harness) unmountBulkDisk() {

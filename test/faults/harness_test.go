@@ -236,14 +236,19 @@ func TestSoak(t *testing.T) {
 	general := slices.Concat(processFaults, networkFaults, diskFaults, topologyFaults,
 		addressFaults, twinFaults, directoryFaults, placementFaults, commandFaults)
 	choices := slices.Concat(slices.Repeat(general, 4), listStepFaults(killCoordinator, killIndexLeader, killCallee, delayPastFence))
-	choices = selectFaults(t, choices)
+	choicesWithDisks := slices.Concat(processFaults, networkFaults, slices.Repeat(bulkDiskFaults, 3))
 	for index := range *soakClusterCount {
 		seed := *firstSeed + uint64(index)
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
 			nodeCount := []int{4, 5, 4, 6, 4, 9, 4, 14}[seed%8]
 			serveFlag := []string{"--reclaim-delay=0s", "--reclaim-delay=2s", "--content-cache=64MiB"}[seed%3]
-			h := startHarness(t, seed, nodeCount, serveFlag)
+			config, choices := testcluster.Config{NodeCount: nodeCount, ServeFlags: []string{serveFlag}}, choices
+			if seed%8 == 2 {
+				config.DiskCount, choices = 2, choicesWithDisks
+			}
+			choices = selectFaults(t, choices)
+			h := startConfiguredHarness(t, seed, config)
 			faults := make([]fault, (*soakFaultCount+index) / *soakClusterCount)
 			for index := range faults {
 				faults[index] = choices[h.random.IntN(len(choices))]
