@@ -20,7 +20,7 @@ start without the `--disk` flags would condemn every blob. The rows stay as they
 disk is offline. A returning disk is treated like a start: files without a row are adopted, fenced and deleted.
 
 The first version listed those blobs as corrupt, and so requested their repair in every epoch. A review pointed out
-that this is a million log entries every 10 s for a 20 TB disk. They are now reported once (aaeccd3).
+that this is a million log entries every 10 s for a 20 TB disk. They are now reported every 10 minutes.
 
 ## Hung disks
 

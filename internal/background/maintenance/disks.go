@@ -11,27 +11,34 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-const repairRequestTimeout = 5 * time.Second
+const (
+	repairRequestTimeout = 5 * time.Second
+	// diskReportEpochs separates the reports of one disk. A move may finish on it just after the first.
+	diskReportEpochs = 60
+)
 
-// watchOfflineDisks requests the repair of each blob on a disk that goes offline. It does so once, because
+// watchOfflineDisks requests the repair of each blob on a disk that goes offline. It seldom repeats that, because
 // the requests are durable, and a disk can have a million blobs.
 func (s *Service) watchOfflineDisks(ctx context.Context) {
 	blobs := s.config.Blobs
 	var reports sync.WaitGroup
 	defer reports.Wait()
-	isReported := map[disk.ID]bool{}
+	nextReports := map[disk.ID]time.Time{}
 	diskReturned, wasSuspended := blobs.WatchDiskReturns(), false
 	for core.Sleep(ctx, core.ComputeTickDelay(time.Second)) {
 		// A disk may have returned and failed again since the last tick. A forced recovery may lose requests.
 		if isSuspended := s.config.IsReclaimSuspended(); core.IsClosed(diskReturned) || isSuspended != wasSuspended {
 			diskReturned, wasSuspended = blobs.WatchDiskReturns(), isSuspended
-			clear(isReported)
+			clear(nextReports)
 		}
 		for _, id := range blobs.ListOfflineDisks() {
-			if !isReported[id] {
-				isReported[id] = true
-				report := func(ctx context.Context) error { return s.reportOfflineDisk(ctx, id) }
-				reports.Go(func() { s.retryAuditStep(ctx, report) })
+			if time.Now().After(nextReports[id]) {
+				nextReports[id] = time.Now().Add(diskReportEpochs * s.epochs.Interval())
+				ctx, cancel := context.WithDeadline(ctx, nextReports[id])
+				reports.Go(func() {
+					defer cancel()
+					s.retryAuditStep(ctx, func(ctx context.Context) error { return s.reportOfflineDisk(ctx, id) })
+				})
 			}
 		}
 	}

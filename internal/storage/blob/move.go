@@ -127,8 +127,11 @@ func (m *mount) copyFile(ctx context.Context, key Key, row record, destination *
 // derives the new row from the current one. The caller has key in changingBlobs exclusively.
 func (m *mount) takeOverBlob(key Key, describe func(current record) record) error {
 	s := m.store
-	surplus := m // unless the blob still exists
+	surplus := m // unless the row changes
 	err := s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
+		if m.isOffline() {
+			return
+		}
 		next := describe(current)
 		next.Disk, surplus = m.id, s.findMount(current.Disk)
 		t.replaceRecord(key, &current, &next)

@@ -13,7 +13,7 @@ import (
 )
 
 // blobHeaderPattern matches the magic number, version and encoding of a blob, and the high bytes of its size.
-var blobHeaderPattern = regexp.MustCompile(`DV\x01[\x00-\x07]\x00\x00`)
+var blobHeaderPattern = regexp.MustCompile(`DV\x01[\x00-\x0f]\x00\x00`)
 
 // checkRescan requires that crashes alone never make the blob catalog differ from the segments. A
 // rescan would repair the difference, and so hide a missing fsync.
