@@ -46,8 +46,8 @@ become 3. Codes therefore ignore zones that together have under an eighth of the
 | Five voters stay when two of eight hosts die | The shards went back to three, and `tolerated_host_failures` showed 1 after the repair. The threshold was off by one. |
 | Any repair may go on to encode | The repair of a dead host would spend its slots on encodings while other entries had one replica. A review added that in a full cluster which has just grown, the wider code cannot be placed, so nothing would be repaired or rebalanced. Only the converter changes a code. |
 | A fragment on a moved disk can be listed in place, under its new node | The same command queues the deletion of that blob ID on the old node. A review found that it removes the listed file if the disk moves back. The fragment is now copied to a new ID. |
-| A node needs a new audit only if it has seen its own content confined to a zone | Two seeds in 2,000 kept both replicas in one zone. A trim during the other zone's outage had confined blobs that were already confirmed. Any period with one zone counts again. |
-| The deletions for a removed node can be dropped | One seed in 6,000 kept an orphan on a displaced node that had returned, beside a partitioned node that could still see it as removed. The leader now refreshes its members first. |
+| A node needs a new audit only if it has seen its own content confined to a zone | Two seeds in 2,000 kept both replicas in one zone. The logs suggest that a trim during the other zone's outage had confined blobs that were already confirmed. Any period with one zone counts again. |
+| The deletions for a removed node can be dropped | One seed in 6,000 kept an orphan on a displaced node that had returned, beside a partitioned node that could still see it as removed. That cause is inferred from the log. The leader now refreshes its members first. |
 | One figure for tolerated failures is enough | It is always 1 under load, because new content has two replicas. The alert uses a second one without that content. |
 
 ## A status that was healthy too early
