@@ -3,17 +3,12 @@
 package server
 
 import (
-	"context"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
-
-const usageTimeout = time.Second
 
 type metricWriter chan<- prometheus.Metric
 
@@ -32,11 +27,6 @@ func newCollector(local *node.Node, administration *admin.Handler) prometheus.Co
 		metrics.writeDisks(local.Blobs)
 		if status := administration.GetHeartbeatStatus(); status != nil {
 			metrics.writeCluster(status)
-			ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
-			defer cancel()
-			// A prefix on an unavailable shard is omitted.
-			usages, _ := administration.MeasurePolicies(ctx, local.Mirror.ListPolicies())
-			admin.WriteUsageMetrics(metrics, usages)
 		}
 	})
 }

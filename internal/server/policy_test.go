@@ -146,12 +146,14 @@ func TestQuotaOnAllFrontEnds(t *testing.T) {
 			{"prefix": "team/logs/", "file_count": 1, "logical_bytes": 3}]}`, imageBytes+3, imageBytes),
 			f.team.requireSuccess("GET /v1/usage?prefix=team/", ""))
 		require.Contains(t, f.team.requireSuccess("GET /v1/usage/metrics?prefix=team/", ""), `dedupvol_prefix_logical_bytes{prefix="team/logs/"} 3`)
-		metrics := ""
-		for _, member := range f.Nodes {
-			metrics += newCaller(t, member, auth.Token{}, slog.DiscardHandler).requireSuccess("GET /-/metrics", "")
-		}
+		f.root.requireSuccess("PUT /v1/quotas?prefix=team/logs/&quota_bytes=999", "")
+		metrics := f.root.requireSuccess("GET /v1/usage/metrics", "")
 		require.Contains(t, metrics, fmt.Sprint(`dedupvol_prefix_quota_bytes{prefix="team/"} `, imageBytes+3))
-		require.NotContains(t, metrics, "team/logs/")
+		require.Contains(t, metrics, `dedupvol_prefix_quota_bytes{prefix="team/logs/"} 999`)
+		for _, member := range f.Nodes {
+			anonymous := newCaller(t, member, auth.Token{}, slog.DiscardHandler)
+			require.NotContains(t, anonymous.requireSuccess("GET /-/metrics", ""), "team/")
+		}
 
 		f.team.requireSuccess("DELETE /v2/team/app/manifests/"+digest, "")
 		f.team.requireSuccess("POST "+upload, completion)

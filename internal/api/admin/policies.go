@@ -70,7 +70,7 @@ func (h *Handler) listQuotas(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	quotas, err := h.MeasurePolicies(r.Context(), policies)
+	quotas, err := h.measurePolicies(r.Context(), policies)
 	return schema.QuotaList{Quotas: quotas}, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -41,8 +42,8 @@ func (h *Handler) buildUsageReport(r *http.Request) (*schema.UsageReport, error)
 	return report, err
 }
 
-// MeasurePolicies returns the usage of the prefixes of policies. With an error, it returns those that answered.
-func (h *Handler) MeasurePolicies(ctx context.Context, policies core.Policies) ([]schema.Usage, error) {
+// measurePolicies returns the usage of the prefixes of policies. With an error, it returns those that answered.
+func (h *Handler) measurePolicies(ctx context.Context, policies core.Policies) ([]schema.Usage, error) {
 	totals, err := h.namespace.PollUsage(ctx, policies)
 	usages := []schema.Usage{}
 	for _, policy := range policies {
@@ -64,20 +65,34 @@ func (h *Handler) describeUsage(prefix core.Path, usage namespace.Usage) schema.
 }
 
 func (h *Handler) serveUsageMetrics(w http.ResponseWriter, r *http.Request) {
-	report, err := h.buildUsageReport(r)
+	usages, err := h.listMonitoredUsages(r)
 	if err != nil {
 		api.WriteError(w, err)
 		return
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		WriteUsageMetrics(metrics, append(report.Children, report.Usage))
+		writeUsageMetrics(metrics, usages)
 	}))
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
-// WriteUsageMetrics sends the gauges of each of usages.
-func WriteUsageMetrics(metrics chan<- prometheus.Metric, usages []schema.Usage) {
+// listMonitoredUsages covers the request's prefix, its directories, and the prefixes under it that have a policy.
+func (h *Handler) listMonitoredUsages(r *http.Request) ([]schema.Usage, error) {
+	report, err := h.buildUsageReport(r)
+	if err != nil {
+		return nil, err
+	}
+	usages := append([]schema.Usage{report.Usage}, report.Children...)
+	policies := h.config.Mirror.ListPolicies().Select(func(policy *core.Policy) bool {
+		isSame := func(usage schema.Usage) bool { return usage.Prefix == string(policy.Prefix) }
+		return policy.Prefix.HasPrefix(core.Path(report.Prefix)) && !slices.ContainsFunc(usages, isSame)
+	})
+	deeper, err := h.measurePolicies(r.Context(), policies)
+	return append(usages, deeper...), err
+}
+
+func writeUsageMetrics(metrics chan<- prometheus.Metric, usages []schema.Usage) {
 	for _, usage := range usages {
 		writeGauge := func(name, help string, value int64) {
 			description := prometheus.NewDesc("dedupvol_prefix_"+name, help, []string{"prefix"}, nil)
