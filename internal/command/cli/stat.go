@@ -31,8 +31,8 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 		return err
 	}
 	storage, err := fetchStorage(ctx, command, file)
-	if err != nil {
-		return err
+	if err != nil { // The link is known without the index, so scripts that test for a path keep working.
+		fmt.Fprintln(command.Root().ErrWriter, "the scheme and hosts are unknown:", quoteUnprintable(err.Error()))
 	}
 	if command.Bool("json") {
 		return json.NewEncoder(command.Root().Writer).Encode(struct {
