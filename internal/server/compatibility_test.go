@@ -67,7 +67,7 @@ func TestDataDirectoriesOfAllVersionsOpen(t *testing.T) {
 	for _, path := range append(recorded, current) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory := extractFixture(t, path)
-			synctest.Test(t, func(t *testing.T) { verifyFixture(t, directory, loadDisks(t, directory)) })
+			synctest.Test(t, func(t *testing.T) { verifyFixture(t, directory, loadDisks(t, directory), strings.Contains(t.Name(), "format-1")) })
 		})
 	}
 }
@@ -92,7 +92,7 @@ func populateCluster(c caller) {
 	c.requireSuccess("DELETE /v1/files/files/deleted", "")
 }
 
-func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS) {
+func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS, isFormat1 bool) {
 	cluster := startFixture(t, disks)
 	c := newCaller(t, cluster.Nodes[1], rootToken, slog.DiscardHandler)
 	target := "/bucket/multipart?uploadId=" + decodeUpload(t, c.requireSuccess("GET /bucket?uploads", "")).ListedID
@@ -114,7 +114,7 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS) {
 	} {
 		require.Contains(t, c.requireSuccess("GET "+target, ""), expected)
 	}
-	require.Equal(t, strings.Contains(t.Name(), "format-1"), strings.Contains(c.requireSuccess("GET /v1/retention", ""), `"files_only":true`),
+	require.Equal(t, isFormat1, strings.Contains(c.requireSuccess("GET /v1/retention", ""), `"files_only":true`),
 		"a rule of format 1 must not start to delete images")
 	var usage schema.Usage
 	require.NoError(t, json.Unmarshal([]byte(c.requireSuccess("GET /v1/usage", "")), &usage))

@@ -60,7 +60,7 @@ func TestMigrationSurvivesCrashAtEveryStep(t *testing.T) {
 			})
 			require.NotSame(t, disk, disks[index])
 		}
-		verifyFixture(t, directory, disks)
+		verifyFixture(t, directory, disks, true)
 	})
 }
 

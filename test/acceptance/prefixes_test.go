@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,11 +24,7 @@ func TestPrefixCommands(t *testing.T) {
 		tree[fmt.Sprint(index, "/log")] = &fstest.MapFile{Data: fmt.Append(nil, index%10)}
 	}
 	require.NoError(t, os.CopyFS(source, tree))
-	runLine := func(line string) string {
-		output, err := cluster.RunCommand(strings.Fields(line)...)
-		require.NoError(t, err)
-		return string(output)
-	}
+	runLine := newLineRunner(t, cluster)
 	requireFailure := func(line, message string) {
 		_, err := cluster.RunCommand(strings.Fields(line)...)
 		require.ErrorContains(t, err, message)
@@ -66,4 +63,33 @@ func TestPrefixCommands(t *testing.T) {
 	requireFailure("put - team/7/log", "immutable")
 	requireFailure("rm -r team", "immutable")
 	requireUsage(fileCount, fileCount)
+}
+
+func TestRetentionKeepsReadAndNewestFiles(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	runLine := newLineRunner(t, cluster)
+	for _, path := range []string{"builds/1/log", "builds/2/log", "builds/3/log", "cache/read", "cache/unread"} {
+		runLine("put - " + path)
+	}
+	runLine("retention set builds/ 1s --keep-last 2")
+	runLine("retention set cache/ 10s --since-read")
+	deadline := time.Now().Add(testcluster.WaitTimeout)
+	for strings.Contains(runLine("ls -r cache/"), "unread") || strings.Contains(runLine("ls -r builds/"), "builds/1/") {
+		require.True(t, time.Now().Before(deadline), "retention deleted too little")
+		runLine("get cache/read -")
+		time.Sleep(500 * time.Millisecond)
+	}
+	for _, path := range []string{"builds/2/log", "builds/3/log", "cache/read"} {
+		runLine("stat " + path)
+	}
+}
+
+// newLineRunner returns a function that runs a command line, requires its success and returns its output.
+func newLineRunner(t *testing.T, cluster *testcluster.Cluster) func(line string) string {
+	return func(line string) string {
+		output, err := cluster.RunCommand(strings.Fields(line)...)
+		require.NoError(t, err)
+		return string(output)
+	}
 }
