@@ -106,6 +106,10 @@ func (m *Mirror) fetchChanges(ctx context.Context, getPage func(since cursor) (c
 	}
 }
 
+func (c cursor) isAfter(other cursor) bool {
+	return c.Lineage > other.Lineage || c.Lineage == other.Lineage && c.Version > other.Version
+}
+
 // applyRecords advances the mirror to position, unless a concurrent fetch has passed it.
 func (m *Mirror) applyRecords(ctx context.Context, position cursor, records []record) error {
 	if err := m.writeLock.Acquire(ctx, 1); err != nil {

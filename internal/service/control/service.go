@@ -80,6 +80,8 @@ type Service struct {
 	syncedAt atomic.Pointer[time.Time]
 	// lastCallerAddress is that of the last peer that synced with this node other than by a heartbeat.
 	lastCallerAddress atomic.Pointer[string]
+	// newerCallerAddress is the same for peers with newer records, so that empty nodes cannot displace it.
+	newerCallerAddress atomic.Pointer[string]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
 

@@ -45,6 +45,7 @@ func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
 		if _, isKnown := s.mirror.shards.Lookup(shard.Control, ""); isKnown && s.syncedAt.Load() != nil {
 			delay = s.heartbeatInterval
 		} else if delay = min(2*delay+minRetryDelay, maxRetryDelay); delay == maxRetryDelay {
+			err = errors.Join(s.CheckMembership(), err)
 			warning.Do(func() { s.config.Logger.Warn("no member of a cluster is reachable", "error", err) })
 		}
 	}
@@ -97,7 +98,7 @@ func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
 }
 
 // SamplePeerAddresses returns a few of the join addresses and of the other members' addresses, and
-// that of the last peer that called.
+// those of the last peers that called.
 func (s *Service) SamplePeerAddresses() []string {
 	var memberAddresses []string
 	for _, member := range s.listPresentMembers() {
@@ -108,8 +109,10 @@ func (s *Service) SamplePeerAddresses() []string {
 		}
 	}
 	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
-	if caller := s.lastCallerAddress.Load(); caller != nil {
-		addresses = append(addresses, *caller)
+	for _, caller := range []*string{s.lastCallerAddress.Load(), s.newerCallerAddress.Load()} {
+		if caller != nil {
+			addresses = append(addresses, *caller)
+		}
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
@@ -158,6 +161,9 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 		return nil, fmt.Errorf("%w: a join address leads to the node itself", core.ErrInvalid)
 	default:
 		s.lastCallerAddress.Store(new(request.Sender.Address))
+		if request.Cursor.isAfter(s.mirror.view.Load().cursor) {
+			s.newerCallerAddress.Store(new(request.Sender.Address))
+		}
 		s.recordHints(request.Hints)
 		response.Hints = s.listHints()
 	}
