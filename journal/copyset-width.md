@@ -1,5 +1,7 @@
 # Copyset width
 
+[Placement groups](placement-groups.md) have since replaced these copysets, and their benchmark.
+
 A host's blobs have their second replicas on a bounded set of partners. More partners repair it
 faster, but more pairs of hosts then lose data if they fail together. The goal is a 9 TB host in ten
 minutes.
