@@ -61,8 +61,7 @@ func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 	saveErr := <-result
 	h.t.Logf("suspended: %t, error of the removal: %v, error of the save: %v", isSuspended, removalErr, saveErr)
 	if isSuspended && removalErr == nil && saveErr == nil {
-		holders = slices.DeleteFunc(h.ListHolders(content), func(node *testcluster.Node) bool { return node == victim })
-		require.GreaterOrEqual(h.t, len(holders), 2, "members with a copy of the acknowledged file")
+		require.True(h.t, testcluster.IsDurableOn(h.ListRunningNodes(victim), content), "the acknowledged file is durable")
 	}
 
 	if removalErr != nil {

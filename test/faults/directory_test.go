@@ -78,12 +78,12 @@ func (h *harness) findNewestLog(node *testcluster.Node) string {
 }
 
 // damageMetadata calls damage while victim is down, and requires that the blobs which its catalog
-// has lost do not stay on its disk as a third copy.
+// has lost do not stay on its disk as a surplus copy.
 func (h *harness) damageMetadata(victim *testcluster.Node, damage func() error) {
 	content := h.saveReplicaOn(victim, placedSize)
 	victim.Kill()
 	require.NoError(h.t, damage())
 	victim.Start()
 	h.waitForRepair()
-	h.WaitForHolders(content, 2)
+	h.WaitForFinalBlobs(content)
 }

@@ -2,7 +2,10 @@ package faults_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,9 +86,30 @@ func (h *harness) saveReplicaOn(node *testcluster.Node, size int) []byte {
 func (h *harness) corruptReplica() {
 	victim, size := h.chooseNode(), []int{5000, 2<<20 + 1}[h.random.IntN(2)]
 	content, offset := h.saveReplicaOn(victim, size), h.random.Int64N(int64(size))
-	victim.CorruptContent(content, offset)
-	h.WaitForHolders(content, 2)
+	holders, _ := h.WaitForFinalBlobs(content)
+	if !slices.Contains(holders, victim) {
+		victim = holders[0]
+	}
+	if fragments := victim.FindFragments(content); len(fragments) > 0 {
+		corruptFragment(h.t, fragments[0], offset/int64(fragments[0].DataCount))
+	} else {
+		victim.CorruptContent(content, offset)
+	}
+	h.WaitForFinalBlobs(content)
 	h.waitForRepair()
+}
+
+// corruptFragment overwrites a few bytes at offset, and waits until the fragment's file is removed.
+func corruptFragment(t *testing.T, fragment testcluster.Fragment, offset int64) {
+	file, err := os.OpenFile(fragment.Path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("corrupt"), offset)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	testcluster.WaitUntil(t, func() error {
+		_, err := os.Stat(fragment.Path)
+		return testcluster.Checkf(os.IsNotExist(err), "the corrupt fragment %s remains", fragment.Path)
+	})
 }
 
 // limitDisk leaves node freeBytes for new blobs.

@@ -2,8 +2,6 @@ package faults_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -87,19 +85,7 @@ func TestScrubberReplacesCorruptParity(t *testing.T) {
 	require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), "file", files["file"]))
 	parityHost := cluster.WaitForScheme(files["file"], codedScheme)[5]
 	cluster.WaitForTolerance(2)
-	paths, err := filepath.Glob(filepath.Join(parityHost.DataDirectory, "blobs", "files-*", "*"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
-	fragment, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = fragment.WriteAt([]byte("corrupt"), 1000)
-	require.NoError(t, err)
-	require.NoError(t, fragment.Close())
-
-	testcluster.WaitUntil(t, func() error {
-		_, err := os.Stat(paths[0])
-		return testcluster.Checkf(os.IsNotExist(err), "the corrupt fragment %s remains", paths[0])
-	})
+	corruptFragment(t, parityHost.FindFragments(files["file"])[0], 1000)
 	cluster.WaitForTolerance(2)
 	destroyHosts(t, cluster, files, cluster.WaitForScheme(files["file"], codedScheme)[:2]...)
 }

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -31,22 +32,24 @@ func (h *harness) swapDisks() {
 	h.waitForRepair()
 }
 
-// shareHost puts both replicas of a content on one host.
+// shareHost puts two blobs of a content on one host.
 func (h *harness) shareHost() {
 	content := h.saveReplicaOn(h.chooseVictim(), placedSize)
-	holders := h.WaitForHolders(content, 2)
+	holders, _ := h.WaitForFinalBlobs(content)
 	moved, zone := holders[0], holders[0].Zone
 	moved.Host, moved.Zone = holders[1].Host, holders[1].Zone
 	h.restartNode(moved)
-	h.waitForSpread(content, func(node *testcluster.Node) string { return node.Host })
+	h.waitForSpread(content, 1, func(node *testcluster.Node) string { return node.Host })
 	moved.Host, moved.Zone = moved.Name, zone
 	h.restartNode(moved)
 }
 
-// changeZones puts both replicas of a content in one of several zones, which the nodes then keep.
+// changeZones puts more blobs than a content can lose in one of several zones, which the nodes then keep.
 func (h *harness) changeZones() {
 	content := h.saveReplicaOn(h.chooseVictim(), placedSize)
-	holders, otherZoneCount := h.WaitForHolders(content, 2), 1+h.random.IntN(2)
+	holders, toleratedCount := h.WaitForFinalBlobs(content)
+	holders = holders[:toleratedCount+1]
+	otherZoneCount := 1 + h.random.IntN(2)
 	for _, node := range holders {
 		node.Zone = "zone-0"
 	}
@@ -57,12 +60,12 @@ func (h *harness) changeZones() {
 		h.restartNode(node)
 		h.WaitUntilHealthy()
 	}
-	h.waitForSpread(content, func(node *testcluster.Node) string { return node.Zone })
+	h.waitForSpread(content, math.MaxInt, func(node *testcluster.Node) string { return node.Zone })
 }
 
-// waitForSpread waits until content is in two failure domains, and the voters of each shard are in
-// as many as possible.
-func (h *harness) waitForSpread(content []byte, getDomain func(*testcluster.Node) string) {
+// waitForSpread waits until no failure domain has more than maxBlobCount blobs of content, or more than it can
+// lose, and the voters of each shard are in as many as possible.
+func (h *harness) waitForSpread(content []byte, maxBlobCount int, getDomain func(*testcluster.Node) string) {
 	countDomains := func(nodes []*testcluster.Node) int {
 		domains := map[string]bool{}
 		for _, node := range nodes {
@@ -71,8 +74,15 @@ func (h *harness) waitForSpread(content []byte, getDomain func(*testcluster.Node
 		return len(domains)
 	}
 	testcluster.WaitUntil(h.t, func() error {
-		count := countDomains(h.ListHolders(content))
-		return testcluster.Checkf(count >= 2, "the content is in %d failure domains, expected 2", count)
+		holders, toleratedCount := h.WaitForFinalBlobs(content)
+		blobCounts, limit := map[string]int{}, min(toleratedCount, maxBlobCount)
+		for _, node := range holders {
+			blobCounts[getDomain(node)]++
+			if blobCounts[getDomain(node)] > limit {
+				return fmt.Errorf("%q has more than %d blobs of the content", getDomain(node), limit)
+			}
+		}
+		return nil
 	})
 	h.WaitForStatus(func(status schema.Status) bool {
 		return !slices.ContainsFunc(status.Shards, func(s schema.Shard) bool {

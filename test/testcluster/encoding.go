@@ -1,6 +1,10 @@
 package testcluster
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -33,4 +37,108 @@ func (c *Cluster) WaitForTolerance(hostCount int) schema.Status {
 	return c.WaitForStatus(func(status schema.Status) bool {
 		return status.EncodingQueuedCount == 0 && status.ToleratedHostFailures >= hostCount
 	})
+}
+
+// minCodedSize is the size from which incompressible content gets a code in a large cluster.
+const minCodedSize = 128 << 10
+
+// Fragment is a fragment that was found on a disk.
+type Fragment struct {
+	Path string
+	// These are from the header of its first cell.
+	EncodingID       [16]byte
+	DataCount, Index int
+}
+
+func (n *Node) listBlobFiles(content []byte) (paths []string) {
+	for _, directory := range n.listBlobDirectories() {
+		matches, _ := filepath.Glob(filepath.Join(directory, "files-*", HashContent(content).String()+"-*"))
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+// FindFragments searches the node's blob files for fragments of incompressible content, without asking the node.
+func (n *Node) FindFragments(content []byte) (fragments []Fragment) {
+	for _, path := range n.listBlobFiles(content) {
+		data, _ := os.ReadFile(path) // empty for a removed file
+		if len(data) > 0 && len(data) < len(content) {
+			fragments = append(fragments, Fragment{path, [16]byte(data[8:]), int(data[1]), int(data[3])})
+		}
+	}
+	return fragments
+}
+
+// IsDurableOn reports whether the disks of nodes hold two replicas of content, or one fragment more than a
+// read needs, each on its own node.
+func IsDurableOn(nodes []*Node, content []byte) bool {
+	lacksReplica := func(node *Node) bool { return len(node.FindReplicas(content)) == 0 }
+	if len(slices.DeleteFunc(slices.Clone(nodes), lacksReplica)) >= 2 {
+		return true
+	}
+	// Fragments replace replicas, so this order misses neither.
+	indexes := map[[16]byte][]int{}
+	for _, node := range nodes {
+		fragments := node.FindFragments(content)
+		if len(fragments) == 0 || slices.Contains(indexes[fragments[0].EncodingID], fragments[0].Index) {
+			continue
+		}
+		id := fragments[0].EncodingID
+		indexes[id] = append(indexes[id], fragments[0].Index)
+		if len(indexes[id]) > fragments[0].DataCount {
+			return true
+		}
+	}
+	return false
+}
+
+// WaitForFinalBlobs waits until incompressible content has a final scheme, and the disks of the running nodes
+// hold its blobs on the listed hosts and nowhere else. It returns their nodes, and how many of them may be lost.
+func (c *Cluster) WaitForFinalBlobs(content []byte) (holders []*Node, toleratedCount int) {
+	c.t.Helper()
+	WaitUntil(c.t, func() (err error) {
+		holders, toleratedCount, err = c.findFinalBlobs(content)
+		return err
+	})
+	return holders, toleratedCount
+}
+
+func (c *Cluster) findFinalBlobs(content []byte) (holders []*Node, toleratedCount int, err error) {
+	var status schema.Status
+	var storage schema.Storage
+	ctx, nodes := c.t.Context(), c.ListRunningNodes()
+	err = errors.Join(
+		nodes[0].GetJSON(ctx, "/v1/status", &status),
+		nodes[0].GetJSON(ctx, "/v1/storage/"+HashContent(content).String(), &storage),
+	)
+	if err != nil {
+		return nil, 0, err
+	}
+	var dataCount int
+	_, scanErr := fmt.Sscanf(storage.Scheme, "rs(%d,%d)", &dataCount, &toleratedCount)
+	isCoded, isSmallCluster := scanErr == nil, status.Scheme == "replicas(2)"
+	switch {
+	case isCoded:
+	case isSmallCluster:
+		dataCount, toleratedCount = 1, 1
+	case len(content) < minCodedSize:
+		dataCount, toleratedCount = 1, 2
+	default:
+		return nil, 0, fmt.Errorf("content %s has %s, expected a code", HashContent(content), storage.Scheme)
+	}
+	var hosts []string
+	for _, node := range nodes {
+		blobCount := len(node.listBlobFiles(content))
+		if !isCoded {
+			blobCount = min(len(node.FindReplicas(content)), 1) + len(node.FindFragments(content))
+		}
+		for range blobCount {
+			holders, hosts = append(holders, node), append(hosts, node.Host)
+		}
+	}
+	slices.Sort(hosts)
+	slices.Sort(storage.Hosts)
+	isFinal := len(hosts) == dataCount+toleratedCount && slices.Equal(hosts, storage.Hosts)
+	err = Checkf(isFinal, "content %s is on the disks of %v, and listed as %+v", HashContent(content), hosts, storage)
+	return holders, toleratedCount, err
 }
