@@ -46,8 +46,8 @@ there, and the farthest one shares 1, so the busiest partner sends several times
 ## Unequal hosts
 
 There are no weights. A group skips a host that is 5 points fuller than the cluster. With every second host twice as
-large and the cluster 75% full, the fullest host was at 79.7%. Skipping creates further groups: with 8 rings, the chances
-above rose 2.7 to 4.8 times.
+large and the cluster 75% full, the fullest host was at 79.7%. Skipping creates further groups: the chances of the
+chosen counts rose 2.8 to 5.3 times.
 
 ## Voters
 
@@ -58,7 +58,7 @@ A shard's planner has no memory, so it cannot follow a move of five replicas to 
 | Hosts, shards | Chance that 1% of the hosts take a quorum: by load alone; in groups | Replicas per host: by load alone; in groups |
 |---|---|---|
 | 400, 1,900 | 0.53%; 0.088% | 23–24; 10–31 |
-| 1,000, 6,400 | 3.3%; VOTERLOSS | 32; VOTERRANGE |
+| 1,000, 6,400 | 3.3%; 0.42% | 32; 13–39 |
 
 The balance is worse, so groups begin only at 128 hosts.
 
