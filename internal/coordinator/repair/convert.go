@@ -104,7 +104,11 @@ func (c *converter) convertContent(ctx context.Context, fingerprint core.Fingerp
 	defer c.slots.Release(1)
 	start := time.Now()
 	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint, isConversion: true})
+	if failed := c.failedConversion.Load(); err == nil && failed != nil && *failed == fingerprint {
+		c.failedConversion.CompareAndSwap(failed, nil)
+	}
 	if c.countFailure(ctx, err) {
+		c.failedConversion.Store(&fingerprint)
 		c.warning.Do(func() { c.config.Logger.Warn("repair failed", "error", err) })
 		core.Sleep(ctx, failureDelay)
 	}

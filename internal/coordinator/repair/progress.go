@@ -40,7 +40,9 @@ func (r *Repairer) HasLostContent() bool {
 
 // HasFailingRepairs reports whether queued repairs or conversions keep failing for another reason.
 func (r *Repairer) HasFailingRepairs() bool {
-	return r.Progress.failureStreak.isOngoing() && r.Progress.QueuedCount.Load()+r.GetHealth().QueuedCount > 0
+	// While saves arrive, some conversion is always queued.
+	hasFailedConversion := r.failedConversion.Load() != nil && r.GetHealth().QueuedCount > 0
+	return r.Progress.failureStreak.isOngoing() && (r.Progress.QueuedCount.Load() > 0 || hasFailedConversion)
 }
 
 func (p *Progress) countFailure(err error) {

@@ -54,6 +54,8 @@ type Repairer struct {
 	topology atomic.Pointer[cachedTopology]
 	// active has the core.Fingerprint of each background repair in progress.
 	active sync.Map
+	// failedConversion names the last conversion that failed, until it succeeds.
+	failedConversion atomic.Pointer[core.Fingerprint]
 	// measurements maps the *shard.Leader of each led index shard to its last measurement.
 	measurements sync.Map
 	// urgentJobs passes on-demand repairs to a leader's task, which owns their goroutines.
