@@ -103,7 +103,7 @@ func attachTrailingHash(message *http.Request, body *uploadBody, hash *pendingHa
 
 func (b trailedBody) Read(buffer []byte) (int, error) {
 	count, err := b.uploadBody.Read(buffer)
-	if err != io.EOF { // A wrapped io.EOF is a truncated input.
+	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated input.
 		return count, err
 	}
 	if <-b.hash.done; b.hash.err != nil {

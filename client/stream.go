@@ -25,11 +25,12 @@ type stream struct {
 func (c *Client) openStream(ctx context.Context, route, path string, options ReadOptions) (File, *stream, error) {
 	call := &request{method: http.MethodGet, route: route, header: http.Header{}, isStreamed: true}
 	setCondition(call.header, "If-Match", options.IfMatch)
-	if options.Length > 0 {
+	switch {
+	case options.Length > 0:
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d", options.Offset, uint64(options.Offset)+uint64(options.Length)-1))
-	} else if options.Offset > 0 {
+	case options.Offset > 0:
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
-	} else {
+	default:
 		call.header.Set("Accept-Encoding", wire.ZstdEncoding)
 	}
 	reply, err := c.sendRequest(ctx, call)

@@ -67,7 +67,8 @@ func TestDataDirectoriesOfAllVersionsOpen(t *testing.T) {
 	for _, path := range append(recorded, current) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory := extractFixture(t, path)
-			synctest.Test(t, func(t *testing.T) { verifyFixture(t, directory, loadDisks(t, directory), strings.Contains(t.Name(), "format-1")) })
+			isFormat1 := strings.Contains(t.Name(), "format-1")
+			synctest.Test(t, func(t *testing.T) { verifyFixture(t, directory, loadDisks(t, directory), isFormat1) })
 		})
 	}
 }

@@ -19,7 +19,7 @@ func (m Method[Request, Response]) DecodeRequest(frame []byte) *Request {
 
 // DecodeRequest is Method.DecodeRequest for the first frame of a stream.
 func (m StreamMethod[Request]) DecodeRequest(frame []byte) *Request {
-	return Method[Request, codec.Empty]{name: m.name}.DecodeRequest(frame)
+	return Method[Request, codec.Empty](m).DecodeRequest(frame)
 }
 
 // DecodeMessage returns the message in a frame of a stream, or nil if frame holds no Message.

@@ -70,7 +70,7 @@ var fragmentFaults = map[string]func(c *testCluster, content core.Content, fragm
 }
 
 func TestCodedRanges(t *testing.T) {
-	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, data []byte) {
+	runWithCodedContent(t, func(_ *testing.T, c *testCluster, content core.Content, data []byte) {
 		c.verifyRanges(content, data)
 		c.verifyRanges(c.encodeContent(content, core.Scheme{DataCount: 2, ParityCount: 2}), data)
 	})

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
