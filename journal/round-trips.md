@@ -47,3 +47,8 @@ The rate gains 9%, and the p99 is no better. Two conditions are easy to miss. A 
 twin could vouch for a deposed leader. And a leader with an unapplied split must use ReadIndex, because its followers
 may already have elected a leader for the right half. Locations still come from the cache or the index leader: a stale
 replica would save a round trip only on a node's first read of a content.
+
+## Checks
+
+The simulation finds a read that ignores its witnesses at seed 367. It does not find a save that ignores its failed
+probe in 2,500 seeds, although that probe fails about once in 40. `volume/speculate_test.go` covers that case instead.
