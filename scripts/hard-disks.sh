@@ -95,10 +95,14 @@ measure_reads() {
     "the disks read $((100 * sectors * 512 / ($# * file_bytes)))% of that, $((sectors / 2 / requests)) KiB per request"
 }
 
-# measure_saves LABEL CLUSTER [FLAG...]
+# measure_saves LABEL CLUSTER [FLAG...] uses a constant mean rate. The bursts of `mixed` would determine the p99.
 measure_saves() {
+  local read_sectors written_sectors
+  read_sectors=$(sum_statistic 3) written_sectors=$(sum_statistic 7)
   echo "$1:"
-  (source "$work/$2/env" && "$dedupvol" bench mixed --size 16KiB --rate 300 --duration 8s --heap 0 "${@:3}")
+  (source "$work/$2/env" && "$dedupvol" bench peak --size 16KiB --rate 150 --duration 10s --heap 0 "${@:3}")
+  echo "meanwhile the disks read $((($(sum_statistic 3) - read_sectors) / 2048)) MiB" \
+    "and wrote $((($(sum_statistic 7) - written_sectors) / 2048)) MiB"
 }
 
 trap clean_up EXIT
@@ -130,16 +134,13 @@ done
 start_cluster "$dedupvol" disks
 sleep 30
 for _ in $(seq "${SAVE_RUNS:-$run_count}"); do
-  measure_saves "no --disk" plain
-  measure_saves "idle disks" disks
-  # The cluster without disks shares the processors with the same reads.
   for cluster in plain disks; do
-    sleep 10
+    sleep 5 # The previous run's files are being reclaimed.
+    measure_saves "$cluster, no other load" $cluster
+    # The cluster without disks shares the processors with the same reads.
     measure_reads "beside the saves" "$node_count" "${all_hashes[@]}" &
-    sleep 1
     measure_saves "$cluster, while reads saturate the disks" $cluster
     wait $!
+    measure_saves "$cluster, beside large saves" $cluster --bulk-rate 100MB --duration 20s
   done
-  measure_saves "no --disk, beside large saves" plain --bulk-rate 100MB
-  measure_saves "disks, beside large saves and their moves" disks --bulk-rate 100MB
 done

@@ -2,10 +2,12 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
@@ -14,9 +16,13 @@ const (
 	usageTolerance = 0.1
 )
 
-// rebalanceBlobs moves blobs away while this node is much fuller than the cluster.
+// rebalanceBlobs moves blobs away while this node is much fuller than the cluster, or lacks the space
+// to drain a disk.
 func (s *Service) rebalanceBlobs(ctx context.Context) {
 	for core.Sleep(ctx, rebalanceInterval) {
+		for _, id := range s.config.Blobs.ListDrainingDisks() {
+			s.logFailure(ctx, "evacuate a draining disk", s.evacuateDisk(ctx, id))
+		}
 		members, _ := s.config.Members.ListMembers()
 		usage := s.config.Blobs.GetUsage()
 		// Fingerprints are uniform, so a random start selects a random sample.
@@ -45,4 +51,15 @@ func computeExcessBytes(usage blob.Usage, members []core.Member) int64 {
 	}
 	minFreeFraction := float64(freeBytes)/float64(max(capacityBytes, 1)) - usageTolerance
 	return int64(minFreeFraction*float64(usage.CapacityBytes)) - usage.FreeBytes - usage.GarbageBytes
+}
+
+// evacuateDisk moves the blobs of draining disk id to other hosts, except those for which this node has space.
+func (s *Service) evacuateDisk(ctx context.Context, id disk.ID) error {
+	blobs := s.config.Blobs
+	listBlobs := func(after blob.Key, limit int) ([]blob.Info, error) { return blobs.ScanDisk(id, after, limit) }
+	return VisitBlobs(listBlobs, func(infos []blob.Info) error {
+		unmovable := slices.DeleteFunc(infos, func(info blob.Info) bool { return !blobs.LacksMoveTarget(info.Key) })
+		s.config.Repairer.RepairAll(ctx, listFingerprints(unmovable), s.self)
+		return ctx.Err()
+	})
 }

@@ -123,6 +123,17 @@ func (s *Store) SetDiskDraining(id disk.ID, isDraining bool) error {
 	return s.disks.SetDraining(id, isDraining)
 }
 
+// ListDrainingDisks returns the disks that are online and draining.
+func (s *Store) ListDrainingDisks() []disk.ID {
+	var ids []disk.ID
+	for _, m := range s.listDiskMounts() {
+		if m.disk.IsDraining() {
+			ids = append(ids, m.id)
+		}
+	}
+	return ids
+}
+
 // RemoveDisk durably removes a draining or offline disk. It fails with core.ErrPrecondition while the disk
 // has any blob. That includes pending ones, so no command that is still in flight can list a blob on it.
 func (s *Store) RemoveDisk(id disk.ID) error {

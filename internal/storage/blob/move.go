@@ -45,6 +45,14 @@ func (m *mount) selectMoveTarget(size int64) *mount {
 	return s.selectDisk(size)
 }
 
+// LacksMoveTarget reports whether the blob of key is on a draining disk, and the node has no space to move it to.
+func (s *Store) LacksMoveTarget(key Key) bool {
+	row, exists, _ := s.getRecord(key)
+	m := s.findMount(row.Disk)
+	isDraining := exists && m != nil && m.disk != nil && m.disk.IsDraining()
+	return isDraining && m.selectMoveTarget(s.getTableEnd(row)+headerSize) == nil
+}
+
 // moveFiles moves the large blobs that are due, one for each disk at a time. It continues after a failure.
 func (m *mount) moveFiles(ctx context.Context) error {
 	s := m.store
