@@ -66,15 +66,7 @@ func TestDeadNodeIsRepairedBeforeADrainEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 5, delayReads("files-", 1900*time.Millisecond), func(config *node.Config) { config.DeadTimeout = 2 * time.Second })
 		draining, dying := cluster.Nodes[0], cluster.Nodes[1]
-		for number, count := 0, 0; count < 320; number++ {
-			if body := strconv.Itoa(number) + strings.Repeat(" ", fileSize); sha256.Sum256([]byte(body))[0] < 16 {
-				_, err := draining.Volume.Put(t.Context(), volume.PutRequest{
-					Target: volume.Target{Path: core.Path("drained/" + strconv.Itoa(number))}, Body: strings.NewReader(body), Size: int64(len(body)),
-				})
-				require.NoError(t, err)
-				count++
-			}
-		}
+		putFilesInFirstShard(t, draining, 320)
 		require.NoError(t, dying.DrainMember(t.Context(), draining.ID()))
 		time.Sleep(5 * time.Second)
 		file := listFilesOfFirstShard()[0]

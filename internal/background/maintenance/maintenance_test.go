@@ -102,11 +102,7 @@ func TestTrimKeepsOnlyVerifiedReplicas(t *testing.T) {
 		cluster := nodetest.Start(t, 3)
 		first := cluster.Nodes[0]
 		putFile(t, first, 1)
-		for number := range 99 {
-			target := volume.Target{Path: core.Path(fmt.Sprint("link/", number))}
-			_, err := first.Volume.Link(t.Context(), volume.LinkRequest{Target: target, Fingerprint: computeFingerprint(1), Size: fileSize})
-			require.NoError(t, err)
-		}
+		shareContent(t, first, computeFingerprint(1))
 		waitForBlobCount(t, cluster, 3)
 		before, err := index.NewClient(first.Router).Lookup(t.Context(), loseOnlyBlob(t, first))
 		require.NoError(t, err)
