@@ -23,6 +23,7 @@ func (s *Service) watchOfflineDisks(ctx context.Context) {
 	blobs := s.config.Blobs
 	var reports sync.WaitGroup
 	defer reports.Wait()
+	var running sync.Map // has the disk.ID of each report in progress
 	nextReports := map[disk.ID]time.Time{}
 	diskReturned, wasSuspended := blobs.WatchDiskReturns(), false
 	for core.Sleep(ctx, core.ComputeTickDelay(time.Second)) {
@@ -32,11 +33,12 @@ func (s *Service) watchOfflineDisks(ctx context.Context) {
 			clear(nextReports)
 		}
 		for _, id := range blobs.ListOfflineDisks() {
-			if time.Now().After(nextReports[id]) {
+			// A report is never interrupted, or one that an unavailable shard slows would never reach its end.
+			if _, isRunning := running.Load(id); !isRunning && time.Now().After(nextReports[id]) {
 				nextReports[id] = time.Now().Add(diskReportEpochs * s.epochs.Interval())
-				ctx, cancel := context.WithDeadline(ctx, nextReports[id])
+				running.Store(id, nil)
 				reports.Go(func() {
-					defer cancel()
+					defer running.Delete(id)
 					s.retryAuditStep(ctx, func(ctx context.Context) error { return s.reportOfflineDisk(ctx, id) })
 				})
 			}
