@@ -44,6 +44,7 @@ four to six inodes. Files under 128 KiB hold 0.3% of the corpus. The minimum is 
 | Verifying 1 TiB takes an hour or more, and a pending blob is fenced within minutes. | The encoder pins the sealed fragments, and after a slow verification seals their files again under new IDs. |
 | A pin is a connection, and 5,000 stalled reads would need 80,000. | Fragments are pinned by leases. |
 | A hedge ran at most two surplus attempts, so four silent hosts would stop a read. | It runs up to m. |
+| An independent check exchanged the files of fragments. Readers refused them, but each host found its file intact, so nothing was repaired. | The blob ID includes part of the digest, and a host checks that when it opens the file. |
 | Reads assumed one fragment for each node. A review found that a node which takes over a disk can have two. | Each fragment gets its own attempt. |
 
 ## Healthy reads

@@ -91,7 +91,7 @@ func (h *harness) corruptReplica() {
 		victim = holders[0]
 	}
 	if fragments := victim.FindFragments(content); len(fragments) > 0 {
-		corruptFragment(h.t, fragments[0], offset/int64(fragments[0].DataCount))
+		overwriteFragment(h.t, fragments[0], []byte("corrupt"), offset/int64(fragments[0].DataCount))
 	} else {
 		victim.CorruptContent(content, offset)
 	}
@@ -99,11 +99,11 @@ func (h *harness) corruptReplica() {
 	h.waitForRepair()
 }
 
-// corruptFragment overwrites a few bytes at offset, and waits until the fragment's file is removed.
-func corruptFragment(t *testing.T, fragment testcluster.Fragment, offset int64) {
+// overwriteFragment writes data at offset, and waits until the fragment's file is removed.
+func overwriteFragment(t *testing.T, fragment testcluster.Fragment, data []byte, offset int64) {
 	file, err := os.OpenFile(fragment.Path, os.O_WRONLY, 0)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("corrupt"), offset)
+	_, err = file.WriteAt(data, offset)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	testcluster.WaitUntil(t, func() error {

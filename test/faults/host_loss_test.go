@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -85,7 +86,14 @@ func TestScrubberReplacesCorruptParity(t *testing.T) {
 	require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), "file", files["file"]))
 	parityHost := cluster.WaitForScheme(files["file"], codedScheme)[5]
 	cluster.WaitForTolerance(2)
-	corruptFragment(t, parityHost.FindFragments(files["file"])[0], 1000)
+	overwriteFragment(t, parityHost.FindFragments(files["file"])[0], []byte("corrupt"), 1000)
+	cluster.WaitForTolerance(2)
+
+	// The intact file of another fragment is damage too.
+	holders := cluster.WaitForScheme(files["file"], codedScheme)
+	other, err := os.ReadFile(holders[0].FindFragments(files["file"])[0].Path)
+	require.NoError(t, err)
+	overwriteFragment(t, holders[4].FindFragments(files["file"])[0], other, 0)
 	cluster.WaitForTolerance(2)
 	destroyHosts(t, cluster, files, cluster.WaitForScheme(files["file"], codedScheme)[:2]...)
 }

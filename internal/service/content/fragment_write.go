@@ -87,12 +87,13 @@ func (w *fragmentWriter) sealFragments(
 ) ([]core.Location, core.Epoch, error) {
 	locations := make([]core.Location, w.fragmentCount)
 	err := w.forEachUpload(func(upload *fragmentUpload) (err error) {
+		digest := core.Fingerprint(upload.digest.Sum(nil))
 		command := uploadCommand{
 			Kind:       commandSealFragment,
-			Key:        blob.Key{Fingerprint: content.Fingerprint, ID: core.NewID[core.BlobID]()},
+			Key:        blob.Key{Fingerprint: content.Fingerprint, ID: blob.NewFragmentID(digest)},
 			Size:       layout.GetFragmentSize(),
 			SavedBytes: max(content.Size-layout.StoredSize, 0) / int64(layout.DataCount),
-			Digest:     core.Fingerprint(upload.digest.Sum(nil)),
+			Digest:     digest,
 		}
 		locations[upload.fragment] = core.Location{Node: upload.node, Blob: command.Key.ID}
 		upload.epoch, err = upload.session.callCommand(ctx, command)

@@ -89,7 +89,7 @@ func TestFragmentVerifiesAgainstItsDigest(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			key, data := f.generateBlob(size)
 			digest, state := key.Fingerprint, sha256.New()
-			key.Fingerprint = core.Fingerprint{1}
+			key = Key{Fingerprint: core.Fingerprint{1}, ID: NewFragmentID(digest)}
 			writer, err := f.CreateWriter(int64(size))
 			require.NoError(t, err)
 			for block := range slices.Chunk(data, testBlockSize) {

@@ -100,6 +100,7 @@ func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
 		small, pending, large := f.addBlob(smallSize), f.addBlob(largeSize), f.addBlob(30*testBlockSize)
 		f.restartWithDisks(diskA, diskB)
 		resident, data := f.generateBlob(smallSize)
+		resident.ID = NewFragmentID(resident.Fingerprint)
 		writer, err := f.CreateWriter(smallSize)
 		require.NoError(t, err)
 		writer.KeepResident()

@@ -7,6 +7,24 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// digestPrefixSize is the number of bytes of a fragment's digest with which its blob ID ends.
+const digestPrefixSize = 4
+
+// NewFragmentID returns a new blob ID for a fragment with digest. The fingerprint in its key does not identify
+// its bytes, so without this ID the intact file of another fragment would pass for it.
+func NewFragmentID(digest core.Fingerprint) core.BlobID {
+	id := core.NewID[core.BlobID]()
+	copy(id[len(id)-digestPrefixSize:], digest[:])
+	return id
+}
+
+func checkFragmentID(key Key, digest core.Fingerprint) error {
+	if !bytes.HasSuffix(key.ID[:], digest[:digestPrefixSize]) {
+		return fmt.Errorf("%w: the ID of fragment %s does not match its digest %s", core.ErrCorrupt, key, digest)
+	}
+	return nil
+}
+
 // ReadFragmentAt fills buffer with the bytes of a fragment at offset. It verifies nothing.
 func (r *Reader) ReadFragmentAt(buffer []byte, offset int64) error {
 	info := r.GetInfo()

@@ -62,6 +62,9 @@ func (m *mount) openBlobFile(key Key, path string, row record) (*Reader, error) 
 	layout := s.GetLayout(key.Fingerprint, row.getRawSize())
 	if row.Encoding.has(flagFragment) {
 		h, err := readHeader(file, s.getTableEnd(row))
+		if err == nil {
+			err = checkFragmentID(key, h.key.Fingerprint)
+		}
 		if errors.Is(err, core.ErrCorrupt) {
 			err = s.markCorrupt(key, err)
 		}

@@ -146,6 +146,7 @@ func (w *Writer) SetFragmentSaving(byteCount int64) { w.fragmentSaving = byteCou
 
 // SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
 // with AppendBlock. The caller vouches that digest is their SHA-256. They are never compressed.
+// key.ID must come from NewFragmentID.
 func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (core.Epoch, error) {
 	if w.storedSize != w.rawSize {
 		return 0, fmt.Errorf("%w: fragment %s has compressed blocks", core.ErrInvalid, key)
