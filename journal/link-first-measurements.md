@@ -73,3 +73,56 @@ The median rate is 11% lower, and the tail of 1 s is absent. Either it needs the
 
 A wrong guess for the CPU cost was the listener's socket options (fe3cc61). Runs took 14.3, 11.2 and 10.9 s with them
 and 11.0, 11.4 and 11.0 s without, at 527, 238 and 230 against 236, 240 and 233 ms of CPU per file.
+
+## 4c4bd64, the release, the baseline and other stores
+
+Each API had a new cluster, with the workloads in the order of the rows, and `headline` another. `serial` made 600
+saves, `read` 60,000 reads and `large-new` 64 files; the peers made 3,000 (MinIO) or 5,000 small saves. Closed loops
+used `--heap 200MiB`. A cell has the rate and the p99 in ms unless stated.
+
+The host was busy in rounds 2 and 3: the vCPU wait was 4; 293; 173 s for 4c4bd64, and 11; 295; 249 s for all others
+together. In those rounds, the p99 of `large-new` rose to between 0.7 and 0.9 s on every system, MinIO included.
+
+| Workload | 4c4bd64 | ad0dd7d | ec26d1a |
+|---|---|---|---|
+| `serial`, p50 of duplicates and new files | 1.24 2.75; 2.61 4.86; 2.35 4.51 | 2.31 3.25; 2.77 3.90; 4.11 5.94 | 2.79 3.77; 2.64 3.47; 2.91 3.88 |
+| `small-new` | 7,976 17.5; 2,993 44.2; 4,763 38.5 | 5,382 24.0; 6,786 17.3; 2,859 44.1 | 6,243 20.1; 6,111 21.0; 5,601 21.3 |
+| `small-duplicate` | 11,429 15.7; 9,138 18.5; 9,818 15.7 | 7,835 18.3; 8,551 14.7; 6,211 21.5 | 8,006 14.4; 8,087 14.0; 4,914 27.2 |
+| with `--clients 512 --count 60000` | 22,556 47.1; 16,722 68.4; 20,789 51.1 | 17,772 55.7; 19,018 53.2; 18,300 56.3 | 19,326 50.9; 18,495 53.6; 19,690 48.9 |
+| `read` | 34,881 6.78; 16,342 14.4; 26,348 7.01 | 28,041 6.01; 27,777 5.61; 13,449 12.4 | 29,981 5.02; 26,828 5.56; 26,511 6.31 |
+| `cron`, p99 | 343; 663; 435 | 529; 394; 441 | |
+| `large-new`, MB/s | 1,078 313; 680 912; 709 852 | 1,108 302; 1,062 317; 732 750 | |
+| S3 `small-new` | 7,521 20.2; 4,252 41.3; 4,454 30.8 | 6,678 16.0; 6,756 17.3; 3,465 32.7 | |
+| S3 `small-duplicate` | 10,841 14.9; 7,461 24.4; 9,350 17.6 | 8,396 14.3; 8,316 14.1; 7,452 16.3 | |
+| S3 `read` | 33,190 7.71; 28,768 8.61; 28,249 7.16 | 29,585 5.19; 29,390 5.40; 22,875 7.31 | |
+| S3 `large-new`, MB/s | 1,319 277; 733 757; 681 853 | 1,303 238; 1,159 267; 760 784 | |
+| HTTPS `small-duplicate` | 11,706 13.6; 5,974 27.1; 4,709 39.8 | 8,257 14.5; 8,873 15.2; 4,945 24.8 | |
+| HTTPS `cron`, p99 | 724; 625; 655 | 728; 645; 717 | |
+| `headline --count 6 --rate 1400`, new and duplicates | 700 700; 495 589; 495 495 | 589 642; 495 700; 247 700 | |
+| its trial at 1,400/s, p99 of new saves | 832; 953; 732 | 655; 638; 649 | |
+
+Far beyond the headline rate, the newer commit was thus slower in all three rounds. The cause was not found.
+
+| Workload | minio-single | seaweedfs-sync |
+|---|---|---|
+| `small-new` | 1,101 93.2; 1,064 130; 902 120 | 1,942 74.2; 533 269; 1,424 93.5 |
+| `small-duplicate` | 1,116 91.0; 1,120 91.8; 934 114 | 1,959 76.9; 1,042 203; 1,633 102 |
+| `read` | 22,580 9.58; 22,228 9.98; 21,033 10.7 | 15,411 10.7; 9,637 18.5; 13,151 12.5 |
+| `large-new`, MB/s | 1,022 343; 1,173 275; 754 680 | |
+
+Because of the busy host, the main rows were run once more, on another VM. The manual's table of goals uses these.
+
+| Workload | 4c4bd64 | ad0dd7d |
+|---|---|---|
+| vCPU wait, s | 4.8; 2.3; 2.1 | 1.5; 9.6; 1.1 |
+| `serial`, p50 of duplicates and new files | 1.38 3.15; 1.80 3.42; 1.57 2.87 | 2.33 3.23; 3.40 4.65; 2.51 3.47 |
+| `small-new` | 7,611 20.2; 7,472 18.3; 7,705 17.9 | 5,912 22.1; 6,369 16.9; 6,849 16.4 |
+| `small-duplicate` | 11,071 14.4; 10,899 14.6; 11,130 14.3 | 7,983 17.7; 7,714 15.3; 9,088 13.4 |
+| with `--clients 512 --count 60000` | 22,920 43.5; 21,584 48.5; 23,527 47.6 | 18,488 55.9; 18,901 51.7; 20,901 47.9 |
+| its CPU ms, `write_bytes` kB, device kB | 0.90 24.5 25.3; 0.94 24.4 25.2; 0.87 23.5 24.1 | 1.11 65.9 27.9; 1.08 64.6 29.1; 0.97 66.7 28.5 |
+| `read` | 33,163 5.71; 33,468 7.23; 34,376 6.90 | 28,001 6.15; 28,895 5.43; 30,687 5.38 |
+| `cron`, p99 | 344; 401; 352 | 457; 433; 368 |
+| S3 `large-new` on an empty store: MB/s, p99, CPU ms | 1,277 293 215; 1,119 366 226; 1,219 372 221 | 1,335 265 186; 1,196 292 167; 1,169 326 207 |
+| `headline --count 4 --rate 500`, new and duplicates | 707 707; 707 707; 707 707 | 595 707; 595 595; 707 707 |
+| its trial at 707/s, p99 of new saves | 45.6; 35.0; 47.2 | 54.2; 79.5; 42.4 |
+| at 1,000/s | 257; 138; 188 | 232; 311; 187 |
