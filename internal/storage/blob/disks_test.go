@@ -49,7 +49,11 @@ func (f *fixture) getDisk(directory string) disk.Status {
 // addMovedBlobs returns confirmed large blobs in key order, and those of them on diskA.
 func (f *fixture) addMovedBlobs() (all, onDiskA []Key) {
 	all = slices.SortedFunc(slices.Values(f.addBlobs(40, largeSize)), Key.Compare)
-	require.NoError(f.t, f.Confirm(all))
+	// One move at a time, because concurrent ones all avoid a disk whose move the scheduler has delayed.
+	for _, key := range all {
+		require.NoError(f.t, f.Confirm([]Key{key}))
+		time.Sleep(moveInterval)
+	}
 	waitForDisks()
 	onDiskA = slices.DeleteFunc(slices.Clone(all), func(key Key) bool { return !f.isInDirectory(key, diskA) })
 	require.Greater(f.t, len(onDiskA), 1)
