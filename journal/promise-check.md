@@ -3,8 +3,8 @@
 The code's own tests could share its blind spots. This check was made apart from the implementation:
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
-separate VMs. A [second](#second-check), a [third](#third-check) and a [fourth check](#fourth-check) cover
-later commits.
+separate VMs. A [second](#second-check), a [third](#third-check), a [fourth](#fourth-check) and a
+[fifth check](#fifth-check) cover later commits.
 
 ## Promises and evidence
 
@@ -337,3 +337,79 @@ readable. Killing the coordinator directly after that `Link` was not tried.
 Power cuts, partitions, full disks, wrong clocks, overlapping faults, multipart uploads under faults and more than eight
 nodes. A kill keeps the page cache, so the check of P1 does not test fsync. The marker scan omits registry blobs. Not run:
 the Java and .NET SDKs, awscli 2.17 with a 507, claims and outbox backpressure under overload, systemd and the container.
+
+## Fifth check
+
+This check adds P6, compression, erasure coding, several disks, prefix policies and backup. A model that had written none
+of the code extended the fourth check's scripts. They ran the production binary on one 8-core VM, as two clusters at once:
+13 nodes without zones, and 12 in three zones with `--split-rows 600`. Each node had two `--disk` directories.
+
+### Method of the fifth check
+
+Clients used the native API, S3 and the registry on random nodes, without retries. Files had 0 B to 48 MiB, and were random,
+compressible or mixed. The load had duplicates, links, copies, ranges, multipart uploads, overwrites and deletes.
+
+Faults ran one at a time: kill a leader, a coordinator or all nodes, pause, partition two nodes, restore an old image, clone,
+swap addresses, drain and remove, empty a node or its `--data`, and erase, roll back or drain one disk. During a pause or a
+partition, paths were overwritten through the majority and read at once through the isolated nodes.
+
+| Promise | Check |
+|---|---|
+| P1 | After a kill of all nodes, acknowledged files that are never overwritten have blobs on two hosts' disks. |
+| P2, P3, P4 | As in the fourth check, also for ranges and tags. The final listing and `du` equal the reads. |
+| P5, schemes, zones | `fsck` passes. A scan of the disks finds as many blobs as each scheme has, on distinct hosts, no more in a zone than it can lose, and no orphan. |
+| P6 | After convergence, a shard's leader and another voter are destroyed at once. From 3 s later, every path must be readable, and saves succeed. |
+| Immutable prefix | Of three racing saves, and later overwrites, copies and deletes, only one value is ever acknowledged or read. |
+| Trash | Every overwritten or deleted version is listed, restored and read after the loss of the two hosts. |
+| Quota | Concurrent saves through one node stay within it. A full prefix accepts no save during the faults. |
+| Backup | It is made during the faults and restored into a new cluster. Each path counts as a read that lasted the whole run. |
+| Damaged fragments | 3 or 7 of 9 have a flipped bit, or are truncated, deleted or exchanged. Reads must succeed with 3, and return no wrong bytes with 7. A save must heal them. |
+
+The checks can fail. On `c18b5de` they rejected 3,489 of 3,489 falsified records: wrong bytes, stale, lost and unreadable
+files, and saves past a policy. Each run also rejects falsified disk scans and trash lists.
+
+### Results of the fifth check
+
+Figures are for both clusters together. *Clean* is the longest wait for `fsck` and the disk scan.
+
+| Commit | Settings | Faults | Records | Violations | Clean | Damaged fragments |
+|---|---|---|---|---|---|---|
+| `f7d3a07` | Fast, no partitions | 45 | 52,365 | 0 | 6 s | Not run |
+| `f7d3a07` | Fast | 38 | 56,009 | 0 | Under 15 s | Not run |
+| `f7d3a07` | Default | 30 | 37,895 | 0 | 171 s | **Failed** |
+| A development build with the fixes | Fast | 47 | 43,930 | 0 | 6 s | Passed |
+| `c18b5de` | Fast | 51 | 58,011 | 0 | 8 s | Passed |
+
+The scripts had three errors. A first run was abandoned because its ports were in the ephemeral range. The run in the first
+row reported the cleanup's deletes, after `protect rm`, as violations of immutability. The search for leftover damage compared
+only bytes, so it reported correctly rebuilt fragments. It now compares names too, and still fails on `f7d3a07`.
+
+The first node was also restored to its image from before the others joined: while they ran, while they were down, and
+beside two empty joiners. It gave no wrong answer. After a plain restart, `recover confirm-only-voter` let the cluster form.
+After a mistaken confirmation of the image, that node stayed apart and answered 503, and the others kept all files.
+
+### Findings of the fifth check
+
+1. **A fragment file with another fragment's bytes passed `fsck --verify`.** Readers rejected it, but its node verified it
+   against its own header, so it was never repaired. With 7 of 9 exchanged, a new save was acknowledged and stayed
+   unreadable. `c18b5de` fixes it.
+2. Three isolated failures kept `repair_failing` for a minute, because saves kept the encoding queue from emptying.
+   `a299ed4` fixes it.
+3. Beside empty joiners, the restored first node did not find the returning members in 40 s. Its log named
+   `confirm-only-voter` only after 61 s. With `18d2f3c`, these took 2 s and at most 10 s.
+4. **Open:** in one of six runs with damaged fragments, on `f7d3a07`, a read was aborted 2 s after the save that healed its
+   content. P2 permits that error. The unconfirmed cause is that a block's read refreshes its locations only once.
+
+### Second reading for the fifth check
+
+| Change | Verdict |
+|---|---|
+| `TestRestartedFirstNodeAdmitsTheOthers` became two tests | As strict, and stricter on safety. The old test required an unconfirmed only voter to lead, which lets an old image fork the cluster. Its admission and save remain, after the confirmation. Only its second restart, with join addresses, is gone. |
+| `shard/only_voter.go` | No defect found. A confirmation, also the implicit one of `declare-lost`, covers every shard until the node restarts. |
+| `TestManifestDeleteDuringPush` | As strict. It asserts the pair of statuses at each write, and keeps its checks of tags and leftovers. The product is weaker, as documented: a push that loses to a delete gets 503 instead of 201. |
+
+### Not covered by the fifth check
+
+Power cuts, and so fsync; full or hung disks; wrong clocks; overlapping faults; the loss of a zone; codes wider than `rs(8,3)`;
+retention; a quota's overshoot across nodes; backup to S3; and upgrades. The scan exempts registry blobs, and in segments it
+finds only content that the load generated. Default settings were not repeated on `c18b5de`.
