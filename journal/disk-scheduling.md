@@ -45,7 +45,35 @@ A 1 GiB save on three nodes that share one XFS loop device, in four alternating 
 | `SyncTo` | 3,842–4,017 | 4.2–4.9 |
 | `sync_file_range` | 16–22 | 2.3–2.6 |
 
-## Not resolved
+## The p99 of small saves
 
-The p99 of small saves ranged from 36 to 275 ms on that VM without any `--disk`, so the comparison in `docs/disks.md`
-shows only that the median holds. That no small save waits for a disk is checked by tests with a hung and a slow one.
+The first measurement used `bench mixed --rate 300`, whose bursts reach ten times that rate. Its p99 ranged from 36 to
+275 ms without any `--disk`, which hid any difference. The script now uses `bench peak --rate 150`, which has no bursts.
+The p99 in ms, without / with `--disk`. Runs 4 to 6 used new clusters on the same VM.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| No other load | 6.2 / 5.5 | 8.5 / 6.6 | 5.7 / 9.4 | 7.6 / 8.7 | 12.2 / 7.7 | 6.4 / 8.6 |
+| Large reads | 13.4 / 15.6 | 12.4 / 18.9 | 11.0 / 14.5 | 18.0 / 30.7 | 20.1 / 23.0 | 17.9 / 18.5 |
+| Large saves | 13.1 / 23.1 | 16.8 / 22.1 | 18.9 / 32.3 | 32.2 / 43.0 | 30.8 / 40.0 | 27.5 / 34.5 |
+
+No difference was expected, but all 12 pairs under load show one. It is well under the 56 ms of one 8 MiB transfer, and
+tests with a hung and a slow disk check that no small save waits for one. Two causes are likely and untested: the moves
+copy another 3.1 to 3.3 GiB in each run on the same processors, and only the cluster with disks serves the reads. That
+cluster also ran second in every pair.
+
+## A drain without space
+
+Counting a draining disk's blobs against the node's free space was expected to make rebalancing move them to other hosts.
+But rebalancing stops once the node is about as full as the cluster. The node now moves away each blob that has no local
+target. One run each on local processes with 60 files of 16 MiB, until `disk remove` succeeded:
+
+| The node's space | Rebalancing only | Now |
+|---|---|---|
+| The other disk and `--data` are full | 6 of 24 blobs stay | 23 s |
+| The other disk is full, `--data` is not | All 33 stay | 27 s |
+| No other disk, `--data` is full | 8 of 24 stay | 22 s |
+| The same on eight nodes | 22 of 43 stay | 25 s |
+| No other disk, `--data` has space | 2 s | 2 s |
+
+The stalled runs ended after 130 s. The times include the wait for the next pass, of up to 30 s.
