@@ -33,3 +33,10 @@ showed worse cases of the same kind:
 The first version treated a missing segment as a new mismatch at each start, and skipped the log each time.
 A blob saved during an interrupted rescan was then unavailable until the next rescan reached it.
 `TestStoreServesRequestsBeforeAdoptionEnds` found that.
+
+## An adopted blob that no audit could remove
+
+Soak seed 6051 left one orphan. A rescan had adopted the blob, and its confirmation kept the unknown epoch, which is
+the highest value. The node later lost its address, so the blob's deletion was left to the audit at its next start,
+which waited for ever for the watermark to pass that epoch. Confirmation now sets it to zero
+(`TestAdoptedBlobIsRemovedByALaterAudit`). 15,000 simulation seeds had not shown this.

@@ -88,3 +88,32 @@ func TestBlobsWithoutCatalogRowsAreRestoredOrRemoved(t *testing.T) {
 		})
 	}
 }
+
+// A node that is removed for the loss of its address gets no deletions, so only its audit removes the blob.
+func TestAdoptedBlobIsRemovedByALaterAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+			config.Blob.BlockSize, config.EpochInterval = 4096, time.Second
+		})
+		oldDisk := cluster.Disks[0].CrashClone(vfs.CrashCloneCfg{})
+		request := volume.PutRequest{Target: volume.Target{Path: "a"}, Body: bytes.NewReader(make([]byte, 10_000)), Size: 10_000}
+		_, err := cluster.Nodes[0].Volume.Put(t.Context(), request)
+		require.NoError(t, err)
+		cluster.StopNode(0)
+		restoreMetadata(t, cluster.Disks[0], oldDisk)
+		require.NoError(t, cluster.StartNode(0))
+		time.Sleep(30 * time.Second)
+		usage := cluster.Nodes[0].Blobs.GetUsage()
+		require.Equal(t, []int64{1, 0}, []int64{usage.BlobCount, usage.PendingCount})
+
+		cluster.StopNode(0)
+		replacement := cluster.AddDisk(vfs.NewCrashableMem())
+		cluster.Addresses[replacement], cluster.Addresses[0] = cluster.Addresses[0], cluster.Addresses[replacement]
+		joinsSecondNode := func(config *node.Config) { config.JoinAddresses = cluster.Addresses[1:2] }
+		require.NoError(t, cluster.StartNode(replacement, joinsSecondNode))
+		time.Sleep(30 * time.Second)
+		require.NoError(t, cluster.StartNode(0))
+		time.Sleep(30 * time.Second)
+		require.Zero(t, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
+	})
+}

@@ -196,6 +196,10 @@ func (s *Store) Confirm(keys []Key) error {
 	return s.updateRecords(keys, func(t *transaction, key Key, current record) {
 		confirmed := current
 		confirmed.Pending = false
+		if current.Epoch == UnknownEpoch {
+			// The caller has fenced all commands for an adopted blob. No later fence could pass UnknownEpoch.
+			confirmed.Epoch = 0
+		}
 		t.replaceRecord(key, &current, &confirmed)
 	})
 }
