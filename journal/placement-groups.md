@@ -69,3 +69,8 @@ survive a pair. They now keep five, and survive a second pair.
 
 The groups first applied their own zone limit. The only host of a mistyped zone then got a fragment of every file. The limit
 now comes from the planner's topology.
+
+## Small clusters
+
+On 6 hosts, a node's successors on 8 rings often omitted a peer, which then got none of its replicas:
+`TestFullNodeMovesBlobsAway` failed in 50 of at most 200 runs. Up to 9 nodes, every eligible peer is now a partner.

@@ -94,9 +94,21 @@ func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Me
 		MaxPerZone:     1,
 		GetEligibility: func(*core.Member) ring.Eligibility { return ring.Preferred },
 	}
+	findPartner := func(start ring.Start) []*core.Member {
+		return g.rings.FillGroup(start, []*core.Member{&anchor}, constraints)[1:]
+	}
+	// With no more peers than rings, the successors on the rings would repeat some peers and omit others.
+	nodes := g.topology.ListNodes(func(member core.Member) bool { return member.Role == core.Active })
+	if len(nodes)-1 <= replicaRingCount {
+		for _, node := range nodes {
+			if partner := findPartner(ring.GetStart(0, node)); len(partner) > 0 && partner[0].ID == node {
+				copyset = append(copyset, partner...)
+			}
+		}
+		return copyset
+	}
 	for index := range replicaRingCount {
-		pair := g.rings.FillGroup(ring.GetStart(index, anchor.ID), []*core.Member{&anchor}, constraints)
-		copyset = append(copyset, pair[1:]...)
+		copyset = append(copyset, findPartner(ring.GetStart(index, anchor.ID))...)
 	}
 	return copyset
 }
