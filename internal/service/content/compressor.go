@@ -18,12 +18,15 @@ type compressor struct {
 	slots chan struct{}
 	// Blocks that may be duplicates are compressed only while fewer than spareSlotCount slots are in use.
 	spareSlotCount int
+	isDeferred     bool // Config.DefersCompression
 }
 
-func newCompressor() *compressor {
+func newCompressor(isDeferred bool) *compressor {
 	coreCount := runtime.GOMAXPROCS(0)
 	// An upload needs about four cores to receive, hash, encrypt and write.
-	return &compressor{slots: make(chan struct{}, max(coreCount*3/4, 1)), spareSlotCount: (coreCount - 4) / 2}
+	return &compressor{
+		slots: make(chan struct{}, max(coreCount*3/4, 1)), spareSlotCount: (coreCount - 4) / 2, isDeferred: isDeferred,
+	}
 }
 
 func (c *compressor) hasSpareCore() bool { return len(c.slots) < c.spareSlotCount }

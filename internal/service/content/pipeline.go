@@ -110,7 +110,8 @@ func (u *Upload) mayWasteCompression(block *buffer) bool {
 func (u *Upload) prepareAppend(block *buffer, end blob.Checkpoint) operation {
 	op := operation{command: uploadCommand{Kind: commandAppend, Checkpoint: end, Size: int64(len(block.data))}}
 	op.command.IsNew = u.isNew || u.isDirect
-	if compressor := u.uploader.compressor; compressor.hasSpareCore() || !u.mayWasteCompression(block) {
+	compressor := u.uploader.compressor
+	if !compressor.isDeferred && (compressor.hasSpareCore() || !u.mayWasteCompression(block)) {
 		op.command.IsFinal, op.compressed = true, compressor.startCompression(block)
 	}
 	return op

@@ -42,6 +42,9 @@ type Config struct {
 	Logger   *slog.Logger
 	// CacheBytes bounds the cache of verified blocks. Zero disables it.
 	CacheBytes int64
+	// DefersCompression stores large uploads raw, as format 1 did, for the store to compress later. That is
+	// slower on a node with idle cores (journal/compression-timing.md), so only the simulation sets it.
+	DefersCompression bool
 }
 
 // Service is the data plane of one node. It is safe for concurrent use.
@@ -66,7 +69,7 @@ func New(config Config) *Service {
 	}
 	repairLimiter := rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize())
 	writes := &receiver{host: local, downloader: downloads, repairLimiter: repairLimiter}
-	uploads := &uploader{host: local, receiver: writes, bulk: bulk, compressor: newCompressor()}
+	uploads := &uploader{host: local, receiver: writes, bulk: bulk, compressor: newCompressor(config.DefersCompression)}
 	server := &peerServer{
 		host: local, receiver: writes, cache: cache, redirector: newRedirector(),
 		memory: peerMemory{admission.New(peerLimits)},

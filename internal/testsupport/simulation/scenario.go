@@ -126,7 +126,7 @@ func drawTunables() (c node.Config) {
 	c.Shard.ResultRetention, c.Shard.MaxLogBytes = choose(2*time.Second, time.Minute), choose(4<<10, 256<<10)
 	c.Blob.BlockSize, c.Blob.SegmentSize, c.Blob.ReserveBytes = blockSize, 8*blockSize, 1<<20
 	c.Blob.ScrubInterval = choose(3*time.Second, time.Minute)
-	c.Content.CacheBytes = choose[int64](0, 8<<10)
+	c.Content.CacheBytes, c.Content.DefersCompression = choose[int64](0, 8<<10), drawBool(0.25)
 	c.Maintenance.ReclaimDelay = choose(0, 0, time.Second)
 	c.Maintenance.AuditInterval = choose(4*time.Second, 24*time.Hour, 24*time.Hour)
 	return c
