@@ -50,5 +50,6 @@ replica would save a round trip only on a node's first read of a content.
 
 ## Checks
 
-The simulation finds a read that ignores its witnesses at seed 367. It does not find a save that ignores its failed
-probe in 2,500 seeds, although that probe fails about once in 40. `volume/speculate_test.go` covers that case instead.
+The simulation finds a read that ignores its witnesses at seed 367. Random faults did not find a save that ignores its
+failed probe in 2,500 seeds, although that probe fails about once in 40. One fault therefore rolls a disk back, and at
+once saves the lost contents to new paths. With it, searches from seeds 1, 1,001 and 2,001 took 2, 129 and 74 seeds.

@@ -47,6 +47,7 @@ var infrastructureFaults = []fault{
 	{"old disk", onVictim(restoreAnyImage)},
 	{"old disk beside a lagging host", restoreImageBesideLaggingHost},
 	{"old disk beside an isolated leader", onVictim(restoreImageBesideIsolatedLeader)},
+	{"old disk, then duplicate saves", onVictim(restoreImageBeforeDuplicates)},
 	{"empty disk", asNodeLoss(func(i *instance) { i.restartAfter(i.eraseDisk) })},
 	{"bit rot", onVictim(corruptBlobs)},
 	{"join", func(i *instance) { i.joinHost(i.allocateName("address")) }},
@@ -261,6 +262,33 @@ func restoreImageBesideIsolatedLeader(victim *instance) {
 	victim.startProcess()
 	victim.isolateInstances("both", 1, phaseDuration, leader)
 	victim.isolateInstances("both", 1, 3*time.Second, leader, victim.shuffleOthers(leader, victim)[0])
+}
+
+// restoreImageBeforeDuplicates saves contents again just after victim has lost its replicas of them, while the
+// index still lists those. All saves create paths through one coordinator, so that it links speculatively.
+func restoreImageBeforeDuplicates(victim *instance) {
+	const contentCount = 3
+	var contents [contentCount][]byte
+	for index := range contents {
+		contents[index] = victim.createContent(1 + rand.IntN(blockSize))
+	}
+	coordinator, image := victim.shuffleOthers(victim)[0], victim.disk.saveImage()
+	saveToNewPaths := func() {
+		var running sync.WaitGroup
+		for _, content := range contents {
+			sent := victim.beginSave(core.Path(victim.allocateName("build/new")), content)
+			running.Go(func() { victim.sendSaveTo(context.Background(), coordinator, sent) })
+		}
+		running.Wait()
+	}
+	saveToNewPaths()
+	victim.restoreImage(image)
+	var restart sync.WaitGroup
+	restart.Go(choose(victim.startProcess, victim.startAfterDelay))
+	// checkDurability excuses a loss unless it precedes the start of the save.
+	time.Sleep(drawDuration(time.Millisecond, 200*time.Millisecond))
+	saveToNewPaths()
+	restart.Wait()
 }
 
 // restoreImage kills the process and rolls its disk back, unless image was discarded with its disk.

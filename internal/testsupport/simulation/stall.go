@@ -59,10 +59,14 @@ func (s *simulation) beginSave(path core.Path, content []byte) *save {
 	return &save{target: target, content: content, finish: s.recorder.BeginOperation(request)}
 }
 
-// sendSave checks an acknowledged save at once, before another write replaces its link.
 func (s *simulation) sendSave(ctx context.Context, sent *save) {
+	s.sendSaveTo(ctx, choose(s.instances...), sent)
+}
+
+// sendSaveTo checks an acknowledged save at once, before another write replaces its link.
+func (s *simulation) sendSaveTo(ctx context.Context, coordinator *instance, sent *save) {
 	put := volume.PutRequest{Target: sent.target, Body: bytes.NewReader(sent.content), Size: int64(len(sent.content))}
-	coordinator, start := choose(s.instances...), time.Now()
+	start := time.Now()
 	err := coordinator.callNodeWithTimeout(ctx, time.Minute, func(ctx context.Context, n *node.Node) error {
 		result, err := n.Volume.Put(ctx, put)
 		if err == nil {
