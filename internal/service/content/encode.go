@@ -44,6 +44,10 @@ func (c *coder) estimateEncodeMemory(job *codingJob) int64 {
 }
 
 func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResult, error) {
+	// One block stands for the fixed cost of a job: its streams, files and fsyncs.
+	if err := c.pacer.waitForBytes(ctx, c.store.BlockSize()); err != nil {
+		return nil, err
+	}
 	writer, err := c.uploader.openFragmentWriter(ctx, job, job.estimateFragmentSize())
 	if err != nil {
 		return nil, err
@@ -87,6 +91,9 @@ func (c *coder) appendContent(ctx context.Context, content core.Content, encoder
 	defer scratch.release()
 	source := pullSource{Content: content, IsPaced: true}
 	return c.receiver.pullEncodedBlocks(ctx, source, func(index int64, encoded []byte) error {
+		if err := c.pacer.waitForBytes(ctx, layout.GetDataSize(index)); err != nil {
+			return err
+		}
 		if !layout.IsCompressed(index, encoded) {
 			data, proof := encoded[:layout.GetDataSize(index)], encoded[layout.GetDataSize(index):]
 			stored := blob.CompressBlock(data, scratch.data).Data
@@ -117,7 +124,12 @@ func (c *coder) verifyEncoding(
 		return listBufferData(cells), err
 	}
 	verifier := blob.ContentVerifier{Layout: c.store.GetLayout(content.Fingerprint, content.Size)}
-	return encoder.VerifyStored(readStripe, verifier.VerifyBlock)
+	return encoder.VerifyStored(readStripe, func(index int64, encoded []byte) error {
+		if err := c.pacer.waitForBytes(ctx, verifier.Layout.GetDataSize(index)); err != nil {
+			return err
+		}
+		return verifier.VerifyBlock(index, encoded)
+	})
 }
 
 // readCells returns the verified cells of stripe from any count of candidates, by fragment index.

@@ -20,6 +20,7 @@ type host struct {
 	endpoint  *rpc.Endpoint
 	peers     *peerTable
 	placement *placement
+	pacer     *encodePacer
 	logger    *slog.Logger
 }
 
@@ -33,6 +34,7 @@ func newHost(config Config) *host {
 		endpoint:  config.Endpoint,
 		peers:     peers,
 		placement: &placement{self: self, members: config.Members, peers: peers},
+		pacer:     newEncodePacer(config.Store.BlockSize()),
 		logger:    config.Logger,
 	}
 }

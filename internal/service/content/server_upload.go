@@ -19,6 +19,7 @@ func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putRes
 		return err
 	}
 	if len(request.Data) > 0 {
+		s.pacer.recordSave()
 		block := blob.StoredBlock{Data: request.Data, RawSize: request.RawSize, IsFinal: true}
 		return &response, putBlob(block, blob.Checkpoint{})
 	}
