@@ -80,7 +80,9 @@ func TestReplicasLeaveASharedHost(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return f.fetchProblems()["content_misplaced"] != schema.Problem{}
 		}, time.Minute, 10*time.Millisecond)
+		// A drained node refuses every handover, so it must stop, as a real one does.
 		f.Nodes[3].Shards.Drain(t.Context())
+		f.restartNode(3, func(*node.Config) {})
 
 		f.waitForProblems()
 		f.requireSeparation(3, getHost)
