@@ -50,6 +50,10 @@ replica would save a round trip only on a node's first read of a content.
 
 ## Checks
 
-The simulation finds a read that ignores its witnesses at seed 367. Random faults did not find a save that ignores its
-failed probe in 2,500 seeds, although that probe fails about once in 40. One fault therefore rolls a disk back, and at
+Random faults found a read that ignores its witnesses at seed 367 of one commit, and not in about 1,800 seeds of another.
+One fault therefore pauses a leader and a coordinator past an election, and then reads through that coordinator. With
+it, five searches took 36 to 102 seeds.
+
+Random faults did not find a save that ignores its failed probe in 2,500 seeds, although that probe fails about once
+in 40. One fault therefore rolls a disk back, and at
 once saves the lost contents to new paths. With it, searches from seeds 1, 1,001 and 2,001 took 2, 129 and 74 seeds.

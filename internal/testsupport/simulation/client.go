@@ -209,10 +209,15 @@ func (s *simulation) linkFile(path core.Path) error {
 	})
 }
 
+type readFunction func(context.Context, *node.Node) (core.File, error)
+
 // runRead returns nil if the read has found the file or its absence.
-func (s *simulation) runRead(path core.Path, read func(context.Context, *node.Node) (core.File, error)) error {
+func (s *simulation) runRead(path core.Path, read readFunction) error {
+	return s.runReadOn(choose(s.instances...), path, read)
+}
+
+func (s *simulation) runReadOn(coordinator *instance, path core.Path, read readFunction) error {
 	finish := s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)})
-	coordinator := choose(s.instances...)
 	var file core.File
 	err := coordinator.sendRequest(func(ctx context.Context, n *node.Node) (err error) {
 		file, err = read(ctx, n)

@@ -33,6 +33,7 @@ var infrastructureFaults = []fault{
 	{"graceful restart", restartGracefully},
 	{"pause", func(i *instance) { i.pauseProcess(choose(drawFaultDuration(), drawFaultDuration(), 11*time.Second)) }},
 	{"repeated pauses of the control leader", pauseControlLeaderRepeatedly},
+	{"reads routed to a deposed leader", readFromDeposedLeader},
 	{"saves stalled across a fence and a split", splitDuringSaves},
 	{"saves stalled until their keys expire", retryDuringSaves},
 	{"saves stalled across a reclamation", reclaimDuringSaves},
@@ -172,6 +173,30 @@ func pauseControlLeaderRepeatedly(i *instance) {
 		i.pauseControlLeader(drawDuration(700*time.Millisecond, 2*time.Second))
 		time.Sleep(drawDuration(200*time.Millisecond, 2*time.Second))
 	}
+}
+
+// readFromDeposedLeader pauses a namespace leader and a coordinator while the other nodes elect a leader and
+// overwrite paths. Both resume in a partition, where the coordinator still routes its reads to the old leader.
+func readFromDeposedLeader(i *instance) {
+	const pauseDuration, readDuration, maxPathCount = 3 * time.Second, 200 * time.Millisecond, 4
+	leaders := i.selectLeaders(shard.Namespace)
+	if len(leaders) == 0 {
+		return
+	}
+	leader, paths := choose(leaders...), i.paths[:min(len(i.paths), maxPathCount)]
+	others := i.shuffleOthers(leader)
+	reader, writer := others[0], others[len(others)-1]
+	var running sync.WaitGroup
+	running.Go(func() { i.isolateInstances("both", 1, pauseDuration+readDuration, leader, reader) })
+	for _, path := range paths {
+		running.Go(func() { i.sendSaveTo(context.Background(), writer, i.beginSave(path, i.createContent(0))) })
+	}
+	runOnEach([]*instance{leader, reader}, func(paused *instance) { paused.pauseProcess(pauseDuration) })
+	for _, path := range paths {
+		statFile := func(ctx context.Context, n *node.Node) (core.File, error) { return n.Volume.Stat(ctx, path) }
+		running.Go(func() { _ = i.runReadOn(reader, path, statFile) }) // The history holds the outcome.
+	}
+	running.Wait()
 }
 
 // shiftClock spares a machine with two nodes, which could be a majority of a shard's voters.
