@@ -50,6 +50,7 @@ func Open(config Config) (*pebble.DB, error) {
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{config},
+		EventListener:               &pebble.EventListener{BackgroundError: newBackgroundErrorHandler(config)},
 	}
 	// The default scheduler polls every 100 ms, which was most of an idle node's CPU time. Without the
 	// polling, a higher concurrency limit takes effect when the next compaction ends.
