@@ -9,6 +9,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type Parameters struct {
 	KeepsFiles bool `json:"-"`
 	// ServerPIDs, if not empty, names the store's processes on this machine, whose Cost is reported.
 	ServerPIDs []int `json:"-"`
+	// RequestLog, if not nil, gets a line for each timed request.
+	RequestLog *log.Logger `json:"-"`
 }
 
 // run is the state of one execution of a workload.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
 	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
@@ -97,9 +98,10 @@ func TestContentIsIndependentOfReadSize(t *testing.T) {
 
 func TestOpenLoopCountsQueueingAndFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var r run
+		var requestLog strings.Builder
+		r := run{Parameters: Parameters{RequestLog: log.New(&requestLog, "", 0)}}
 		operations := generateOperations(10, func(index int) operation {
-			return operation{offset: time.Duration(index) * time.Second, action: func(context.Context, *run, file) error {
+			return operation{class: "read", offset: time.Duration(index) * time.Second, action: func(context.Context, *run, file) error {
 				if time.Sleep(2 * time.Second); index == 9 {
 					return errors.New("refused")
 				}
@@ -111,5 +113,7 @@ func TestOpenLoopCountsQueueingAndFailures(t *testing.T) {
 		require.Equal(t, 10, requestCount)
 		require.Equal(t, Latency(6*time.Second), r.report.Rows[0].P50, "the fifth request is scheduled at 4 s and ends at 10 s")
 		require.Equal(t, infiniteLatency, r.report.Rows[0].P99)
+		lines := strings.Split(requestLog.String(), "\n")
+		require.Equal(t, []string{"946684808.000 read 10000.00 ok", "946684809.000 read 11000.00 failed", ""}, lines[8:])
 	})
 }

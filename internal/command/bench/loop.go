@@ -118,6 +118,7 @@ func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq
 			return err
 		}
 		latency := time.Since(start)
+		r.logRequest(start, o.class, latency, err)
 		latencies.recordSample(o.class, latency, o.file.size, err)
 		if o.total != "" {
 			latencies.recordSample(o.total, latency, o.file.size, err)
@@ -130,6 +131,17 @@ func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq
 		r.report.StartLagP99 = row.P99
 	}
 	return int(requestCount.Load()), err
+}
+
+func (r *run) logRequest(start time.Time, class string, latency time.Duration, err error) {
+	if r.RequestLog == nil {
+		return
+	}
+	outcome := "ok"
+	if err != nil {
+		outcome = "failed"
+	}
+	r.RequestLog.Printf("%.3f %s %s %s", float64(start.UnixMilli())/1e3, class, Latency(latency), outcome)
 }
 
 // dispatchOperations performs each operation no earlier than its offset. It adds a worker only

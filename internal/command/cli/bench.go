@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -41,6 +42,10 @@ func newBenchCommand() *cli.Command {
 			&cli.BoolFlag{Name: "keep", Usage: "do not delete the saved files"},
 			&cli.IntSliceFlag{Name: "server-pids", Usage: "report the CPU time and disk writes of these local `PIDS` (Linux)"},
 			&cli.StringFlag{Name: "heap", Value: "1GiB", Usage: "`SIZE` of the memory that is prepared for bursts"},
+			&cli.StringFlag{
+				Name: "request-log", TakesFile: true,
+				Usage: "write the Unix start time, class, milliseconds and outcome of each request to `FILE`",
+			},
 			newJSONFlag(),
 		},
 		Before: requireArguments, Action: runBench,
@@ -80,6 +85,14 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		if parameters.Corpus, err = bench.LoadCorpus(os.DirFS(parameters.CorpusName)); err != nil {
 			return fmt.Errorf("--corpus %q: %w", parameters.CorpusName, err)
 		}
+	}
+	if command.IsSet("request-log") {
+		file, err := os.Create(command.String("request-log"))
+		if err != nil {
+			return fmt.Errorf("--request-log: %w", err)
+		}
+		defer file.Close()
+		parameters.RequestLog = log.New(file, "", 0)
 	}
 	growDescriptorTable()
 	store, err := openBenchStore(ctx, command)
