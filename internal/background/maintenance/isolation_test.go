@@ -24,7 +24,7 @@ import (
 )
 
 func computeFingerprint(fileIndex int) core.Fingerprint {
-	return sha256.Sum256(bytes.Repeat([]byte{byte(fileIndex)}, fileSize))
+	return sha256.Sum256(makeContent(fileIndex))
 }
 
 // listFilesOfFirstShard returns arguments for putFile whose entries share one index shard.

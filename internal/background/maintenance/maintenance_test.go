@@ -3,6 +3,7 @@ package maintenance_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -21,10 +22,16 @@ import (
 
 const fileSize = 10_000
 
+// makeContent returns incompressible bytes, so that a blob occupies fileSize.
+func makeContent(fileIndex int) []byte {
+	content := make([]byte, fileSize)
+	_, _ = rand.NewChaCha8([32]byte{byte(fileIndex)}).Read(content)
+	return content
+}
+
 func putFile(t *testing.T, n *node.Node, index int) {
-	_, err := n.Volume.Put(t.Context(), volume.PutRequest{
-		Target: volume.Target{Path: core.Path(fmt.Sprint(index))}, Body: bytes.NewReader(bytes.Repeat([]byte{byte(index)}, fileSize)), Size: fileSize,
-	})
+	target, body := volume.Target{Path: core.Path(fmt.Sprint(index))}, bytes.NewReader(makeContent(index))
+	_, err := n.Volume.Put(t.Context(), volume.PutRequest{Target: target, Body: body, Size: fileSize})
 	require.NoError(t, err)
 }
 
@@ -170,6 +177,7 @@ func TestFullNodeMovesBlobsAway(t *testing.T) {
 		for _, n := range cluster.Nodes {
 			require.InDelta(t, 20, n.Blobs.GetUsage().BlobCount, 12, "the mean is 20 percent and the tolerance 10")
 		}
+		require.Greater(t, cluster.Nodes[0].Blobs.GetUsage().BlobCount, int64(20), "only the excess moves")
 	})
 }
 
