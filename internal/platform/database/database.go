@@ -40,8 +40,17 @@ type Config struct {
 
 // Open opens or creates the store.
 func Open(config Config) (*pebble.DB, error) {
+	onLogError := func(err error) { config.OnFatal(fmt.Errorf("metadata store: write-ahead log: %w", err)) }
+	listener := &pebble.EventListener{
+		BackgroundError: newBackgroundErrorHandler(config),
+		WALCreated: func(info pebble.WALCreateInfo) {
+			if info.Err != nil {
+				onLogError(info.Err)
+			}
+		},
+	}
 	options := &pebble.Options{
-		FS:                 walFS{config.FS},
+		FS:                 &walFS{FS: config.FS, onError: onLogError},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          cmp.Or(config.CacheBytes, 256<<20),
 		MemTableSize:       cmp.Or(config.MemTableBytes, 32<<20),
@@ -50,7 +59,7 @@ func Open(config Config) (*pebble.DB, error) {
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{config},
-		EventListener:               &pebble.EventListener{BackgroundError: newBackgroundErrorHandler(config)},
+		EventListener:               listener,
 	}
 	// The default scheduler polls every 100 ms, which was most of an idle node's CPU time. Without the
 	// polling, a higher concurrency limit takes effect when the next compaction ends.

@@ -17,14 +17,18 @@ const (
 )
 
 // walFS opens each of Pebble's write-ahead logs as a walFile.
-type walFS struct{ vfs.FS }
+type walFS struct {
+	vfs.FS
+	// onError receives each error of a write or sync before Pebble does, which panics if it is rotating the log.
+	onError func(error)
+}
 
 func (w walFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := w.FS.Create(name, category)
 	if err != nil || category != walCategory {
 		return file, err
 	}
-	return newWALFile(file, 0), nil
+	return w.newWALFile(file, 0), nil
 }
 
 // ReuseForWrite pads too, because a recycled log may be much shorter than its successor.
@@ -37,7 +41,7 @@ func (w walFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCate
 	if err != nil {
 		return nil, err
 	}
-	return newWALFile(file, info.Size()), nil
+	return w.newWALFile(file, info.Size()), nil
 }
 
 func (w walFS) Unwrap() vfs.FS { return w.FS }
@@ -54,6 +58,7 @@ func (w walFS) Unwrap() vfs.FS { return w.FS }
 //     recycling logs, but only after several memtables have filled.
 type walFile struct {
 	vfs.File
+	onError func(error)
 	// buffer holds the bytes from bufferOffset, which is aligned, to the end of the log.
 	buffer        []byte
 	bufferOffset  int64
@@ -61,9 +66,10 @@ type walFile struct {
 	allocatedSize int64
 }
 
-func newWALFile(file vfs.File, allocatedSize int64) *walFile {
+func (w walFS) newWALFile(file vfs.File, allocatedSize int64) *walFile {
 	directio.SetEnabled(file, true)
-	return &walFile{File: file, buffer: directio.MakeBuffer(walBufferBytes)[:0], allocatedSize: allocatedSize}
+	buffer := directio.MakeBuffer(walBufferBytes)[:0]
+	return &walFile{File: file, onError: w.onError, buffer: buffer, allocatedSize: allocatedSize}
 }
 
 func (f *walFile) Write(data []byte) (int, error) {
@@ -73,7 +79,7 @@ func (f *walFile) Write(data []byte) (int, error) {
 		f.isDirty = true
 		if len(f.buffer) == walBufferBytes {
 			if err := f.writeBuffer(); err != nil {
-				return 0, err
+				return 0, f.reportError(err)
 			}
 		}
 	}
@@ -108,20 +114,24 @@ func (f *walFile) writePadding(endOffset int64) error {
 	return directio.WriteAt(f.File, directio.MakeBuffer(int(size)), endOffset)
 }
 
-func (f *walFile) Sync() error {
-	if err := f.writeBuffer(); err != nil {
-		return err
-	}
-	return f.File.Sync()
-}
+func (f *walFile) Sync() error { return f.writeBufferAndSync(f.File.Sync) }
 
-func (f *walFile) SyncData() error {
-	if err := f.writeBuffer(); err != nil {
-		return err
-	}
-	return f.File.SyncData()
-}
+func (f *walFile) SyncData() error { return f.writeBufferAndSync(f.File.SyncData) }
 
 func (f *walFile) SyncTo(int64) (isFullSync bool, err error) { return true, f.SyncData() }
 
-func (f *walFile) Close() error { return errors.Join(f.writeBuffer(), f.File.Close()) }
+func (f *walFile) Close() error { return f.reportError(errors.Join(f.writeBuffer(), f.File.Close())) }
+
+func (f *walFile) writeBufferAndSync(sync func() error) error {
+	if err := f.writeBuffer(); err != nil {
+		return f.reportError(err)
+	}
+	return f.reportError(sync())
+}
+
+func (f *walFile) reportError(err error) error {
+	if err != nil {
+		f.onError(err)
+	}
+	return err
+}

@@ -42,7 +42,7 @@ func requireLogContent(t *testing.T, fs vfs.FS, path string, expected []byte) {
 
 func TestLogHoldsAppendsOfAnySize(t *testing.T) {
 	path := t.TempDir() + "/1.log"
-	file, err := walFS{vfs.Default}.Create(path, walCategory)
+	file, err := walFS{FS: vfs.Default}.Create(path, walCategory)
 	require.NoError(t, err)
 	var expected []byte
 	for index, size := range []int{1, 4094, 1, 0, 4096, walBufferBytes, 4097, 100, 3*walBufferBytes + 5, 7} {
@@ -58,7 +58,7 @@ func TestLogHoldsAppendsOfAnySize(t *testing.T) {
 }
 
 func TestRecycledLogIsPaddedBeyondItsOldSize(t *testing.T) {
-	fs, block := walFS{vfs.NewMem()}, make([]byte, directio.Alignment)
+	fs, block := walFS{FS: vfs.NewMem()}, make([]byte, directio.Alignment)
 	file, err := fs.Create("1.log", walCategory)
 	require.NoError(t, err)
 	require.EqualValues(t, 2*len(block), appendAndSync(t, file, block))
@@ -81,7 +81,7 @@ func TestSyncRetriesOnlyAnAlignmentError(t *testing.T) {
 			}
 			return err
 		}))
-		file, err := walFS{fs}.Create("1.log", walCategory)
+		file, err := walFS{FS: fs, onError: func(error) {}}.Create("1.log", walCategory)
 		require.NoError(t, err)
 		_, err = file.Write([]byte("record"))
 		require.NoError(t, err)
@@ -89,6 +89,34 @@ func TestSyncRetriesOnlyAnAlignmentError(t *testing.T) {
 		if expected == nil {
 			requireLogContent(t, fs, "1.log", []byte("record"))
 		}
+	}
+}
+
+func TestFailedLogRotationIsFatal(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{"sync": errorfs.OpFileSyncData, "create": errorfs.OpCreate} {
+		t.Run(name, func(t *testing.T) {
+			var isFailing atomic.Bool
+			fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if isFailing.Load() && op.Kind == kind {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			fatalErrors := make(chan error)
+			onFatal := func(err error) {
+				fatalErrors <- err
+				select {}
+			}
+			db, err := Open(Config{FS: fs, Directory: "/db", Logger: slog.New(slog.DiscardHandler), OnFatal: onFatal})
+			require.NoError(t, err)
+			require.NoError(t, db.Set([]byte("key"), nil, pebble.Sync))
+			isFailing.Store(true)
+			go func() {
+				t.Errorf("Flush returned %v", db.Flush())
+				close(fatalErrors)
+			}()
+			require.ErrorIs(t, <-fatalErrors, syscall.EIO)
+		})
 	}
 }
 

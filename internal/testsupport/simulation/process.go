@@ -50,7 +50,7 @@ func (i *instance) startProcess() {
 		instance: i, transport: i.network.NewTransport(i.address),
 		killed: make(chan struct{}), leaders: map[shard.ID]*shard.Leader{},
 	}
-	i.process, p.OnPanic = p, p.handlePanic
+	i.process = p
 	config := i.tunables
 	config.FS, config.Directory = i.disk.mount(p), dataDirectory
 	config.Transport, config.OnFatal, config.Logger = p, p.handleFatalError, i.logger.With("at", i.name)
@@ -139,13 +139,6 @@ func (p *process) handleFatalError(err error) {
 	time.Sleep(drawDuration(10*time.Millisecond, time.Second))
 	i.startProcess()
 	select {}
-}
-
-// handlePanic accepts that Pebble panics after some disk errors. Any other panic fails the seed.
-func (p *process) handlePanic(value any) {
-	if p.hasInjectedError {
-		p.handleFatalError(fmt.Errorf("panic: %v", value))
-	}
 }
 
 func (s *simulation) callAnyNode(function nodeFunction) error {
