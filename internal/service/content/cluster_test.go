@@ -49,9 +49,9 @@ type testCluster struct {
 	network *rpctest.Network
 	nodes   []*testNode
 	random  *rand.ChaCha8
-	// These apply to the nodes that start later.
+	// disks applies to the nodes that start later.
 	disks     disk.Config
-	readDelay time.Duration
+	readDelay atomic.Int64 // a time.Duration
 
 	mu      sync.Mutex
 	members []core.Member
@@ -91,11 +91,11 @@ func (c *testCluster) startNode(member core.Member) {
 	node.Service = startService(c.t, c, member.ID, c.network.NewTransport(member.Address), vfs.NewMem(), blob.Config{
 		FS: errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpStat && strings.HasPrefix(op.Path, "/disk/") {
-				time.Sleep(c.readDelay)
+				time.Sleep(time.Duration(c.readDelay.Load()))
 			}
 			if op.Kind == errorfs.OpFileReadAt {
 				node.readCount.Add(1)
-				time.Sleep(time.Microsecond + c.readDelay)
+				time.Sleep(time.Microsecond + time.Duration(c.readDelay.Load()))
 			}
 			return nil
 		})),

@@ -30,15 +30,15 @@ type codedSource struct {
 // rangeReader fills destination with the bytes of the stream at offset.
 type rangeReader func(ctx context.Context, offset int64, destination []byte) error
 
-func newCodedSource(f *fetcher, encoding *core.Encoding) *codedSource {
-	fragments := f.downloader.newFragmentSet(f.layout.Fingerprint, encoding)
+func newCodedSource(f *fetcher, content core.Content) *codedSource {
+	fragments := f.downloader.newFragmentSet(content, content.Encoding)
 	fragments.isBackground = f.isBackground
 	return &codedSource{
 		fragmentSet: fragments,
 		fetcher:     f,
 		pageLock:    semaphore.NewWeighted(1),
 		table: erasure.Table{
-			StoredSize:   encoding.StoredSize,
+			StoredSize:   content.Encoding.StoredSize,
 			BlockCount:   f.layout.CountBlocks(),
 			MaxBlockSize: f.layout.GetDataSize(0) + blob.MaxProofSize,
 		},

@@ -49,6 +49,11 @@ func (c *testCluster) countSentBytes() (total int64) {
 	return total
 }
 
+// listReadNodes returns the nodes with a nonzero readCount.
+func (c *testCluster) listReadNodes() []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.readCount.Load() == 0 })
+}
+
 func runWithCodedContent(t *testing.T, test func(t *testing.T, c *testCluster, content core.Content, data []byte)) {
 	runWithEachSize(t, 10, func(t *testing.T, c *testCluster, data []byte) {
 		c.nodes[0].cache.capacity = 0
@@ -85,8 +90,7 @@ func TestCodedRangeReadsOnlyItsFragments(t *testing.T) {
 		reader, err := c.nodes[0].Open(t.Context(), content, 5*testBlockSize, 10, nil)
 		require.NoError(t, err)
 		require.NoError(t, reader.Close())
-		touched := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.readCount.Load() == 0 })
-		require.Len(t, touched, 3, "two cells hold the block, and one the table")
+		require.Len(t, c.listReadNodes(), 3, "two cells hold the block, and one the table")
 	})
 }
 
@@ -128,7 +132,7 @@ func TestDegradedReadMovesEachByteOnce(t *testing.T) {
 func TestReadMarksCorruptFragment(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
 		// The last data fragment ends with the table, or with the only block.
-		layout := c.nodes[0].newFragmentSet(content.Fingerprint, content.Encoding).layout
+		layout := c.nodes[0].newFragmentSet(content, content.Encoding).layout
 		c.nodes[testScheme.DataCount].corruptFiles(t, layout.GetFragmentSize()-40)
 		require.NoError(t, c.nodes[0].verifyRead(content))
 		require.EqualValues(t, 1, c.nodes[testScheme.DataCount].store.GetUsage().CorruptCount)
@@ -184,6 +188,24 @@ func TestReadContinuesFromFragmentsAfterItsReplicaFails(t *testing.T) {
 			require.Less(t, time.Since(start), readTimeout)
 		})
 	}
+}
+
+func TestReadFollowsHealedContentIntoItsNewEncoding(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, damaged core.Content, data []byte) {
+		for fragment := range testScheme.ParityCount + 1 {
+			fragmentFaults["corrupt"](c, damaged, fragment)
+		}
+		healed := c.saveData(data)
+		versions := []core.Content{healed, c.encodeContent(healed, testScheme)}
+		lookupCount := 0
+		reader, err := c.nodes[0].Open(t.Context(), damaged, 0, damaged.Size, func(context.Context) (core.Content, error) {
+			lookupCount++
+			return versions[min(lookupCount, len(versions))-1], nil
+		})
+		require.NoError(t, err)
+		defer reader.Close()
+		require.NoError(t, iotest.TestReader(reader, data))
+	})
 }
 
 func TestReplicateFromFragments(t *testing.T) {

@@ -33,15 +33,23 @@ func (f *fetcher) getHedgeDelay() time.Duration {
 	return diskHedgeDelay
 }
 
-// isOnDisks predicts where the fragments are, also for a read without a pin. It assumes that the other
-// hosts are equipped like this one.
-func (s *codedSource) isOnDisks() bool {
-	return s.store.HasDisks() && !s.isSmall(s.fetcher.layout.Size)
+// isOnDisks predicts where the fragments of contentSize bytes are, also for a read without a pin. It assumes
+// that the other hosts are equipped like this one.
+func (h *host) isOnDisks(contentSize int64) bool {
+	return h.store.HasDisks() && !h.isSmall(contentSize)
+}
+
+// getJobHedgeDelay is the hedge delay for the cells that an encoding or a rebuild reads.
+func (s *fragmentSet) getJobHedgeDelay() time.Duration {
+	if s.isOnDisks(s.contentSize) {
+		return backgroundDiskHedgeDelay
+	}
+	return stallDelay
 }
 
 // getHedgeDelay is long on disks even for one block, because a hedge costs a seek on each of DataCount others.
 func (s *codedSource) getHedgeDelay() time.Duration {
-	if s.isOnDisks() {
+	if s.isOnDisks(s.contentSize) {
 		return max(s.fetcher.getHedgeDelay(), diskHedgeDelay)
 	}
 	return s.fetcher.getHedgeDelay()

@@ -15,9 +15,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
-func runWithBusyDisks(t *testing.T, test func(*testing.T, *testCluster)) {
+func runWithBusyDisks(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
 	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
-		c.members, c.readDelay = generateMembers(3), 200*time.Millisecond
+		c.members = generateMembers(nodeCount)
+		c.readDelay.Store(int64(200 * time.Millisecond))
 		c.disks = disk.Config{Directories: []string{"/disk"}, GetCluster: func() core.ClusterID { return 1 }}
 		for index, member := range c.members {
 			c.startNode(member)
@@ -29,7 +30,7 @@ func runWithBusyDisks(t *testing.T, test func(*testing.T, *testCluster)) {
 }
 
 func TestProbeOfSmallContentDoesNotWaitForDisk(t *testing.T) {
-	runWithBusyDisks(t, func(t *testing.T, c *testCluster) {
+	runWithBusyDisks(t, 3, func(t *testing.T, c *testCluster) {
 		small, large := c.saveData(c.generateData(smallSize)), c.saveData(c.generateData(largeSize))
 		time.Sleep(time.Minute) // for the moves
 		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
@@ -47,7 +48,7 @@ func TestProbeOfSmallContentDoesNotWaitForDisk(t *testing.T) {
 }
 
 func TestSequentialReadStaysOnOneBusyDiskUntilItsHostPauses(t *testing.T) {
-	runWithBusyDisks(t, func(t *testing.T, c *testCluster) {
+	runWithBusyDisks(t, 3, func(t *testing.T, c *testCluster) {
 		data := c.generateData(2 * largeSize)
 		content := c.saveData(data)
 		time.Sleep(time.Minute) // for the moves
@@ -68,5 +69,21 @@ func TestSequentialReadStaysOnOneBusyDiskUntilItsHostPauses(t *testing.T) {
 		rest, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.Equal(t, data[largeSize:], rest)
+	})
+}
+
+func TestRebuildDoesNotHedgeOnBusyDisks(t *testing.T) {
+	runWithBusyDisks(t, 10, func(t *testing.T, c *testCluster) {
+		c.readDelay.Store(0)
+		content := c.encodeContent(c.saveData(c.generateData(largeSize)), testScheme)
+		c.deleteFragment(content, 0)
+		time.Sleep(time.Minute)
+		for _, node := range c.nodes {
+			node.readCount.Store(0)
+		}
+		c.readDelay.Store(int64(stallDelay / 2))
+		_, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 9})
+		require.NoError(t, err)
+		require.Len(t, c.listReadNodes(), testScheme.DataCount)
 	})
 }

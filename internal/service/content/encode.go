@@ -107,7 +107,7 @@ func (c *coder) appendContent(ctx context.Context, content core.Content, encoder
 func (c *coder) verifyEncoding(
 	ctx context.Context, content core.Content, encoding *core.Encoding, encoder *erasure.Encoder,
 ) error {
-	fragments := c.newFragmentSet(content.Fingerprint, encoding)
+	fragments := c.newFragmentSet(content, encoding)
 	fragments.isBackground = true
 	pinCtx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
@@ -141,7 +141,7 @@ func (c *coder) readCells(
 	return fragmentOperation[*buffer]{
 		requiredCount: count,
 		candidates:    candidates,
-		hedgeDelay:    stallDelay,
+		hedgeDelay:    fragments.getJobHedgeDelay(),
 		attempt: func(ctx context.Context, fragment int) (*buffer, error) {
 			c.uploader.bulk.waitForPermit(ctx)
 			return fragments.readCell(ctx, stripe, fragment)

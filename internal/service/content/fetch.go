@@ -45,6 +45,7 @@ type fetcher struct {
 
 // sourceSet is one version of the locations of some content.
 type sourceSet struct {
+	listed   core.Content
 	replicas []core.Location
 	coded    *codedSource // nil without an encoding
 	// prefersFragments holds from a failure of the replicas until one of the fragments.
@@ -52,9 +53,9 @@ type sourceSet struct {
 }
 
 func (f *fetcher) setSources(content core.Content) {
-	sources := &sourceSet{replicas: slices.Concat(content.Replicas, f.pinned)}
+	sources := &sourceSet{listed: content, replicas: slices.Concat(content.Replicas, f.pinned)}
 	if content.Encoding != nil {
-		sources.coded = newCodedSource(f, content.Encoding)
+		sources.coded = newCodedSource(f, content)
 	}
 	f.sources.Store(sources)
 }
@@ -101,7 +102,8 @@ type sourceOperation[Result any] struct {
 	attemptCoded func(context.Context, *codedSource) (Result, error)
 }
 
-// runOnSources tries the known sources. If all fail, it refreshes them and tries once more.
+// runOnSources tries the known sources, and after each failure their replacements. Content that a duplicate
+// upload has healed moves twice in quick succession: to new replicas, and from those to a new encoding.
 func (o sourceOperation[Result]) runOnSources(ctx context.Context, f *fetcher) (Result, error) {
 	start, sources := time.Now(), f.sources.Load()
 	result, err := o.trySources(ctx, f, sources, refreshDelay)
@@ -110,10 +112,14 @@ func (o sourceOperation[Result]) runOnSources(ctx context.Context, f *fetcher) (
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(readTimeout))
 	defer cancel()
-	refreshErr := f.refreshSources(ctx, start.Add(refreshTimeout), sources)
-	// Deleted content fails the refresh, yet a replica that was only slow may still pin it.
-	if !blob.IsLost(err) || f.sources.Load() != sources {
-		result, err = o.trySources(ctx, f, f.sources.Load(), progressTimeout-refreshDelay)
+	var refreshErr error
+	for failed := (*sourceSet)(nil); err != nil && ctx.Err() == nil && sources != failed; {
+		refreshErr = f.refreshSources(ctx, start.Add(refreshTimeout), sources)
+		failed, sources = sources, f.sources.Load()
+		// Deleted content fails the refresh, yet a replica that was only slow may still pin it.
+		if sources != failed || !blob.IsLost(err) {
+			result, err = o.trySources(ctx, f, sources, progressTimeout-refreshDelay)
+		}
 	}
 	if blob.IsLost(err) && f.pinnedFragments != nil && f.pinnedFragments != f.sources.Load().coded {
 		result, err = o.attemptCoded(ctx, f.pinnedFragments)
@@ -184,7 +190,7 @@ func (o sourceOperation[Result]) tryReplicas(
 	return results[0], nil
 }
 
-// refreshSources replaces stale, unless a concurrent call has done so.
+// refreshSources replaces stale if the index lists other blobs, unless a concurrent call has done so.
 func (f *fetcher) refreshSources(ctx context.Context, deadline time.Time, stale *sourceSet) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -198,9 +204,8 @@ func (f *fetcher) refreshSources(ctx context.Context, deadline time.Time, stale 
 		return nil
 	}
 	content, err := f.refresh(ctx)
-	if err != nil {
-		return err
+	if err == nil && !content.HasSameBlobs(stale.listed) {
+		f.setSources(content)
 	}
-	f.setSources(content)
-	return nil
+	return err
 }

@@ -16,6 +16,7 @@ import (
 type fragmentSet struct {
 	*host
 	fingerprint core.Fingerprint
+	contentSize int64
 	layout      erasure.Layout
 	locations   []core.Location
 	hasFailed   []atomic.Bool
@@ -25,11 +26,12 @@ type fragmentSet struct {
 	getCode func() (*erasure.Code, error)
 }
 
-func (h *host) newFragmentSet(fingerprint core.Fingerprint, encoding *core.Encoding) *fragmentSet {
+func (h *host) newFragmentSet(content core.Content, encoding *core.Encoding) *fragmentSet {
 	layout := erasure.NewLayout(encoding, h.store.BlockSize())
 	return &fragmentSet{
 		host:        h,
-		fingerprint: fingerprint,
+		fingerprint: content.Fingerprint,
+		contentSize: content.Size,
 		layout:      layout,
 		locations:   encoding.Fragments,
 		hasFailed:   make([]atomic.Bool, len(encoding.Fragments)),

@@ -45,7 +45,7 @@ func (c *coder) estimateRebuildMemory(job *codingJob) int64 {
 
 // rebuildFragments returns an encoding that lists only the new fragments.
 func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingResult, error) {
-	r := &rebuild{coder: c, fragments: c.newFragmentSet(job.Content.Fingerprint, job.Content.Encoding)}
+	r := &rebuild{coder: c, fragments: c.newFragmentSet(job.Content, job.Content.Encoding)}
 	r.fragments.isBackground = true
 	layout := r.fragments.layout
 	writer, err := c.uploader.openFragmentWriter(ctx, job, layout.GetFragmentSize())
