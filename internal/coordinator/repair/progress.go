@@ -2,20 +2,15 @@ package repair
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/streak"
 )
 
-const (
-	// Failures are reported once they have recurred for minStreakDuration, at most maxStreakGap apart.
-	// A single attempt can lose a race with a delete or a failover.
-	minStreakDuration = 20 * time.Second
-	maxStreakGap      = time.Minute
-	minStreakLength   = 3
-)
+// reportThreshold keeps a single attempt that lost a race with a delete or a failover out of the status.
+var reportThreshold = streak.Threshold{MinCount: 3, MinDuration: 20 * time.Second, MaxGap: time.Minute}
 
 // Progress counts the repairs that one node directs.
 type Progress struct {
@@ -30,52 +25,29 @@ type Progress struct {
 	SourcelessCount atomic.Int64
 	FailureCount    atomic.Int64
 
-	sourcelessStreak, failureStreak streak
+	sourcelessStreak, failureStreak streak.Streak
 }
 
 // HasLostContent reports whether queued repairs keep finding too many blobs missing or corrupt.
 func (r *Repairer) HasLostContent() bool {
-	return r.Progress.sourcelessStreak.isOngoing() && r.Progress.QueuedCount.Load() > 0
+	return r.Progress.sourcelessStreak.IsPersistent(reportThreshold) && r.Progress.QueuedCount.Load() > 0
 }
 
 // HasFailingRepairs reports whether queued repairs or conversions keep failing for another reason.
 func (r *Repairer) HasFailingRepairs() bool {
 	// While saves arrive, some conversion is always queued.
 	hasFailedConversion := r.failedConversion.Load() != nil && r.GetHealth().QueuedCount > 0
-	return r.Progress.failureStreak.isOngoing() && (r.Progress.QueuedCount.Load() > 0 || hasFailedConversion)
+	return r.Progress.failureStreak.IsPersistent(reportThreshold) && (r.Progress.QueuedCount.Load() > 0 || hasFailedConversion)
 }
 
 func (p *Progress) countFailure(err error) {
 	if errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrCorrupt) {
 		p.SourcelessCount.Add(1)
-		p.sourcelessStreak.recordFailure()
+		p.sourcelessStreak.RecordFailure(reportThreshold)
 	} else {
 		p.FailureCount.Add(1)
-		p.failureStreak.recordFailure()
+		p.failureStreak.RecordFailure(reportThreshold)
 	}
-}
-
-// streak is a series of failures. It is safe for concurrent use.
-type streak struct {
-	mu              sync.Mutex
-	length          int
-	firstAt, lastAt time.Time
-}
-
-func (s *streak) recordFailure() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.lastAt) > maxStreakGap {
-		s.length, s.firstAt = 0, time.Now()
-	}
-	s.length, s.lastAt = s.length+1, time.Now()
-}
-
-func (s *streak) isOngoing() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	isLong := s.length >= minStreakLength && s.lastAt.Sub(s.firstAt) >= minStreakDuration
-	return isLong && time.Since(s.lastAt) <= maxStreakGap
 }
 
 // contribution is one task's part of a total in Progress. The task sets it to zero when it ends.
