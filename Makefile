@@ -121,14 +121,10 @@ demo: build
 compare: build
 	scripts/compare.sh $(WORKLOADS)
 
-# Installs awscli and rclone with micromamba.
-.PHONY: test-s3-clients
-test-s3-clients: build
-	scripts/test-s3-clients
-
-.PHONY: test-registry-clients
-test-registry-clients: build
-	scripts/test-registry-clients
+# Each installs third-party clients with micromamba. Example: make test-s3-clients TESTS='restic s3fs'
+.PHONY: test-s3-clients test-registry-clients test-cache-clients
+test-s3-clients test-registry-clients test-cache-clients: build
+	scripts/$@ $(TESTS)
 
 # See docs/simulation.md.
 SIMULATE := go run ./internal/testsupport/simulation/simulate -first $(or $(SEED),1)
