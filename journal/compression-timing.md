@@ -86,3 +86,20 @@ would have cost 2 KiB a block; the writer copies it behind the previous block's 
 
 Background compression keeps the blob ID. A new blob through repair would have needed less code, but a copy over the
 network and an index command for every blob of a cluster.
+
+## Against the first release
+
+The corpus took 0.976 bytes of disk per distinct byte on four nodes, against 2.0 with ad0dd7d. After an upgrade from
+format 1, it had the same size within 11 s. On the 32-core VM, the release saved new random 32 MiB files at 1,146
+(1,073–1,327) MB/s through the native API.
+
+On the 8-core VM, with one figure for each run.
+
+| Measure | Released servers | Current | Goal |
+|---|---|---|---|
+| `stream-save`: one new incompressible 4 GiB file, MB/s | 499, with the released client | **786; 747** | 800 |
+| `stream-read --size 1GiB --corpus DIR`, MB/s | 1,086; 1,079; 862 | 1,141; 1,218; 1,016 | |
+| `read --corpus DIR`: 16 KiB files, reads/s | 21,247; 15,683; 14,407 | 15,314; 17,603; 15,284 | |
+| `mixed --size 512KiB --rate 100 --corpus DIR`: p99 of new saves, ms | 16.4; 22.7; 17.9 | 16.3; 14.8; 16.3 | No slower |
+
+The 4 GiB file is bound by the one disk that takes both replicas. On the 32-core VM it reached 430, 628 and 630 MB/s.

@@ -1,0 +1,100 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry
+describes the code at the time of the decision. The [manual](../README.md#documentation) describes the present.
+
+## The save protocol
+
+- [Saving with one log write](link-first.md)
+- [Fewer round trips for a save and a read](round-trips.md)
+- [Which clock expires idempotency keys](idempotency-clock.md)
+- [Commits that arrive after a disk is restored](late-commits.md)
+- [Removing a node that can still seal](node-removal.md)
+
+## Shards and membership
+
+- [The Raft log, and the bytes that a save writes](raft-log.md)
+- [The recovery handshake](recovery-handshake.md)
+- [What proves that a disk is gone](node-identity.md)
+- [Incarnations](incarnations.md)
+- [Control plane](control-plane.md)
+- [Silence across control leaders](accumulated-silence.md)
+- [Shard balancing](shard-balancing.md)
+- [Merging shards through the log](shard-merges.md)
+- [A node whose metadata disk is full](full-metadata-disk.md)
+
+## Blobs and disks
+
+- [Where small blobs live](small-blobs.md)
+- [Garbage below the compaction thresholds](residual-garbage.md)
+- [Erasing small blobs in place](erasure-in-place.md)
+- [Buffered or direct I/O for large blobs](large-blob-io.md)
+- [Blobs whose catalog rows are lost](lost-catalog.md)
+- [One node for several disks](several-disks.md)
+- [I/O on hard disks](disk-scheduling.md)
+- [When to compress](compression-timing.md)
+
+## Redundancy
+
+- [One planner for redundancy](redundancy-planner.md)
+- [Fragment format](fragment-format.md)
+- [Copyset width](copyset-width.md)
+- [Placement groups](placement-groups.md)
+- [Hosts and zones that change](failure-domains.md)
+- [Encoding beside small saves](encoding-priority.md)
+
+## Clients and front ends
+
+- [Client failover](client-failover.md)
+- [Which node a client calls](endpoint-selection.md)
+- [Uploading while the client hashes](overlapped-hash.md)
+- [The cost of `get -r`](recursive-get.md)
+- [Memory for buffered request bodies](request-body-budget.md)
+- [Request admission](request-admission.md)
+- [The ETag of an S3 object](s3-etag.md)
+- [Acknowledging an S3 duplicate without its body](s3-body-skipping.md)
+- [Completing a multipart upload across shards](s3-multipart-completion.md)
+- [Results of ceph/s3-tests](s3-conformance.md)
+- [Registry: own handlers instead of a library](registry-handlers.md)
+- [Registry: claims for clients that name the digest last](registry-claims.md)
+- [Registry: keeping layers without transactions](registry-layer-ownership.md)
+- [Registry: an index keeps its children](registry-indexes.md)
+
+## Policies and administration
+
+- [Usage and quotas of prefixes](prefix-usage.md)
+- [Immutability, the trash and the last read](prefix-protection.md)
+- [Retention of images](image-retention.md)
+- [What counts as logical bytes](logical-bytes.md)
+- [Backup](backup.md)
+- [Cluster-wide figures without a scan](status-page.md)
+
+## Speed and scale
+
+- [Load generator](load-generator.md)
+- [Baseline](baseline.md)
+- [Which rerun of the benchmark table to publish](benchmark-noise.md)
+- [Measurements of link-first saves](link-first-measurements.md)
+- [Where a small save spends its time](small-save-latency.md)
+- [The CPU cost of a save](save-cost.md)
+- [Small saves in a burst](burst-latency.md)
+- [Small saves beside large uploads](bulk-interference.md)
+- [The rate of one large transfer](single-stream.md)
+- [Peer transport](peer-transport.md)
+- [Spreading the reads of a hot file](pull-storm.md)
+- [Idle cost in a large cluster](idle-cost.md)
+- [Scale measurements](scale-measurements.md)
+- [Two regressions of the work on idle and per-message cost](review-regressions.md)
+- [Separate machines in three zones](separate-machines.md)
+
+## Testing
+
+- [Deterministic simulation](deterministic-simulation.md)
+- [An operator's mistakes in the simulation](simulated-operator.md)
+- [Bugs that the simulation found](simulation-findings.md)
+- [Seeds that did not converge](liveness-failures.md)
+- [The fault harness on real processes](process-fault-harness.md)
+- [Operator mistakes on real processes](operator-fault-harness.md)
+- [Checking the promises under power cuts](power-cut-check.md)
+- [The race detector in CI](race-detector.md)
+- [Independent check of the promises](promise-check.md)
