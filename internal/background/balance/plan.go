@@ -252,12 +252,15 @@ func (p *planInput) computeMoveWindow(next action, shardCount int) time.Duration
 		targetCount += toInt(member.AcceptsReplicas() && p.getLoad(member) == targetLoad)
 		totalExcess += p.replicaCounts[member.ID] * getExcess(member)
 	}
-	competitorCount := shardCount // for a move that only improves the zones
+	competitorCount := shardCount // for a move that only fills the group
 	if ownExcess > 0 {
 		competitorCount = min(totalExcess/ownExcess, shardCount)
 	}
-	targetSpacing := max(moveSpacing, moveSpacingPerMember*time.Duration(len(p.members)))
-	return max(window, targetSpacing*time.Duration(competitorCount)/time.Duration(targetCount))
+	return max(window, p.getTargetSpacing()*time.Duration(competitorCount)/time.Duration(targetCount))
+}
+
+func (p *planInput) getTargetSpacing() time.Duration {
+	return max(moveSpacing, moveSpacingPerMember*time.Duration(len(p.members)))
 }
 
 func (p *planInput) isAvailable(member core.Member) bool {

@@ -35,6 +35,7 @@ type task struct {
 	pendingMove        action
 	moveAt, backoffEnd time.Time
 	backoff            time.Duration
+	zoneMove           zoneMoveSchedule
 	// generation is that of the descriptor, and changedAt the time at which it was first seen.
 	generation uint64
 	changedAt  time.Time
@@ -113,6 +114,10 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 // computeMoveDelay returns the time until next is due. Each new target and each check draws a new
 // delay. Moves that were planned for many targets would otherwise all go to the last that remains.
 func (t *task) computeMoveDelay(current *planInput, next action, shardCount int) time.Duration {
+	if current.isZoneMove(next) {
+		return t.zoneMove.computeDelay(current.computeZoneMoveWindow(next, shardCount))
+	}
+	t.zoneMove = zoneMoveSchedule{}
 	isNew := next != t.pendingMove
 	if t.pendingMove = next; !next.isOptional {
 		return 0
