@@ -26,12 +26,16 @@ const failureDelay = 200 * time.Millisecond
 // maxClassDuration bounds the share of one class in a pass, so that a long queue delays no other class.
 const maxClassDuration = 5 * time.Second
 
+// recodingSlotBytes is the size for which a recoding takes one further slot.
+const recodingSlotBytes = 4 << 20
+
 // converter brings the entries of one shard to their target scheme. It finds them by their class, so new
 // content, popular content and a change of the cluster's size are all the same case.
 type converter struct {
 	*Repairer
 	leader *shard.Leader
-	// isRecoding selects the entries that have a code. They are safe already, so they get their own slot.
+	// isRecoding selects the entries whose code can still be placed. They are safe already, so they get their
+	// own slots.
 	isRecoding bool
 	slots      *semaphore.Weighted
 	running    sync.WaitGroup
@@ -40,12 +44,13 @@ type converter struct {
 	cursors map[redundancy.Class]shard.Key
 }
 
-// convertReplicas is the task that encodes replicated content, or changes its number of replicas.
+// convertReplicas is the task that encodes replicated content or changes its number of replicas, and
+// replaces the codes for which the hosts or the zones no longer suffice.
 func (r *Repairer) convertReplicas(ctx context.Context, leader *shard.Leader) {
 	(&converter{Repairer: r, leader: leader, slots: r.encodingSlots}).runPasses(ctx)
 }
 
-// convertCodes is the task that widens and narrows codes.
+// convertCodes is the task that widens codes.
 func (r *Repairer) convertCodes(ctx context.Context, leader *shard.Leader) {
 	(&converter{Repairer: r, leader: leader, slots: r.recodingSlots, isRecoding: true}).runPasses(ctx)
 }
@@ -72,7 +77,17 @@ func (c *converter) runPasses(ctx context.Context) {
 }
 
 func (c *converter) needsConversion(class redundancy.Class) bool {
-	return class.Scheme.IsCoded() == c.isRecoding && !c.GetTopology().IsFinal(class)
+	topology := c.GetTopology()
+	hasSafeCode := class.Scheme.IsCoded() && topology.CanPlace(class.Scheme)
+	return hasSafeCode == c.isRecoding && !topology.IsFinal(class)
+}
+
+// countSlots lets the recodings of small files, which mostly wait for round trips and fsyncs, run concurrently.
+func (c *converter) countSlots(stored core.Content) int64 {
+	if !c.isRecoding {
+		return 1
+	}
+	return min(1+stored.Size/recodingSlotBytes, maxRecodings)
 }
 
 // convertClass does not wait for its last conversions, so that a large file delays no other.
@@ -90,19 +105,19 @@ func (c *converter) convertClass(ctx context.Context, class redundancy.Class, ne
 			return err
 		}
 		for _, stored := range c.addThirdReplicas(ctx, class, page) {
-			if err := c.slots.Acquire(ctx, 1); err != nil {
+			if err := c.slots.Acquire(ctx, c.countSlots(stored)); err != nil {
 				return err
 			}
-			c.running.Go(func() { c.convertContent(ctx, stored.Fingerprint) })
+			c.running.Go(func() { c.convertContent(ctx, stored) })
 		}
 	}
 	return nil
 }
 
-// convertContent takes over a slot.
-func (c *converter) convertContent(ctx context.Context, fingerprint core.Fingerprint) {
-	defer c.slots.Release(1)
-	start := time.Now()
+// convertContent takes over the slots of stored.
+func (c *converter) convertContent(ctx context.Context, stored core.Content) {
+	defer c.slots.Release(c.countSlots(stored))
+	start, fingerprint := time.Now(), stored.Fingerprint
 	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint, isConversion: true})
 	if failed := c.failedConversion.Load(); err == nil && failed != nil && *failed == fingerprint {
 		c.failedConversion.CompareAndSwap(failed, nil)

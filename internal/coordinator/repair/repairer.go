@@ -28,7 +28,7 @@ const (
 	maxBackgroundRepairs = 16
 	// maxEncodings and maxRecodings do the same for the conversions of replicas and of codes.
 	maxEncodings = 16
-	maxRecodings = 1
+	maxRecodings = 8
 )
 
 // Config holds the dependencies of a Repairer.

@@ -58,7 +58,7 @@ func RoundSize(size int64) int64 {
 // ChooseScheme returns the best scheme that content of class can have now.
 func (t *Topology) ChooseScheme(class Class) core.Scheme {
 	for _, code := range codes {
-		if t.isEligible(code, class) && code.CountBlobs() <= t.usableHostCount && t.fitsZones(code) {
+		if t.isEligible(code, class) && t.CanPlace(code) {
 			return code
 		}
 	}
@@ -66,6 +66,11 @@ func (t *Topology) ChooseScheme(class Class) core.Scheme {
 		return core.NewReplicaScheme(MinReplicaCount + 1)
 	}
 	return core.NewReplicaScheme(MinReplicaCount)
+}
+
+// CanPlace reports whether there is a usable host for each fragment of code, within the limits of the zones.
+func (t *Topology) CanPlace(code core.Scheme) bool {
+	return code.CountBlobs() <= t.usableHostCount && t.fitsZones(code)
 }
 
 // isEligible asks less of the code that the content has, so that the removal of a host or two, or a better
