@@ -36,6 +36,10 @@ func (c *testCluster) encodeContent(source core.Content, scheme core.Scheme) cor
 	return core.Content{Fingerprint: source.Fingerprint, Size: source.Size, Encoding: &encoding}
 }
 
+func (c *testCluster) getEncoder(content core.Content) *testNode {
+	return c.nodes[c.nodes[0].chooseEncoder(content, listTargets(testScheme))-1]
+}
+
 func (c *testCluster) deleteFragment(content core.Content, fragment int) {
 	c.deleteContent(core.Content{Fingerprint: content.Fingerprint, Replicas: content.Encoding.Fragments[fragment:][:1]})
 }
@@ -270,7 +274,7 @@ func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
 				runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 					c.preferSecondNode()
 					content := c.saveData(c.generateData(largeSize))
-					c.nodes[0].server.receiver.repairLimiter.SetLimit(largeSize)
+					c.getEncoder(content).server.receiver.repairLimiter.SetLimit(largeSize)
 					time.AfterFunc(delay, func() { injectFault(c, c.nodes[4]) })
 					synctest.Wait()
 					_, _, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
@@ -296,7 +300,7 @@ func TestSlowVerificationOutlivesTheFenceOfItsBlobs(t *testing.T) {
 			}
 			pending, _ := target.store.ListPending(blob.Key{}, 1)
 			_ = target.store.Delete([]blob.Key{pending[0].Key})
-			c.nodes[0].endpoint.Epochs().Observe(laterEpoch)
+			c.getEncoder(content).endpoint.Epochs().Observe(laterEpoch)
 		}()
 		encoding, epoch, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
 		require.NoError(t, err)

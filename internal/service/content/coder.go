@@ -65,6 +65,7 @@ type jobRunner struct {
 	estimateMemory   func(*codingJob) int64
 	execute          jobFunc
 	memory, longJobs *semaphore.Weighted
+	jobs             *jobTable
 }
 
 func newJobRunner(
@@ -78,6 +79,7 @@ func newJobRunner(
 		memory:         semaphore.NewWeighted(maxJobMemoryBytes),
 		longJobs:       semaphore.NewWeighted(1),
 	}
+	r.jobs = &jobTable{ctx: local.group.Context(), execute: r.executeJob, jobs: map[jobKey]*runningJob{}}
 	handleStream(local, method, r.serveJob)
 	return r
 }
@@ -116,8 +118,11 @@ func (r *jobRunner) runLocalJob(ctx context.Context, job *codingJob) (*codingRes
 	if err := job.checkTargets(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := r.group.BindContext(ctx)
-	defer cancel()
+	return r.jobs.runJob(ctx, job)
+}
+
+// executeJob waits for the memory of job, and runs it.
+func (r *jobRunner) executeJob(ctx context.Context, job *codingJob) (*codingResult, error) {
 	if job.Content.Size > longJobBlockCount*int64(r.store.BlockSize()) {
 		if err := r.longJobs.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -132,7 +137,7 @@ func (r *jobRunner) runLocalJob(ctx context.Context, job *codingJob) (*codingRes
 	return r.execute(ctx, job)
 }
 
-// serveJob sends partial results while the job runs, and cancels it when the caller is gone.
+// serveJob sends partial results while the job runs, and so notices when the caller is gone.
 func (r *jobRunner) serveJob(ctx context.Context, job *codingJob, stream serverStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

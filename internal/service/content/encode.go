@@ -15,6 +15,7 @@ import (
 var encodeMethod = rpc.NewStreamMethod[codingJob]("content.Encode")
 
 // Encode creates a new encoding of content, from its replicas or its fragments, with fragment i on targets[i].
+// If the same encoding is in progress for an earlier caller, it returns that one, on that caller's targets.
 // A host of a replica does the work, if one is alive. On return the fragments are durable, pending blobs that
 // were read back, parity included, and matched the fingerprint; the epoch is the lowest of their seals. The
 // error is core.ErrContentMissing only if content is definitely unreadable.
@@ -24,15 +25,31 @@ func (c *coder) Encode(
 	if len(targets) == 0 || slices.Contains(targets, 0) {
 		return core.Encoding{}, 0, fmt.Errorf("%w: targets %v lacks a node", core.ErrInvalid, targets)
 	}
-	node, hasReplica := c.placement.newReadSelector(content.Replicas)(nil)
-	if !hasReplica || c.placement.getMember(node).Liveness != core.Alive || c.peers.getState(node).isSlow() {
-		node = targets[0]
-	}
+	node := c.chooseEncoder(content, targets)
 	result, err := c.encodings.runJob(ctx, node, &codingJob{Content: content, Scheme: scheme, Targets: targets})
 	if err != nil {
 		return core.Encoding{}, 0, fmt.Errorf("encode content %s on node %s: %w", content.Fingerprint, node, err)
 	}
 	return result.Encoding, result.Epoch, nil
+}
+
+// chooseEncoder prefers a healthy host of a replica, and then one of a fragment. The fingerprint selects it, so
+// that successive index leaders choose the same.
+func (c *coder) chooseEncoder(content core.Content, targets []core.NodeID) core.NodeID {
+	first := int(content.Fingerprint[len(content.Fingerprint)-1])
+	for _, locations := range [][]core.Location{content.Replicas, content.ListLocations()} {
+		for step := range locations {
+			if node := locations[(first+step)%len(locations)].Node; c.isResponsive(node) {
+				return node
+			}
+		}
+	}
+	return targets[0]
+}
+
+func (c *coder) isResponsive(node core.NodeID) bool {
+	member := c.placement.getMember(node)
+	return member.Liveness == core.Alive && member.Role != core.Removed && !c.peers.getState(node).isSlow()
 }
 
 // estimateEncodeMemory counts a stripe as stream and as cells, and the readahead or the stripe that is read back.
