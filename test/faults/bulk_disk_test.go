@@ -30,20 +30,21 @@ func TestBulkDisks(t *testing.T) {
 	startConfiguredHarness(t, *firstSeed, testcluster.Config{NodeCount: 4, DiskCount: 2}).runFaults(selected...)
 }
 
-// chooseUsedDisk returns a disk that holds a replica of content, and its node.
+// chooseUsedDisk returns a disk that holds a replica or a fragment of content, and its node.
 func (h *harness) chooseUsedDisk() (node *testcluster.Node, used schema.Disk, content []byte) {
-	node = h.chooseNode()
-	content = h.saveReplicaOn(node, 2<<20+1)
+	content = h.saveReplicaOn(h.chooseNode(), 2<<20+1)
+	holders, _ := h.WaitForFinalBlobs(content)
+	node = holders[h.random.IntN(len(holders))]
 	testcluster.WaitUntil(h.t, func() error {
 		var list schema.DiskList
 		err := node.GetJSON(h.t.Context(), "/v1/disks", &list)
 		for _, used = range list.Disks {
 			pattern := filepath.Join(used.Directory, "files-*", testcluster.HashContent(content).String()+"-*")
 			if paths, _ := filepath.Glob(pattern); used.Host == node.Host && used.BlobCount > 0 && len(paths) > 0 {
-				return testcluster.Checkf(len(node.FindReplicas(content)) == 1, "the move has not finished")
+				return testcluster.Checkf(len(node.ListBlobFiles(content)) == 1, "the move has not finished")
 			}
 		}
-		return testcluster.Checkf(false, "the replica is on none of %+v: %v", list.Disks, err)
+		return testcluster.Checkf(false, "the blob is on none of %+v: %v", list.Disks, err)
 	})
 	return node, used, content
 }
@@ -80,26 +81,33 @@ func (h *harness) replaceFailedDisk() {
 	h.waitForDiskProblem("disk_failed", failed)
 	h.RetryCommand("disk", "remove", failed.ID)
 	h.unmountDirectory(failed.Directory)
-	h.WaitForHolders(content, 2)
+	h.WaitForFinalBlobs(content)
 	victim.SetFaults(faultinject.Settings{})
 	h.waitForNewDisk(failed)
 }
 
-// hangDisk lets the disk return after its replica was repaired, which must then be deleted.
+// hangDisk lets the disk return after its blob was repaired, which must then be deleted.
 func (h *harness) hangDisk() {
 	victim, hung, content := h.chooseUsedDisk()
+	blobCount := h.countBlobFiles(content)
 	victim.SetFaults(faultinject.Settings{HungDirectory: hung.Directory})
 	h.waitForDiskProblem("disk_failed", hung)
 	h.load.WaitForWrites(20)
 	testcluster.WaitUntil(h.t, func() error {
-		isRepaired := len(h.ListHolders(content)) > 2 || len(victim.FindReplicas(content)) > 1
-		return testcluster.Checkf(isRepaired, "the replica on the hung disk is not replaced")
+		return testcluster.Checkf(h.countBlobFiles(content) > blobCount, "the blob on the hung disk is not replaced")
 	})
 	victim.SetFaults(faultinject.Settings{})
 	if hung.FailureCount+1 >= disk.MaxFailureCount { // The node has given the disk up.
 		victim.Stop()
 		victim.Start()
 	}
+}
+
+func (h *harness) countBlobFiles(content []byte) (count int) {
+	for _, node := range h.Nodes {
+		count += len(node.ListBlobFiles(content))
+	}
+	return count
 }
 
 func (h *harness) unmountBulkDisk() {
@@ -128,18 +136,25 @@ func (h *harness) swapAndDrainDisks() {
 	h.RetryCommand("disk", "drain", victim.Host+":"+drained.Directory)
 	h.RetryCommand("disk", "remove", drained.ID)
 	h.unmountDirectory(drained.Directory)
-	require.Len(h.t, victim.FindReplicas(content), 1)
+	require.Equal(h.t, 1, len(victim.FindReplicas(content))+len(victim.FindFragments(content)))
 	h.waitForNewDisk(drained)
 }
 
-// loseDataDirectory first damages the other replica, so that the content survives only on a disk of victim.
+// loseDataDirectory first damages other blobs, so that the content survives only with a disk of victim.
 func (h *harness) loseDataDirectory() {
 	victim, _, content := h.chooseUsedDisk()
+	holders, toleratedCount := h.WaitForFinalBlobs(content)
+	others := slices.DeleteFunc(holders, func(holder *testcluster.Node) bool { return holder == victim })
 	victim.Kill()
 	require.NoError(h.t, os.RemoveAll(victim.DataDirectory))
-	for _, holder := range h.ListHolders(content) {
-		holder.CorruptContent(content, 0)
+	for _, holder := range others[:toleratedCount] {
+		if fragments := holder.FindFragments(content); len(fragments) > 0 {
+			overwriteFile(h.t, fragments[0].Path, []byte("corrupt"), 1000)
+		} else {
+			holder.CorruptContent(content, 0)
+		}
 	}
 	victim.Start()
-	h.WaitForHolders(content, 2)
+	h.WaitForFinalBlobs(content)
+	h.waitForRepair()
 }

@@ -101,15 +101,19 @@ func (h *harness) corruptReplica() {
 
 // overwriteFragment writes data at offset, and waits until the fragment's file is removed.
 func overwriteFragment(t *testing.T, fragment testcluster.Fragment, data []byte, offset int64) {
-	file, err := os.OpenFile(fragment.Path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = file.WriteAt(data, offset)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
+	overwriteFile(t, fragment.Path, data, offset)
 	testcluster.WaitUntil(t, func() error {
 		_, err := os.Stat(fragment.Path)
 		return testcluster.Checkf(os.IsNotExist(err), "the corrupt fragment %s remains", fragment.Path)
 	})
+}
+
+func overwriteFile(t *testing.T, path string, data []byte, offset int64) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(data, offset)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
 }
 
 // limitDisk leaves node freeBytes for new blobs.

@@ -247,6 +247,9 @@ func TestSoak(t *testing.T) {
 			if seed%8 == 2 {
 				config.DiskCount, choices = 2, choicesWithDisks
 			}
+			if seed%16 == 2 {
+				config.NodeCount = codedHostCount + 1
+			}
 			choices = selectFaults(t, choices)
 			h := startConfiguredHarness(t, seed, config)
 			faults := make([]fault, (*soakFaultCount+index) / *soakClusterCount)

@@ -50,7 +50,8 @@ type Fragment struct {
 	DataCount, Index int
 }
 
-func (n *Node) listBlobFiles(content []byte) (paths []string) {
+// ListBlobFiles returns the paths of the node's replicas and fragments of large content, intact or not.
+func (n *Node) ListBlobFiles(content []byte) (paths []string) {
 	for _, directory := range n.listBlobDirectories() {
 		matches, _ := filepath.Glob(filepath.Join(directory, "files-*", HashContent(content).String()+"-*"))
 		paths = append(paths, matches...)
@@ -60,7 +61,7 @@ func (n *Node) listBlobFiles(content []byte) (paths []string) {
 
 // FindFragments searches the node's blob files for fragments of incompressible content, without asking the node.
 func (n *Node) FindFragments(content []byte) (fragments []Fragment) {
-	for _, path := range n.listBlobFiles(content) {
+	for _, path := range n.ListBlobFiles(content) {
 		data, _ := os.ReadFile(path) // empty for a removed file
 		if len(data) > 0 && len(data) < len(content) {
 			fragments = append(fragments, Fragment{path, [16]byte(data[8:]), int(data[1]), int(data[3])})
@@ -128,7 +129,7 @@ func (c *Cluster) findFinalBlobs(content []byte) (holders []*Node, toleratedCoun
 	}
 	var hosts []string
 	for _, node := range nodes {
-		blobCount := len(node.listBlobFiles(content))
+		blobCount := len(node.ListBlobFiles(content))
 		if !isCoded {
 			blobCount = min(len(node.FindReplicas(content)), 1) + len(node.FindFragments(content))
 		}
