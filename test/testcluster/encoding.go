@@ -52,7 +52,7 @@ type Fragment struct {
 
 // ListBlobFiles returns the paths of the node's replicas and fragments of large content, intact or not.
 func (n *Node) ListBlobFiles(content []byte) (paths []string) {
-	for _, directory := range n.listBlobDirectories() {
+	for _, directory := range append([]string{filepath.Join(n.DataDirectory, "blobs")}, n.DiskDirectories...) {
 		matches, _ := filepath.Glob(filepath.Join(directory, "files-*", HashContent(content).String()+"-*"))
 		paths = append(paths, matches...)
 	}
