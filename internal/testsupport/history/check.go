@@ -46,7 +46,11 @@ func isLinearizable(operations []*Operation) bool {
 			}
 			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.Start})
 		default:
-			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.End})
+			start := findEarliestEffect(operation, operations)
+			if start > operation.End {
+				return false
+			}
+			checked = append(checked, porcupine.Operation{Input: operation, Call: start, Return: operation.End})
 		}
 	}
 	// The model's state is the set of states that explain the responses so far.
@@ -67,6 +71,32 @@ func isLinearizable(operations []*Operation) bool {
 			return slices.EqualFunc(a.([]state), b.([]state), func(a, b state) bool { return a.subsumes(b) && b.subsumes(a) })
 		},
 	}, checked)
+}
+
+// findEarliestEffect returns a position before which operation cannot have taken effect. The only put of a
+// value follows every other write that ended before a read of that value began. The search tries each
+// operation as early as possible, so without this bound every slow put would double its backtracking.
+func findEarliestEffect(operation *Operation, operations []*Operation) int64 {
+	position := operation.Start
+	hasSameValue := func(other *Operation) bool {
+		return other != operation && other.Kind == Put && other.Value == operation.Value
+	}
+	isEffectivePut := operation.Kind == Put && operation.Outcome == Succeeded && operation.Value != Value{}
+	if !isEffectivePut || slices.ContainsFunc(operations, hasSameValue) {
+		return position
+	}
+	var lastReadStart int64
+	for _, other := range operations {
+		if other.Kind == Get && other.Outcome == Succeeded && other.Observed == operation.Value {
+			lastReadStart = max(lastReadStart, other.Start)
+		}
+	}
+	for _, other := range operations {
+		if other.Kind != Get && other.Outcome == Succeeded && other.End < lastReadStart {
+			position = max(position, other.Start)
+		}
+	}
+	return position
 }
 
 // state is the model of one path. A write of unknown outcome joins pending when it starts, and is

@@ -46,6 +46,25 @@ func TestManyUnknownWritesMayApplyLate(t *testing.T) {
 	require.NoError(t, checkSequence(append(operations, newGet("7"), newGet("3"))...))
 }
 
+func TestManySlowWritesMayApplyLate(t *testing.T) {
+	var recorder Recorder
+	record := func(operation Operation) {
+		recorder.BeginOperation(operation.Request)(operation.Outcome, operation.Observed)
+	}
+	var finishers []func(Outcome, Value)
+	for index := range 40 {
+		finishers = append(finishers, recorder.BeginOperation(newPut(strconv.Itoa(index), Succeeded).Request))
+		record(newPut("a", Succeeded))
+		record(newGet("a"))
+	}
+	record(newPut("b", Succeeded))
+	for _, finish := range finishers {
+		finish(Succeeded, Value{})
+	}
+	record(newGet("0"))
+	require.NoError(t, CheckLinearizability(recorder.ListOperations()))
+}
+
 // An S3 delete succeeds for an absent path too, so it is recorded as a Put of the zero Value.
 func TestUnknownPutOfTheZeroValueMayRemoveThePathOnce(t *testing.T) {
 	create := newPut("b", Succeeded)
