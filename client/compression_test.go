@@ -71,6 +71,7 @@ func (s gatedSource) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func TestUploadOverlapsHash(t *testing.T) {
 	cluster, urls := nativetest.Start(t)
+	cluster.WaitForBalancedLeaders()
 	newClient := func(token auth.Token) *Client {
 		c := newTestClient(t, token.FormatBearer(), urls...)
 		c.minOverlapSize = 2 * blockSize

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,8 @@ func (c testCluster) countQueuedReleases() (count int) {
 
 func TestOverwritesWaitForTheOutbox(t *testing.T) {
 	runCluster(t, func(c testCluster) {
+		// A replica does not count the rows of its snapshot, so the initial moves must have ended.
+		time.Sleep(time.Minute)
 		for range 5 * maxOutboxRows {
 			c.putFile(0, "a", []byte("content"))
 			require.LessOrEqual(c, c.countQueuedReleases(), maxOutboxRows+1)
