@@ -113,6 +113,13 @@ func (v *Volume) findEntry(ctx context.Context, fingerprint core.Fingerprint) (i
 	if cached, isCached := v.entries.Get(fingerprint); isCached {
 		return cached, nil
 	}
+	switch found, err := v.index.FindOrClaim(ctx, index.Claim{Fingerprint: fingerprint}); {
+	case err != nil:
+		return index.Entry{}, err
+	case found != nil:
+		v.entries.Add(fingerprint, *found)
+		return *found, nil
+	}
 	return v.refreshEntry(ctx, fingerprint)
 }
 
