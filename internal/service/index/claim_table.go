@@ -50,25 +50,21 @@ func (c *claimTable) endClaim(key shard.Key) {
 }
 
 func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key shard.Key, request *claimRequest) (claimResponse, error) {
-	if entry, exists := lookUpEntry(reader, key); exists {
-		return claimResponse{Entry: &entry}, nil
-	}
 	var response claimResponse
-	if request.Claimant == "" {
-		return response, nil
-	}
 	var changed <-chan struct{}
 	var remaining time.Duration
-	c.updateClaim(key, func(now time.Time, current *claim) {
-		response.IsGranted = current.admitClaimant(now, request)
-		changed, remaining = current.changed, current.getDeadline().Sub(now)
-	})
-	// The entry may have appeared, and ended the previous claim, since the first read.
+	if request.Claimant != "" {
+		c.updateClaim(key, func(now time.Time, current *claim) {
+			response.IsGranted = current.admitClaimant(now, request)
+			changed, remaining = current.changed, current.getDeadline().Sub(now)
+		})
+	}
+	// The read follows the update, so an entry that it misses ends this claim and not a previous one.
 	if entry, exists := lookUpEntry(reader, key); exists {
 		c.endClaim(key)
 		return claimResponse{Entry: &entry}, nil
 	}
-	if response.IsGranted || !request.ShouldWait {
+	if response.IsGranted || request.Claimant == "" || !request.ShouldWait {
 		return response, nil
 	}
 	select {
