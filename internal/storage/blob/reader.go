@@ -177,7 +177,7 @@ func (s *Store) accessFile(key Key, access func(m *mount, path string, row recor
 	unadopted := s.listUnadoptedMounts()
 	for missingPath := ""; ; {
 		isRescanning := s.IsRescanning()
-		current, exists, err := s.getRecord(key)
+		current, exists, err := s.recentRecords.getRecord(key, s.getRecord)
 		if err != nil {
 			return current, err
 		}

@@ -84,6 +84,7 @@ type Store struct {
 	// diskMounts is replaced under mu. Some of its disks may have gone offline since.
 	diskMounts atomic.Pointer[[]*mount]
 
+	recentRecords     *recordCache
 	log               segmentLog
 	lastSegment       atomic.Uint64
 	unsealedBytes     atomic.Int64
@@ -129,6 +130,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config:            config,
 		fs:                config.FS,
+		recentRecords:     newRecordCache(),
 		log:               segmentLog{lock: make(ioLock, 1)},
 		compactionTrigger: make(chan struct{}, 1),
 		segmentsAdopted:   make(chan struct{}),

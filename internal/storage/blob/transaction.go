@@ -26,6 +26,7 @@ type transaction struct {
 func (s *Store) updateCatalog(update func(*transaction) error) error {
 	s.catalogLock.acquire()
 	defer s.catalogLock.release()
+	defer s.recentRecords.endChanges()
 	t := &transaction{store: s, batch: s.config.DB.NewBatch(), state: s.state}
 	t.segments, t.disks = map[uint64]segmentUsage{}, map[disk.ID]diskTotals{}
 	defer t.batch.Close()
@@ -114,6 +115,7 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 		after, value = *next, codec.Encode(next)
 		t.addToTotals(after, 1)
 	}
+	t.store.recentRecords.beginChange(key)
 	t.updateRow(encodeRowKey(tableBlobs, key), value, next != nil)
 	if before.Pending || after.Pending {
 		t.updateRow(encodeRowKey(tablePending, key), value, after.Pending)
