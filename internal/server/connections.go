@@ -23,8 +23,7 @@ const (
 
 // connectionTable bounds the open client connections. At the limit, a new one evicts the oldest that
 // has never carried a valid token, or else the one that has been idle longest. If there is neither,
-// the accept loop waits. It uses the hooks of http.Server, because a wrapping listener would hide the
-// methods of *net.TCPConn.
+// the accept loop waits.
 type connectionTable struct {
 	limit    int
 	stopping <-chan struct{}

@@ -28,7 +28,7 @@ func newHTTPServer(
 	handler := newHandler(ctx, tasks, local, limits, logger)
 	connections := newConnectionTable(ctx, config.MaxConnections)
 	return &http.Server{
-		Handler:           connections.trackRequests(limitStalls(handler, api.BodyStallTimeout)),
+		Handler:           connections.trackRequests(limitStalls(batchResponses(handler), api.BodyStallTimeout)),
 		TLSConfig:         tlsConfig,
 		ConnState:         connections.recordState,
 		ConnContext:       connections.addConnection,

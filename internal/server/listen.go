@@ -51,7 +51,11 @@ func listenForClients(address string) (net.Listener, error) {
 		})
 	}}
 	config.SetMultipathTCP(false) // Go's default is MPTCP, for which older kernels lack the option.
-	return config.Listen(context.Background(), "tcp", address)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return batchingListener{listener.(*net.TCPListener)}, nil
 }
 
 func completeAddresses(config *Config, client *net.TCPAddr, peer net.Addr) error {

@@ -1,0 +1,112 @@
+//go:build linux
+
+package server
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+)
+
+const (
+	maxBatchedBodySize = 28 << 10
+	// batchBufferSize leaves space for the headers of a response, and for the overhead of TLS.
+	batchBufferSize = maxBatchedBodySize + 4<<10
+)
+
+var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchBufferSize) }}
+
+// batchResponses sends a small file and its headers with one system call. net/http has a fixed buffer of
+// 4 KiB, so it would make two or three, and each of them would wake the client.
+func batchResponses(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		used, isTracked := api.GetConnection(r.Context()).(*connection)
+		if isTracked && r.ProtoMajor == 1 && r.Method == http.MethodGet {
+			w = &batchingWriter{ResponseWriter: w, conn: unwrapConn(used.conn).(*batchingConn)}
+		}
+		handler.ServeHTTP(w, r)
+	}
+}
+
+// batchingWriter batches only its first write, so a client that stalls a long response pins no buffer.
+type batchingWriter struct {
+	http.ResponseWriter
+	conn       *batchingConn
+	hasWritten bool
+}
+
+// Unwrap serves http.ResponseController.
+func (w *batchingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *batchingWriter) Write(data []byte) (int, error) {
+	isBatched := !w.hasWritten && len(data) <= maxBatchedBodySize
+	w.hasWritten = true
+	if !isBatched {
+		return w.ResponseWriter.Write(data)
+	}
+	w.conn.startBatch()
+	count, err := w.ResponseWriter.Write(data)
+	return count, cmp.Or(err, w.conn.flushBatch())
+}
+
+// batchingListener accepts *batchingConn.
+type batchingListener struct{ *net.TCPListener }
+
+func (l batchingListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return &batchingConn{TCPConn: conn}, nil
+}
+
+// batchingConn buffers its writes between startBatch and flushBatch.
+type batchingConn struct {
+	*net.TCPConn
+
+	// mu is needed because crypto/tls may also write while it reads or closes.
+	mu    sync.Mutex
+	batch *bufio.Writer // nil outside a batch
+}
+
+func (c *batchingConn) Write(data []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.batch != nil {
+		return c.batch.Write(data)
+	}
+	return c.TCPConn.Write(data)
+}
+
+func (c *batchingConn) startBatch() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.batch = batchBuffers.Get().(*bufio.Writer)
+	c.batch.Reset(c.TCPConn)
+}
+
+// flushBatch closes the connection if it fails, because net/http counts the lost bytes as sent.
+func (c *batchingConn) flushBatch() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.batch.Flush()
+	if err != nil {
+		_ = c.Close() // It fails only if repeated.
+	}
+	batchBuffers.Put(c.batch)
+	c.batch = nil
+	return err
+}
+
+// unwrapConn returns the connection below TLS.
+func unwrapConn(conn net.Conn) net.Conn {
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		return encrypted.NetConn().(*tlsOnlyConn).Conn
+	}
+	return conn
+}
