@@ -38,7 +38,7 @@ func Append(buffer []byte, message Message) []byte {
 // Encode returns the encoding of message.
 func Encode(message Message) []byte { return Append(nil, message) }
 
-// Decode fills message from data. The message does not alias data.
+// Decode fills message from data. Only a field with the "zerocopy" tag aliases data.
 func Decode(data []byte, message Message) error {
 	if _, err := message.UnmarshalMsg(data); err != nil {
 		return fmt.Errorf("decode %T: %w", message, err)

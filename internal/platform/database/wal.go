@@ -16,6 +16,9 @@ const (
 	maxPaddingBytes = 512 << 10
 )
 
+// padding is never modified.
+var padding = directio.MakeBuffer(maxPaddingBytes)
+
 // walFS opens each of Pebble's write-ahead logs as a walFile.
 type walFS struct {
 	vfs.FS
@@ -111,7 +114,7 @@ func (f *walFile) writePadding(endOffset int64) error {
 	}
 	size := min(endOffset, maxPaddingBytes)
 	f.allocatedSize = endOffset + size
-	return directio.WriteAt(f.File, directio.MakeBuffer(int(size)), endOffset)
+	return directio.WriteAt(f.File, padding[:size], endOffset)
 }
 
 func (f *walFile) Sync() error { return f.writeBufferAndSync(f.File.Sync) }

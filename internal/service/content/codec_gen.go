@@ -132,7 +132,7 @@ func (z *blockResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		z.Data, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Data")
 			return
@@ -870,7 +870,7 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		z.Data, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Data")
 			return

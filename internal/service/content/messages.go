@@ -32,7 +32,7 @@ type pullSource struct {
 // blob ID, so a duplicated request cannot bring back the ID of a deleted blob.
 type putRequest struct {
 	Fingerprint core.Fingerprint
-	Data        []byte
+	Data        []byte `msg:",zerocopy"`
 	Source      pullSource
 	// ExpectedHost must be the Config.Host of the receiver.
 	ExpectedHost string
@@ -115,7 +115,7 @@ type blockRoute struct {
 
 // blockResponse holds an encoded block.
 type blockResponse struct {
-	Data []byte
+	Data []byte `msg:",zerocopy"`
 }
 
 type pinResponse struct {

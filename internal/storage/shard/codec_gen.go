@@ -1204,7 +1204,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Payload, bts, err = msgp.ReadBytesBytes(bts, z.Payload)
+		z.Payload, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Payload")
 			return

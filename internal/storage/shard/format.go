@@ -116,7 +116,7 @@ type proposal struct {
 type operation struct {
 	Code    uint8
 	Key     Key
-	Payload []byte
+	Payload []byte `msg:",zerocopy"`
 	Epoch   core.Epoch
 	ID      core.CommandID
 	Expires core.Timestamp

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"hash/crc32"
+	"encoding/binary"
 	"slices"
 )
 
@@ -28,7 +28,8 @@ func (f *resultFilter) addRow(reader *Reader, row Row) (mayExist bool) {
 	if hashes == nil {
 		return true
 	}
-	hash := crc32.ChecksumIEEE(row.ID[:])
+	// Command IDs are random, or differ from another one in their last byte.
+	hash := binary.LittleEndian.Uint32(row.ID[:]) ^ binary.LittleEndian.Uint32(row.ID[len(row.ID)-4:])
 	_, mayExist = hashes[hash]
 	hashes[hash] = struct{}{}
 	return mayExist
