@@ -15,7 +15,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,9 +39,8 @@ func main() {
 	flag.String("secret-file", "", "ignored")
 	requireSuccess(flag.CommandLine.Parse(os.Args[2:]))
 
-	// The heap headroom, the timer slack and the descriptor table are those of a node.
+	// The heap headroom and the descriptor table are those of a node.
 	defer runtime.KeepAlive(make([]byte, 64<<20))
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, 1000, 0)
 	_, _ = unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 16<<10-1)
 
 	first, own := netip.MustParseAddrPort(*join), netip.MustParseAddrPort(*peerListen)

@@ -1,20 +1,9 @@
 package cli
 
-import (
-	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // preallocatedDescriptorCount costs 8 bytes of kernel memory each.
 const preallocatedDescriptorCount = 16 << 10
-
-// reduceTimerSlack keeps the kernel from stretching the Go scheduler's 3 µs sleeps by 50 µs, which
-// it otherwise adds to many goroutine hand-offs of a save. A failure costs only that time.
-func reduceTimerSlack() {
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0)
-}
 
 // growDescriptorTable sizes the kernel's file descriptor table in advance. Each doubling blocks every
 // accept, connect and open of the process for tens of milliseconds, and a burst of connections causes

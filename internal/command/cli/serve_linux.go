@@ -82,7 +82,6 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			if err := completeServerConfig(command, &config); err != nil {
 				return err
 			}
-			reduceTimerSlack()
 			growDescriptorTable()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)
