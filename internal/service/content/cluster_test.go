@@ -53,6 +53,8 @@ type testCluster struct {
 	disks     disk.Config
 	readDelay atomic.Int64 // a time.Duration
 
+	streamCount, openStreamCount atomic.Int64
+
 	mu      sync.Mutex
 	members []core.Member
 	changed chan struct{}
@@ -102,7 +104,7 @@ func (c *testCluster) startNode(member core.Member) {
 		Directory: "/blobs", BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
 		Disks: c.disks, IsDueForMove: func(blob.Info) bool { return true },
 	})
-	c.network.Attach(member.Address, countingHandler{node.endpoint, &node.sentBytes})
+	c.network.Attach(member.Address, countingHandler{node.endpoint, c, &node.sentBytes})
 	c.nodes = append(c.nodes, node)
 }
 
@@ -131,10 +133,14 @@ func startService(t testing.TB, members core.Membership, id core.NodeID, peers r
 
 type countingHandler struct {
 	rpc.Handler
+	cluster   *testCluster
 	sentBytes *atomic.Int64
 }
 
 func (h countingHandler) ServeStream(ctx context.Context, stream rpc.FrameStream) {
+	h.cluster.streamCount.Add(1)
+	h.cluster.openStreamCount.Add(1)
+	defer h.cluster.openStreamCount.Add(-1)
 	h.Handler.ServeStream(ctx, countingStream{stream, h.sentBytes})
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -14,12 +16,17 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 )
 
+// wholeContentIndex is the block index under which a router tracks the reads of several blocks.
+const wholeContentIndex = math.MaxInt32
+
 // codedSource gets the verified blocks of some content from the fragments of one encoding. It is safe for
 // concurrent use.
 type codedSource struct {
 	*fragmentSet
 	fetcher *fetcher
 	table   erasure.Table
+	// isCold means that pinContent has found no other recent reader, so no cache has the blocks.
+	isCold bool
 
 	pageLock *semaphore.Weighted
 	// page holds the bytes of pageRange, the part of the table that was read last.
@@ -46,6 +53,9 @@ func newCodedSource(f *fetcher, content core.Content) *codedSource {
 }
 
 func (s *codedSource) pinContent(ctx context.Context) (contentPin, error) {
+	var routing sync.WaitGroup
+	defer routing.Wait()
+	routing.Go(func() { s.isCold = !s.routeBlock(ctx, wholeContentIndex).IsHot })
 	pinned, err := s.pinFragments(ctx, s.layout.DataCount)
 	pinned.isCompressed = s.layout.StoredSize < s.fetcher.layout.Size
 	return pinned, err
@@ -135,22 +145,33 @@ func (s *codedSource) forEachExtent(offset int64, destination []byte, fill func(
 	return group.Wait()
 }
 
-// fetchFromCachers returns block index if it is hot and a peer has it, and otherwise nil. No host sees all
-// reads of a block, so its readers agree on one fragment's host to route them.
+// fetchFromCachers returns block index if it is hot and a peer has it, and otherwise nil.
 func (s *codedSource) fetchFromCachers(ctx context.Context, index int64) *verifiedBlock {
-	d, layout := s.fetcher.downloader, s.fetcher.layout
-	if s.fetcher.cacher == 0 {
+	if s.isCold || s.isReadByCalls() {
 		return nil
 	}
-	router := s.chooseRouter(index)
-	request := blockRequest{Key: s.getKey(router), Size: layout.Size, Index: index, Cacher: s.fetcher.cacher}
-	route := d.requestRoute(ctx, s.locations[router].Node, request)
-	encoded := d.requestCachedBlock(ctx, route.Cachers, request)
+	d := s.fetcher.downloader
+	encoded := d.requestCachedBlock(ctx, s.routeBlock(ctx, index).Cachers, s.newBlockRequest(index))
 	if encoded == nil {
 		return nil
 	}
-	block, _ := d.decodeBlock(layout, index, encoded) // after an error, the caller reads the fragments
+	block, _ := d.decodeBlock(s.fetcher.layout, index, encoded) // after an error, the caller reads the fragments
 	return block
+}
+
+func (s *codedSource) newBlockRequest(index int64) blockRequest {
+	key := blob.Key{Fingerprint: s.fingerprint}
+	return blockRequest{Key: key, Size: s.contentSize, Index: index, Cacher: s.fetcher.cacher}
+}
+
+// routeBlock asks who caches block index. No host sees all reads of a block, so its readers agree on one
+// fragment's host to route them.
+func (s *codedSource) routeBlock(ctx context.Context, index int64) blockRoute {
+	if s.fetcher.cacher == 0 {
+		return blockRoute{}
+	}
+	router := s.locations[s.chooseRouter(index)].Node
+	return s.fetcher.downloader.requestRoute(ctx, router, s.newBlockRequest(index))
 }
 
 func (s *codedSource) chooseRouter(index int64) (fragment int) {

@@ -133,6 +133,31 @@ func TestDegradedReadMovesEachByteOnce(t *testing.T) {
 	})
 }
 
+func TestCodedReadReusesItsStreams(t *testing.T) {
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		content := c.encodeContent(c.saveData(c.generateData(160*testBlockSize)), testScheme)
+		time.Sleep(2 * cellStreamLifetime)
+		require.Zero(t, c.openStreamCount.Load())
+		c.streamCount.Store(0)
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		const maxStreamsPerHost = maxReadaheadDepth
+		require.LessOrEqual(t, int(c.streamCount.Load()), maxStreamsPerHost*testScheme.DataCount)
+	})
+}
+
+func TestCodedBlockIsReadInOneRoundTrip(t *testing.T) {
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		content := c.encodeContent(c.saveData(c.generateData(testBlockSize/2)), testScheme)
+		time.Sleep(2 * cellStreamLifetime)
+		c.streamCount.Store(0)
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		start := time.Now()
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		require.Less(t, time.Since(start), 3*time.Millisecond)
+		require.Zero(t, c.streamCount.Load())
+	})
+}
+
 func TestReadMarksCorruptFragment(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
 		// The last data fragment ends with the table, or with the only block.

@@ -62,34 +62,30 @@ func (s *fragmentSet) listFragments() []int {
 	return fragments
 }
 
-func (s *fragmentSet) requestPart(ctx context.Context, fragment int, request cellRequest) (*buffer, error) {
-	request.Key, request.IsBackground = s.getKey(fragment), s.isBackground
-	return s.requestCell(ctx, s.locations[fragment].Node, &request)
-}
-
 // readCell returns a whole cell that its host has verified, and that belongs to this encoding.
 func (s *fragmentSet) readCell(ctx context.Context, stripe int64, fragment int) (*buffer, error) {
 	request := cellRequest{Stripe: stripe, Length: s.layout.GetCellSize(stripe), Verify: true}
-	cell, err := s.requestPart(ctx, fragment, request)
+	cell, err := s.requestCell(ctx, fragment, &request, nil)
 	if err == nil {
 		err = s.layout.CheckCell(stripe, fragment, cell.data)
 	}
 	return cell, s.recordResult(ctx, fragment, err)
 }
 
-// extentReader returns the bytes of an extent from its own fragment.
-type extentReader func(context.Context, erasure.Extent) (*buffer, error)
+// extentReader returns the bytes of an extent from its own fragment. The loan may be nil.
+type extentReader func(context.Context, erasure.Extent, bufferLoan) (*buffer, error)
 
-func (s *fragmentSet) readUnverifiedExtent(ctx context.Context, extent erasure.Extent) (*buffer, error) {
-	part, err := s.requestPart(ctx, extent.Fragment, cellRequest{
+func (s *fragmentSet) readUnverifiedExtent(ctx context.Context, extent erasure.Extent, loan bufferLoan) (*buffer, error) {
+	request := cellRequest{
 		Stripe: extent.Stripe,
 		Offset: s.layout.GetHeaderSize() + extent.Offset,
 		Length: extent.Length,
-	})
+	}
+	part, err := s.requestCell(ctx, extent.Fragment, &request, loan)
 	return part, s.recordResult(ctx, extent.Fragment, err)
 }
 
-func (s *fragmentSet) readVerifiedExtent(ctx context.Context, extent erasure.Extent) (*buffer, error) {
+func (s *fragmentSet) readVerifiedExtent(ctx context.Context, extent erasure.Extent, _ bufferLoan) (*buffer, error) {
 	cell, err := s.readCell(ctx, extent.Stripe, extent.Fragment)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ type host struct {
 	placement *placement
 	pacer     *encodePacer
 	logger    *slog.Logger
+
+	cellStreams cellStreamPool
 }
 
 func newHost(config Config) *host {
@@ -36,6 +38,8 @@ func newHost(config Config) *host {
 		placement: &placement{self: self, members: config.Members, peers: peers},
 		pacer:     newEncodePacer(config.Store.BlockSize()),
 		logger:    config.Logger,
+
+		cellStreams: cellStreamPool{idle: map[core.NodeID][]*cellStream{}},
 	}
 }
 

@@ -59,6 +59,8 @@ func (s *codedSource) copyExtent(ctx context.Context, extent erasure.Extent, rea
 	if s.isAvoided(extent.Fragment) {
 		slices.Reverse(sources)
 	}
+	loan := make(bufferLoan, 1)
+	loan <- destination
 	parts, err := hedge[*buffer]{
 		requiredCount: 1,
 		delay:         s.getHedgeDelay(),
@@ -67,14 +69,15 @@ func (s *codedSource) copyExtent(ctx context.Context, extent erasure.Extent, rea
 			if source == otherFragments {
 				return s.reconstructExtent(ctx, extent, read)
 			}
-			return read(ctx, extent)
+			return read(ctx, extent, loan)
 		},
 		discard: (*buffer).release,
 	}.runAttempts(ctx, s.peers)
+	<-loan // The end of the hedge has closed the stream of an attempt that still writes.
 	if err != nil {
 		return err
 	}
-	copy(destination, parts[0].data)
+	copy(destination, parts[0].data) // moves nothing if the attempt has used the loan
 	parts[0].release()
 	return nil
 }
@@ -111,7 +114,7 @@ func (s *codedSource) decodeParts(
 		attempt: func(ctx context.Context, fragment int) (*buffer, error) {
 			parallel := extent
 			parallel.Fragment = fragment
-			return read(ctx, parallel)
+			return read(ctx, parallel, nil)
 		},
 		discard: (*buffer).release,
 	}.runOnFragments(ctx, s.fragmentSet)
