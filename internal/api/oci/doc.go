@@ -10,6 +10,7 @@
 //	NAME:referrers/SUBJECT/DIGEST/GENERATION
 //	NAME:tags/TAG                       empty; its metadata names the digest
 //	NAME:claims/CLIENT/FINGERPRINT      a claim that a HEAD took; expires
+//	NAME:restores/ID                    a trashed manifest while its restore reads it; expires
 //	NAME:upgraded                       empty; all indexes have their parent entries; expires
 //	:aliases/DIGEST                     the fingerprint for a digest other than SHA-256; expires
 //	:intents/ID                         a manifest push or delete in progress

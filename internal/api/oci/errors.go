@@ -66,7 +66,7 @@ func writeError(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="dedupvol"`)
 	}
 	body := map[string]string{"code": code, "message": err.Error()}
-	if class.Status >= http.StatusInternalServerError { // The specification has no codes for these.
+	if code == "UNAVAILABLE" || code == "DENIED" { // Each stands for several classes that clients distinguish.
 		body["detail"] = class.Code
 	}
 	api.WriteJSON(w, class.Status, map[string]any{"errors": []any{body}})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -16,9 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
-	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 // newOptions returns options for a sequential run, and the text of its warnings.
@@ -190,15 +192,7 @@ func TestLostContentIsReportedAndTheRestIsKept(t *testing.T) {
 	source.saveFile("team/lost", "lost")
 	source.pushImage("lost", "latest")
 	source.saveFile("team/stored", "stored")
-	for _, node := range source.Nodes {
-		infos, err := node.Blobs.Scan(blob.Key{}, 100)
-		require.NoError(t, err)
-		for _, info := range infos {
-			if info.Key.Fingerprint.String() == describeBytes([]byte("lost")).SHA256 {
-				require.NoError(t, node.Blobs.Delete([]blob.Key{info.Key}))
-			}
-		}
-	}
+	source.deleteBlobs("lost")
 	options, warnings := newOptions(directoryStore{t.TempDir()})
 	summary, err := Create(t.Context(), source.remote, options)
 	require.ErrorContains(t, err, "lacks 2 files or images")
@@ -247,4 +241,83 @@ func TestRestoreCountsAsRead(t *testing.T) {
 	require.Equal(t, core.NewTimestamp(lastYear), restored.Modified)
 	rule := core.Policy{MaxAge: time.Hour, IsSinceRead: true}
 	require.Greater(t, rule.ComputeExpiry(&restored), core.NewTimestamp(time.Now()))
+}
+
+func TestRestoreReplacesLostContentOfExistingPaths(t *testing.T) {
+	cluster := startCluster(t)
+	textsByPath := map[string]string{"team/small": "small", "team/large": strings.Repeat("large", maxSmallSize)}
+	for path, text := range textsByPath {
+		cluster.saveFile(path, text)
+	}
+	options, _ := newOptions(directoryStore{t.TempDir()})
+	cluster.createBackup(options)
+	for _, text := range textsByPath {
+		cluster.deleteBlobs(text)
+	}
+	require.NoError(t, cluster.restoreLatest(options, RestoreMode{}))
+	options.Store = directoryStore{t.TempDir()}
+	require.EqualValues(t, len(textsByPath), cluster.createBackup(options).CopiedCount)
+}
+
+func TestRestoreContinuesAfterAnImmutableTag(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.pushImage("old", "latest")
+	options, warnings := newOptions(directoryStore{t.TempDir()})
+	cluster.createBackup(options)
+	cluster.pushImage("newer", "latest")
+	require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodPut, "/v1/protections?prefix=team/&immutable=true", nil, nil))
+	require.ErrorContains(t, cluster.restoreLatest(options, RestoreMode{Overwrites: true}), "left out 1 items")
+	require.Contains(t, warnings.String(), `"team/app:latest"`)
+}
+
+// A tag that moves between two pages of the image listing appears in neither or in both.
+func TestTagThatMovesBetweenPages(t *testing.T) {
+	source := startCluster(t)
+	oldDigest := source.pushImage("old", "latest").Digest.String()
+	newDigest := source.pushImage("new", "latest").Digest.String()
+	for name, tags := range map[string][2][]schema.Tag{
+		"neither": {},
+		"both":    {{{Name: "latest", Modified: time.Unix(1, 0)}}, {{Name: "latest", Modified: time.Unix(2, 0)}}},
+	} {
+		mux := http.NewServeMux()
+		mux.Handle("/", source.handler)
+		mux.HandleFunc("/v1/images", func(w http.ResponseWriter, _ *http.Request) {
+			api.WriteJSON(w, http.StatusOK, schema.ImageList{Images: []schema.Image{
+				{Repository: testRepository, Digest: oldDigest, Tags: tags[0]},
+				{Repository: testRepository, Digest: newDigest, Tags: tags[1]},
+			}})
+		})
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		remote, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: source.RootToken.FormatBearer()})
+		require.NoError(t, err)
+		options, _ := newOptions(directoryStore{t.TempDir()})
+		summary, err := Create(t.Context(), remote, options)
+		require.NoError(t, err)
+		records, err := readSegment(t.Context(), options.Store, summary.Segments[0], "")
+		require.NoError(t, err)
+		require.Len(t, records, 3, name)
+		require.Equal(t, newDigest, records[2].Tag.Digest, name)
+	}
+}
+
+func TestSelectBackupRefusesAPartOfWhatTheTargetHas(t *testing.T) {
+	ctx, store := t.Context(), directoryStore{t.TempDir()}
+	ids := map[string]string{}
+	for index, prefix := range []string{"team/", "team/a/", "other/x/"} {
+		summary := &Summary{Version: formatVersion, Prefix: prefix, Started: time.Unix(int64(index), 0).UTC()}
+		require.NoError(t, commitSummary(ctx, store, summary))
+		ids[prefix] = summary.ID
+	}
+	for prefix, expected := range map[string]string{"team/a/": "team/a/", "team/b/": "team/", "other/": "other/x/"} {
+		summary, err := SelectBackup(ctx, store, "", prefix)
+		require.NoError(t, err)
+		require.Equal(t, ids[expected], summary.ID)
+	}
+	for _, prefix := range []string{"", "team/"} {
+		_, err := SelectBackup(ctx, store, "", prefix)
+		require.ErrorContains(t, err, "--id or --prefix")
+	}
+	_, err := SelectBackup(ctx, store, ids["team/"], "other/")
+	require.ErrorContains(t, err, `no paths under "other/"`)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -18,7 +19,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
-	"github.com/wutong-build/dedupvol/internal/command/registry"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -27,15 +29,16 @@ const testRepository = "team/app"
 // testCluster serves all front ends on one of its nodes.
 type testCluster struct {
 	*nodetest.Cluster
-	t      *testing.T
-	url    string
-	remote *client.Client
+	t       *testing.T
+	url     string
+	handler http.Handler
+	remote  *client.Client
 }
 
 func startCluster(t *testing.T) testCluster {
 	cluster, logger := nodetest.Start(t, 3), slog.New(slog.DiscardHandler)
 	node := cluster.Nodes[0]
-	server := httptest.NewServer(gateway.New(gateway.Config{
+	handler := gateway.New(gateway.Config{
 		Native: native.NewHandler(node.Volume, node.Mirror),
 		OCI:    oci.NewHandler(oci.Config{Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger}),
 		S3:     s3.NewHandler(s3.Config{Volume: node.Volume, Tokens: node.Mirror, Logger: logger}),
@@ -43,17 +46,31 @@ func startCluster(t *testing.T) testCluster {
 			Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume, Logger: logger,
 		}),
 		CheckReady: node.CheckReady, Registry: prometheus.NewRegistry(), Logger: logger,
-	}))
+	})
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	remote, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: cluster.RootToken.FormatBearer()})
 	require.NoError(t, err)
 	t.Cleanup(remote.Close)
-	return testCluster{Cluster: cluster, t: t, url: server.URL, remote: remote}
+	return testCluster{Cluster: cluster, t: t, url: server.URL, handler: handler, remote: remote}
 }
 
 func (c testCluster) saveFile(path, text string) {
 	_, err := c.remote.Put(c.t.Context(), path, strings.NewReader(text), nil)
 	require.NoError(c.t, err)
+}
+
+// deleteBlobs makes the cluster lose the content text.
+func (c testCluster) deleteBlobs(text string) {
+	for _, node := range c.Nodes {
+		infos, err := node.Blobs.Scan(blob.Key{}, 100)
+		require.NoError(c.t, err)
+		for _, info := range infos {
+			if info.Key.Fingerprint.String() == describeBytes([]byte(text)).SHA256 {
+				require.NoError(c.t, node.Blobs.Delete([]blob.Key{info.Key}))
+			}
+		}
+	}
 }
 
 func (c testCluster) pushBlob(algorithm digest.Algorithm, text string) imagespec.Descriptor {
@@ -88,7 +105,7 @@ func (c testCluster) readState() clusterState {
 		require.NoError(c.t, err)
 		state.files = append(state.files, entry.File)
 	}
-	for images, err := range registry.WalkRepositories(ctx, c.remote, "team/") {
+	for images, err := range paging.WalkRepositories(ctx, c.remote, "team/") {
 		require.NoError(c.t, err)
 		for _, image := range images {
 			state.tagsByDigest[image.Digest] = image.ListTagNames()

@@ -17,11 +17,11 @@ import (
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
-	"github.com/wutong-build/dedupvol/internal/command/registry"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 func (c *creator) copyImages(ctx context.Context) error {
-	for images, err := range registry.WalkRepositories(ctx, c.remote, c.Prefix) {
+	for images, err := range paging.WalkRepositories(ctx, c.remote, c.Prefix) {
 		if err == nil {
 			copier := repositoryCopier{creator: c, name: images[0].Repository, images: map[string]func() (*imageRecord, error){}}
 			err = copier.copyRepository(ctx, images)
@@ -44,11 +44,6 @@ type repositoryCopier struct {
 	records []record
 }
 
-type listedTag struct {
-	schema.Tag
-	digest string
-}
-
 func (r *repositoryCopier) copyRepository(ctx context.Context, images []schema.Image) error {
 	err := r.runParallel(ctx, len(images), func(ctx context.Context, index int) error {
 		_, err := r.copyImageOnce(ctx, images[index].Digest)
@@ -57,18 +52,9 @@ func (r *repositoryCopier) copyRepository(ctx context.Context, images []schema.I
 	if err != nil {
 		return err
 	}
-	var tags []listedTag
-	for _, image := range images {
-		for _, tag := range image.Tags {
-			tags = append(tags, listedTag{tag, image.Digest})
-		}
-	}
-	slices.SortStableFunc(tags, func(a, b listedTag) int { return a.Modified.Compare(b.Modified) })
-	tagRecords := make([]record, len(tags))
-	for index, tag := range tags {
-		if tagRecords[index].Tag, err = r.copyTag(ctx, tag); ignoreAbsence(err) != nil {
-			return err
-		}
+	tagRecords, err := r.copyTags(ctx, images)
+	if err != nil {
+		return err
 	}
 	slices.SortFunc(r.records, func(a, b record) int {
 		return cmp.Or(cmp.Compare(a.Image.Height, b.Image.Height), strings.Compare(a.Image.Digest, b.Image.Digest))
@@ -82,25 +68,6 @@ func ignoreAbsence(err error) error {
 		return nil
 	}
 	return err
-}
-
-// copyTag follows a tag that has moved, if its listed image is gone.
-func (r *repositoryCopier) copyTag(ctx context.Context, tag listedTag) (*tagRecord, error) {
-	image, err := r.copyImageOnce(ctx, tag.digest)
-	for attemptCount := 1; errors.Is(err, client.ErrNotFound); attemptCount++ {
-		if attemptCount == maxReadAttempts {
-			return nil, fmt.Errorf("%d successive images of %s:%s were deleted during their copy", attemptCount, r.name, tag.Name)
-		}
-		var current client.File
-		if current, _, err = r.readManifest(ctx, tag.Name); err != nil {
-			return nil, err
-		}
-		image, err = r.copyImageOnce(ctx, "sha256:"+current.SHA256)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &tagRecord{Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType, content: image.content}, nil
 }
 
 // copyImageOnce returns client.ErrNotFound for a deleted image. It may be pushed again, so a later call retries.

@@ -80,16 +80,41 @@ func SelectBackup(ctx context.Context, store Store, id, prefix string) (*Summary
 	switch {
 	case err != nil:
 		return nil, err
-	case slices.Contains(ids, id):
-		return ReadSummary(ctx, store, id)
-	case id != "":
+	case id == "":
+		return selectLatest(ctx, store, ids, prefix)
+	case !slices.Contains(ids, id):
 		return nil, fmt.Errorf("the target has no backup with the ID %q", id)
 	}
+	summary, err := ReadSummary(ctx, store, id)
+	if err == nil && !summary.overlapsPrefix(prefix) {
+		return nil, fmt.Errorf("backup %s has the prefix %q, and so no paths under %q", id, summary.Prefix, prefix)
+	}
+	return summary, err
+}
+
+// selectLatest refuses a backup that covers less of prefix than the earlier ones do, because its restore would
+// pass for a complete one.
+func selectLatest(ctx context.Context, store Store, ids []string, prefix string) (latest *Summary, _ error) {
 	for _, id := range slices.Backward(ids) {
-		summary, err := ReadSummary(ctx, store, id)
-		if err != nil || strings.HasPrefix(prefix, summary.Prefix) || strings.HasPrefix(summary.Prefix, prefix) {
-			return summary, err
+		switch summary, err := ReadSummary(ctx, store, id); {
+		case err != nil:
+			return nil, err
+		case !summary.overlapsPrefix(prefix):
+		case latest == nil && strings.HasPrefix(prefix, summary.Prefix):
+			return summary, nil
+		case latest == nil:
+			latest = summary
+		case !strings.HasPrefix(summary.Prefix, latest.Prefix):
+			return nil, fmt.Errorf("the latest backup, %s, has only the prefix %q, and %s has %q; select one with --id or --prefix",
+				latest.ID, latest.Prefix, id, summary.Prefix)
 		}
 	}
-	return nil, fmt.Errorf("the target has no finished backup that covers the prefix %q", prefix)
+	if latest == nil {
+		return nil, fmt.Errorf("the target has no finished backup that covers the prefix %q", prefix)
+	}
+	return latest, nil
+}
+
+func (s *Summary) overlapsPrefix(prefix string) bool {
+	return strings.HasPrefix(prefix, s.Prefix) || strings.HasPrefix(s.Prefix, prefix)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"text/tabwriter"
 
 	"github.com/urfave/cli/v3"
 )
@@ -25,18 +24,6 @@ func printResponse[Response any](ctx context.Context, command *cli.Command, meth
 		return err
 	}
 	return printValue(command, body, func(w io.Writer) { printText(w, response) })
-}
-
-// printValue prints value as JSON, or else runs printText, whose tabs separate columns.
-func printValue(command *cli.Command, value any, printText func(io.Writer)) error {
-	if command.Bool("json") {
-		encoder := json.NewEncoder(command.Root().Writer)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(value)
-	}
-	table := tabwriter.NewWriter(command.Root().Writer, 0, 0, 2, ' ', 0)
-	printText(table)
-	return table.Flush()
 }
 
 // newListingCommand returns an "ls" command that prints the response to a GET of target.

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,9 +61,6 @@ func changeDisks(ctx context.Context, command *cli.Command, method, suffix, resu
 
 // resolveDisks returns the disks that the arguments name.
 func resolveDisks(ctx context.Context, command *cli.Command) ([]schema.Disk, error) {
-	if !command.Args().Present() {
-		return nil, errors.New("expected at least one disk ID or HOST:DIRECTORY")
-	}
 	var list schema.DiskList
 	if err := callAPI(ctx, command, http.MethodGet, "/v1/disks", nil, &list); err != nil {
 		return nil, err

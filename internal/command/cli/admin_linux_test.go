@@ -32,3 +32,20 @@ func TestFsckSaysWhetherProblemsClearByThemselves(t *testing.T) {
 func TestHelpListsCompletion(t *testing.T) {
 	require.Regexp(t, `\n +completion `, requireSuccess(t, "--help"))
 }
+
+func TestAmbiguousArgumentsAreRefused(t *testing.T) {
+	useFixedResponse(t, "{}")
+	requireSuccess(t, "quota set a/ 1.5TB")
+	for line, expected := range map[string]string{
+		"quota set a/ 1,5TB":                       "is not a size",
+		"backup restore --overwrite --prefix  dir": "--prefix is empty",
+		"backup restore --id  dir":                 "--id is empty",
+		"trash restore --version  a":               "--version is empty",
+		"protect set --trash  a/":                  "--trash is empty",
+		"quota ls a/":                              "wrong argument count",
+		"node drain":                               "wrong argument count",
+		"serve data":                               "wrong argument count",
+	} {
+		requireFailure(t, line, expected)
+	}
+}

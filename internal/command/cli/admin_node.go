@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -60,9 +59,6 @@ func changeNodes(ctx context.Context, command *cli.Command, method, suffix, resu
 
 // resolveNodes returns the IDs of the nodes that the arguments name.
 func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
-	if !command.Args().Present() {
-		return nil, errors.New("expected at least one node ID, peer address or host name")
-	}
 	var list schema.NodeList
 	if err := callAPI(ctx, command, http.MethodGet, "/v1/nodes", nil, &list); err != nil {
 		return nil, err

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -30,11 +29,11 @@ func newQuotaCommand() *cli.Command {
 }
 
 func setQuota(ctx context.Context, command *cli.Command) error {
-	byteCount, err := humanize.ParseBytes(command.Args().Get(1))
+	byteCount, err := parseSize("SIZE", command.Args().Get(1))
 	if err != nil {
-		return fmt.Errorf("SIZE %q is not a size such as 500GiB or 20TB", command.Args().Get(1))
+		return err
 	}
-	query := url.Values{"prefix": {command.Args().First()}, "quota_bytes": {strconv.FormatUint(byteCount, 10)}}
+	query := url.Values{"prefix": {command.Args().First()}, "quota_bytes": {strconv.FormatInt(byteCount, 10)}}
 	return callAPI(ctx, command, http.MethodPut, "/v1/quotas?"+query.Encode(), nil, nil)
 }
 
@@ -45,7 +44,7 @@ func newProtectCommand() *cli.Command {
 			Description: "An option that is omitted keeps its value. --immutable=false and --trash 0 turn one off.",
 			Flags: []cli.Flag{
 				&cli.BoolFlag{Name: "immutable", Usage: "let paths and tags be created, but not changed or deleted"},
-				&cli.StringFlag{Name: "trash", Usage: "keep deleted and overwritten files and images for `AGE`, such as 7d"},
+				newNonEmptyFlag("trash", "keep deleted and overwritten files and images for `AGE`, such as 7d"),
 				newAllPathsFlag(),
 			},
 			Before: requirePolicyPrefix, Action: setProtection,
@@ -69,9 +68,6 @@ func setProtection(ctx context.Context, command *cli.Command) error {
 		query.Set("immutable", strconv.FormatBool(command.Bool("immutable")))
 	}
 	if command.IsSet("trash") {
-		if command.String("trash") == "" { // An unset shell variable must not remove the trash.
-			return errors.New("--trash is empty; give an age such as 7d, or 0 for no trash")
-		}
 		query.Set("trash_age", command.String("trash"))
 	}
 	return callAPI(ctx, command, http.MethodPut, "/v1/protections?"+query.Encode(), nil, nil)
@@ -92,7 +88,7 @@ func requirePolicyPrefix(ctx context.Context, command *cli.Command) (context.Con
 
 func newPolicyRemovalCommand(usage, route string) *cli.Command {
 	return &cli.Command{
-		Name: "rm", Usage: usage, ArgsUsage: "PREFIX", Before: requireArguments,
+		Name: "rm", Usage: usage, ArgsUsage: "PREFIX",
 		Action: func(ctx context.Context, command *cli.Command) error {
 			return callAPI(ctx, command, http.MethodDelete, route+"?prefix="+url.QueryEscape(command.Args().First()), nil, nil)
 		},

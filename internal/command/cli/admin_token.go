@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,18 +19,18 @@ func newTokenCommand() *cli.Command {
 	return &cli.Command{Name: "token", Usage: "create, list and revoke tokens", Commands: append([]*cli.Command{
 		{
 			Name: "create", Usage: "create a token and print it as ID.SECRET, which is also its S3 key pair", ArgsUsage: "NAME",
-			Before: requireArguments, Action: createToken,
+			Action:                    createToken,
 			DisableSliceFlagSeparator: true, // a prefix may contain a comma
 			Flags: []cli.Flag{
 				&cli.StringFlag{Name: "grants", Value: "read,write", Usage: "comma-separated `GRANTS` from " + auth.AllGrants.String()},
 				&cli.StringSliceFlag{Name: "prefix", Usage: "limit the token to the paths that start with a `PREFIX`"},
-				&cli.StringFlag{Name: "expires-in", DefaultText: "never", Usage: "lifetime as a `DURATION` such as 12h or 90d"},
+				newNonEmptyFlag("expires-in", "lifetime as a `DURATION` such as 12h or 90d (default: never)"),
 				newJSONFlag(),
 			},
 		},
 		newListingCommand("list the tokens", "/v1/tokens", printTokens),
 		{
-			Name: "revoke", Usage: "revoke a token", ArgsUsage: "ID", Before: requireArguments,
+			Name: "revoke", Usage: "revoke a token", ArgsUsage: "ID",
 			Action: func(ctx context.Context, command *cli.Command) error {
 				id, _ := auth.SplitBearer(command.Args().First()) // keeps a pasted secret out of the URL
 				return callAPI(ctx, command, http.MethodDelete, "/v1/tokens/"+url.PathEscape(id), nil, nil)
@@ -41,9 +40,6 @@ func newTokenCommand() *cli.Command {
 }
 
 func createToken(ctx context.Context, command *cli.Command) error {
-	if command.IsSet("expires-in") && command.String("expires-in") == "" { // An unset shell variable must not remove the expiry.
-		return errors.New("--expires-in is empty; omit it for a token that never expires")
-	}
 	request := schema.TokenRequest{
 		Name: command.Args().First(), Grants: strings.Split(command.String("grants"), ","),
 		Prefixes: command.StringSlice("prefix"), ExpiresIn: command.String("expires-in"),

@@ -39,7 +39,7 @@ func newBackupCommand() *cli.Command {
 		},
 	}
 	for _, command := range commands {
-		command.ArgsUsage, command.Before = "TARGET", requireArguments
+		command.ArgsUsage = "TARGET"
 		command.Description = "TARGET is a directory or s3://BUCKET/PREFIX."
 		command.Flags = append(command.Flags, &cli.StringFlag{
 			Name: "s3-endpoint", Usage: "the `URL` of the service of an s3:// TARGET",
@@ -50,12 +50,12 @@ func newBackupCommand() *cli.Command {
 }
 
 func newBackupRunFlags(flags ...cli.Flag) []cli.Flag {
-	prefix := &cli.StringFlag{Name: "prefix", Usage: "select the paths, repositories and policies under `PREFIX`"}
+	prefix := newNonEmptyFlag("prefix", "select the paths, repositories and policies under `PREFIX`")
 	return append(flags, prefix, newQuietFlag(), newParallelFlag(backupParallelism))
 }
 
 func newBackupIDFlag() cli.Flag {
-	return &cli.StringFlag{Name: "id", Usage: "take the backup `ID` instead of the latest"}
+	return newNonEmptyFlag("id", "take the backup `ID` instead of the latest")
 }
 
 func openBackupStore(command *cli.Command) (backup.Store, error) {

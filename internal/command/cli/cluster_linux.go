@@ -29,7 +29,7 @@ func newClusterCommand() *cli.Command {
 		Flags: []cli.Flag{&cli.StringFlag{Name: "dir", Value: ".dedupvol", Destination: &config.Directory, Usage: "`DIR` for the nodes' data, logs and credentials"}},
 		Commands: []*cli.Command{
 			{
-				Name: "up", Usage: "start the nodes that are down, and wait until all are ready", ArgsUsage: "[-- SERVE_FLAGS]", Action: startCluster,
+				Name: "up", Usage: "start the nodes that are down, and wait until all are ready", ArgsUsage: "[-- SERVE_FLAGS...]", Action: startCluster,
 				Flags: []cli.Flag{
 					&cli.IntFlag{
 						Name: "nodes", Destination: &config.NodeCount, Validator: requireMinimum(2),
@@ -50,7 +50,7 @@ func newClusterCommand() *cli.Command {
 				},
 			},
 			{
-				Name: "down", Usage: "stop the nodes and keep their data", Before: requireArguments,
+				Name: "down", Usage: "stop the nodes and keep their data",
 				Action: func(ctx context.Context, _ *cli.Command) error { return localcluster.Stop(ctx, config.Directory) },
 			},
 		},

@@ -16,7 +16,7 @@ func newCopyCommand() *cli.Command {
 		Name: "cp", Usage: "copy a file or a directory tree inside the volume, moving no bytes", ArgsUsage: "SOURCE TARGET",
 		Description: `A TARGET that ends in "/" gets the name of SOURCE appended.`,
 		Flags:       newTransferFlags("copy everything under SOURCE/ to TARGET/", defaultParallelism),
-		Before:      requireArguments, Action: withSourcePath(runCopy),
+		Action:      withSourcePath(runCopy),
 	}
 }
 

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 func newUsageCommand() *cli.Command {
@@ -20,24 +20,23 @@ func newUsageCommand() *cli.Command {
 		Flags: []cli.Flag{
 			&cli.BoolFlag{Name: "summarize", Aliases: []string{"s"}, Usage: "show only the totals"}, newJSONFlag(),
 		},
-		Before: requireArguments, Action: withClient(runUsage),
+		Action: withClient(runUsage),
 	}
 }
 
 func runUsage(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	report := schema.UsageReport{Children: []schema.Usage{}}
-	for query := (url.Values{"prefix": {command.Args().First()}}); ; {
-		var page schema.UsageReport
-		if err := remote.CallJSON(ctx, http.MethodGet, "/v1/usage?"+query.Encode(), nil, &page); err != nil {
+	query := url.Values{"prefix": {command.Args().First()}}
+	getNext := func(page *schema.UsageReport) string { return page.Next }
+	for page, err := range paging.WalkPages(ctx, remote, "/v1/usage", query, getNext) {
+		if err != nil {
 			return err
 		}
-		if report.Usage = page.Usage; command.Bool("summarize") {
+		report.Usage = page.Usage
+		if command.Bool("summarize") {
 			break
 		}
-		if report.Children = append(report.Children, page.Children...); page.Next == "" {
-			break
-		}
-		query.Set("after", page.Next)
+		report.Children = append(report.Children, page.Children...)
 	}
 	return printValue(command, report, func(w io.Writer) { printUsages(w, append(report.Children, report.Usage)) })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 func newFindCommand() *cli.Command {
@@ -23,22 +23,19 @@ func newFindCommand() *cli.Command {
 			&cli.StringFlag{Name: "sha256", Required: true, Usage: "the content's SHA-256, as `HEX` or sha256:HEX"},
 			newJSONFlag(),
 		},
-		Before: requireArguments, Action: withClient(runFind),
+		Action: withClient(runFind),
 	}
 }
 
 func runFind(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	query := url.Values{"sha256": {strings.TrimPrefix(strings.ToLower(command.String("sha256")), "sha256:")}}
 	var matches []schema.Match
-	for {
-		var page schema.MatchList
-		if err := remote.CallJSON(ctx, http.MethodGet, "/v1/find?"+query.Encode(), nil, &page); err != nil {
+	getNext := func(page *schema.MatchList) string { return page.Next }
+	for page, err := range paging.WalkPages(ctx, remote, "/v1/find", query, getNext) {
+		if err != nil {
 			return err
 		}
-		if matches = append(matches, page.Matches...); page.Next == "" {
-			break
-		}
-		query.Set("after", page.Next)
+		matches = append(matches, page.Matches...)
 	}
 	return printRecords(command, "", schema.SortMatches(matches), printMatch)
 }

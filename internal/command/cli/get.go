@@ -28,7 +28,7 @@ func newGetCommand() *cli.Command {
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
 		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
 		Flags:       newTransferFlags("read everything under PATH/ into the directory LOCAL", smallFileFactor*defaultParallelism),
-		Before:      requireArguments, Action: withSourcePath(runGet),
+		Action:      withSourcePath(runGet),
 	}
 }
 

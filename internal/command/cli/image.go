@@ -12,7 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/command/registry"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 func newImageCommand() *cli.Command {
@@ -23,13 +23,13 @@ func newImageCommand() *cli.Command {
 			&cli.BoolFlag{Name: "untagged", Usage: "list only the images that have no tag and are part of no other image"},
 			newJSONFlag(),
 		},
-		Before: requireArguments, Action: withClient(runImageList),
+		Action: withClient(runImageList),
 	}}}
 }
 
 func runImageList(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	var all []schema.Image
-	for images, err := range registry.WalkRepositories(ctx, remote, command.Args().First()) {
+	for images, err := range paging.WalkRepositories(ctx, remote, command.Args().First()) {
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func newPeerRecoverCommands() []*cli.Command {
 // newPeerCommand returns a command that calls a node's peer port with the cluster secret.
 func newPeerCommand(name, usage string, action func(context.Context, *cli.Command, rpc.Transport) error) *cli.Command {
 	return &cli.Command{
-		Name: name, Usage: usage, Before: requireArguments,
+		Name: name, Usage: usage,
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "peer", Value: defaultPeerAddress, Usage: "peer `HOST:PORT` of the node"},
 			newSecretFileFlag(),

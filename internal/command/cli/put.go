@@ -40,7 +40,7 @@ func newPutCommand() *cli.Command {
 			&cli.BoolFlag{Name: "if-absent", Usage: "fail instead of overwriting a path"},
 		),
 		DisableSliceFlagSeparator: true,
-		Before:                    requireArguments, Action: withClient(runPut),
+		Action:                    withClient(runPut),
 	}
 }
 

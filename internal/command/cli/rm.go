@@ -19,7 +19,7 @@ func newRemoveCommand() *cli.Command {
 		Name: "rm", Usage: "delete a file or a directory tree", ArgsUsage: "PATH",
 		Flags: append(newTransferFlags("also delete everything under PATH/", defaultParallelism),
 			&cli.BoolFlag{Name: "dry-run", Usage: "print the paths that would be deleted, and delete nothing"}),
-		Before: requireArguments, Action: withSourcePath(runRemove),
+		Action: withSourcePath(runRemove),
 	}
 }
 

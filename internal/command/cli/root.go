@@ -9,11 +9,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
-	"unicode/utf8"
 
 	"github.com/urfave/cli/v3"
 )
@@ -44,11 +42,12 @@ func newRootCommand() *cli.Command {
 		},
 		Flags: newConnectionFlags(),
 		Commands: slices.Concat(
-			[]*cli.Command{newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand()},
-			[]*cli.Command{newUsageCommand(), newTrashCommand()},
-			[]*cli.Command{newFindCommand(), newImageCommand(), newBackupCommand()},
-			newAdminCommands(),
-			[]*cli.Command{newQuotaCommand(), newProtectCommand()},
+			[]*cli.Command{
+				newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(),
+				newUsageCommand(), newTrashCommand(), newFindCommand(), newImageCommand(), newBackupCommand(),
+				newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(),
+				newTokenCommand(), newRetentionCommand(), newQuotaCommand(), newProtectCommand(),
+			},
 			newServerCommands(),
 			[]*cli.Command{newBenchCommand(), newVersionCommand()},
 		),
@@ -58,6 +57,8 @@ func newRootCommand() *cli.Command {
 		command.HideHelpCommand = len(command.Commands) == 0 // "help" is a valid path.
 		if command.Action == nil {
 			command.Action = showCommands
+		} else if command.Before == nil {
+			command.Before = requireArguments
 		}
 		command.OnUsageError = func(_ context.Context, command *cli.Command, err error, _ bool) error {
 			return fmt.Errorf("%w; see %s --help", err, command.FullName())
@@ -88,23 +89,4 @@ func newVersionCommand() *cli.Command {
 		cli.ShowVersion(command.Root())
 		return nil
 	}}
-}
-
-// requireArguments checks the argument count against ArgsUsage, in which "[NAME]" is optional and
-// "NAME..." repeats.
-func requireArguments(ctx context.Context, command *cli.Command) (context.Context, error) {
-	usage, count := command.ArgsUsage, command.NArg()
-	maximum := len(strings.Fields(usage))
-	if count < maximum-strings.Count(usage, "[") || count > maximum && !strings.Contains(usage, "...") {
-		return ctx, fmt.Errorf("wrong argument count %d; usage: %s [options] %s", count, command.FullName(), usage)
-	}
-	return ctx, nil
-}
-
-// quoteUnprintable returns text as a Go string literal if a terminal would interpret any of it.
-func quoteUnprintable(text string) string {
-	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsGraphic(r) }) {
-		return strconv.QuoteToGraphic(text)
-	}
-	return text
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
@@ -91,9 +89,6 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 
 // completeServerConfig reads the configuration file, and converts the flags that have no destination.
 func completeServerConfig(command *cli.Command, config *server.Config) (err error) {
-	if command.Args().Present() {
-		return fmt.Errorf("unexpected argument %q", command.Args().First())
-	}
 	if path := command.String("config"); path != "" {
 		if err := applyConfigFile(command, path); err != nil {
 			return fmt.Errorf("--config %s: %w", path, err)
@@ -115,12 +110,9 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 		"metadata-cache": &n.Database.CacheBytes, "content-cache": &n.Content.CacheBytes,
 		"reserve": &n.Blob.ReserveBytes, "scrub-rate": &n.Blob.ScrubBytesPerSecond,
 	} {
-		size, err := humanize.ParseBytes(command.String(name))
-		// The parser drops commas, so it would read a decimal comma as a factor of ten.
-		if err != nil || size > math.MaxInt64 || strings.Contains(command.String(name), ",") {
-			return fmt.Errorf("--%s %q is not a size such as 512MiB or 1.5GB", name, command.String(name))
+		if *destination, err = parseSize("--"+name, command.String(name)); err != nil {
+			return err
 		}
-		*destination = int64(size)
 	}
 	if n.Logger, err = newServerLogger(command); err != nil {
 		return err

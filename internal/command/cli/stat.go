@@ -21,7 +21,7 @@ import (
 func newStatCommand() *cli.Command {
 	return &cli.Command{
 		Name: "stat", Usage: "show a file's size, hash and metadata", ArgsUsage: "PATH",
-		Flags: []cli.Flag{newJSONFlag()}, Before: requireArguments, Action: withClient(runStat),
+		Flags: []cli.Flag{newJSONFlag()}, Action: withClient(runStat),
 	}
 }
 
@@ -30,7 +30,7 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 	if err != nil {
 		return err
 	}
-	storage, err := fetchStorage(ctx, command, file)
+	storage, err := fetchStorage(ctx, remote, file)
 	if err != nil { // The link is known without the index, so scripts that test for a path keep working.
 		fmt.Fprintln(command.Root().ErrWriter, "the scheme and hosts are unknown:", quoteUnprintable(err.Error()))
 	}
@@ -57,11 +57,11 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 }
 
 // fetchStorage returns nil for an empty file, which has no blobs, and for a token without the admin grant.
-func fetchStorage(ctx context.Context, command *cli.Command, file client.File) (storage *schema.Storage, _ error) {
+func fetchStorage(ctx context.Context, remote *client.Client, file client.File) (storage *schema.Storage, _ error) {
 	if file.Size == 0 {
 		return nil, nil
 	}
-	err := callAPI(ctx, command, http.MethodGet, "/v1/storage/"+file.SHA256, nil, &storage)
+	err := remote.CallJSON(ctx, http.MethodGet, "/v1/storage/"+file.SHA256, nil, &storage)
 	if errors.Is(err, client.ErrForbidden) {
 		return nil, nil
 	}

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 func newTrashCommand() *cli.Command {
@@ -28,22 +27,22 @@ func newTrashCommand() *cli.Command {
 			Name: "ls", Usage: "list the trash under a prefix", ArgsUsage: "[PREFIX]",
 			Description: "The columns are deletion time, size, version and path. --json prints one object per line.",
 			Flags:       []cli.Flag{newJSONFlag()},
-			Before:      requireArguments, Action: withClient(runTrashList),
+			Action:      withClient(runTrashList),
 		},
 		{
 			Name: "restore", Usage: "restore the last version of a file, of NAME:TAG or of NAME@DIGEST", ArgsUsage: "PATH",
 			Description: "A restore is a save: what it overwrites goes to the trash in turn.",
 			Flags: append(newTransferFlags("restore the deleted paths and images under PATH/", 4*defaultParallelism),
-				&cli.StringFlag{Name: "version", Usage: "restore the version `ID` from \"trash ls\""},
+				newNonEmptyFlag("version", "restore the version `ID` from \"trash ls\""),
 				&cli.BoolFlag{Name: "overwrite", Usage: "with -r, also restore the paths that exist"},
 				&cli.DurationFlag{Name: "within", Usage: "with -r, restore only what was trashed in the last `DURATION`"},
 			),
-			Before: requireArguments, Action: withClient(runTrashRestore),
+			Action: withClient(runTrashRestore),
 		},
 		{
 			Name: "purge", Usage: "remove all trashed versions of a file for good; needs the admin grant", ArgsUsage: "PATH",
 			Flags:  []cli.Flag{newRecursiveFlag("remove those of the files and images under PATH/ instead")},
-			Before: requireArguments, Action: runTrashPurge,
+			Action: runTrashPurge,
 		},
 	}}
 }
@@ -51,9 +50,9 @@ func newTrashCommand() *cli.Command {
 // listTrash yields the entries under prefix. The versions of one path are adjacent.
 func listTrash(ctx context.Context, remote *client.Client, prefix string) iter.Seq2[schema.TrashEntry, error] {
 	return func(yield func(schema.TrashEntry, error) bool) {
-		for query := (url.Values{"prefix": {prefix}}); ; {
-			var page schema.TrashList
-			if err := remote.CallJSON(ctx, http.MethodGet, "/v1/trash?"+query.Encode(), nil, &page); err != nil {
+		getNext := func(page *schema.TrashList) string { return page.Next }
+		for page, err := range paging.WalkPages(ctx, remote, "/v1/trash", url.Values{"prefix": {prefix}}, getNext) {
+			if err != nil {
 				yield(schema.TrashEntry{}, err)
 				return
 			}
@@ -62,27 +61,17 @@ func listTrash(ctx context.Context, remote *client.Client, prefix string) iter.S
 					return
 				}
 			}
-			if query.Set("after", page.Next); page.Next == "" {
-				return
-			}
 		}
 	}
 }
 
 func runTrashList(ctx context.Context, command *cli.Command, remote *client.Client) error {
-	output, isJSON := bufio.NewWriter(command.Root().Writer), command.Bool("json")
-	for entry, err := range listTrash(ctx, remote, command.Args().First()) {
-		if err == nil && isJSON {
-			err = json.NewEncoder(output).Encode(entry)
-		} else if err == nil {
-			deleted, path := entry.Deleted.Format(time.RFC3339), quoteUnprintable(entry.Path)
-			_, err = fmt.Fprintf(output, "%s %13d  %s  %s\n", deleted, entry.Size, entry.Version, path)
-		}
-		if err != nil {
-			return errors.Join(err, output.Flush())
-		}
-	}
-	return output.Flush()
+	return streamRecords(command, listTrash(ctx, remote, command.Args().First()), formatTrashEntry)
+}
+
+func formatTrashEntry(entry schema.TrashEntry) string {
+	deleted := entry.Deleted.Format(time.RFC3339)
+	return fmt.Sprintf("%s %13d  %s  %s", deleted, entry.Size, entry.Version, quoteUnprintable(entry.Path))
 }
 
 func restoreVersion(ctx context.Context, remote *client.Client, path, version string, needsAbsence bool) error {
