@@ -37,8 +37,8 @@ func newHandler(
 	ctx context.Context, tasks *errgroup.Group, local *node.Node, limits gateway.Limits, logger *slog.Logger,
 ) http.Handler {
 	administration := admin.NewHandler(admin.Config{
-		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
-		RestoreImage: oci.RestoreImage,
+		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router,
+		Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
 	})
 	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger})
 	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}

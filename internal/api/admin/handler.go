@@ -43,8 +43,6 @@ type Config struct {
 	Fsck       *fsck.Checker
 	Volume     api.Volume
 	Logger     *slog.Logger
-	// RestoreImage restores a trashed tag or manifest.
-	RestoreImage func(context.Context, api.Volume, core.File, core.Precondition) error
 }
 
 // Handler serves the administration routes.

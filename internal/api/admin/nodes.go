@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strconv"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -65,9 +64,9 @@ func (h *Handler) resumeReclamation(r *http.Request) (any, error) {
 }
 
 func (h *Handler) runFsck(r *http.Request) (any, error) {
-	verifyBytes, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("verify"), "false"))
+	verifyBytes, err := parseFlag(r, "verify")
 	if err != nil {
-		return nil, fmt.Errorf("%w: verify is neither true nor false", core.ErrInvalid)
+		return nil, err
 	}
 	return h.config.Fsck.Run(r.Context(), verifyBytes)
 }

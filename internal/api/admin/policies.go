@@ -84,7 +84,7 @@ func (h *Handler) setProtection(r *http.Request) (any, error) {
 	if text := query.Get("trash_age"); text != "" && text != "0" {
 		values.TrashAge, ageErr = parseDuration("trash_age", text)
 	}
-	if err := cmp.Or(prefixErr, flagErr, ageErr); err != nil {
+	if err := cmp.Or(prefixErr, flagErr, ageErr, checkParameters(r, "prefix", "immutable", "trash_age")); err != nil {
 		return nil, err
 	}
 	var parts control.PolicyParts

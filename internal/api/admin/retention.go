@@ -19,34 +19,10 @@ import (
 
 const maxPreviewExamples = 20
 
-// parseDuration accepts days, weeks and years too, unlike time.ParseDuration.
-func parseDuration(name, text string) (time.Duration, error) {
-	duration, err := model.ParseDuration(text)
-	if err != nil || time.Duration(duration) < time.Second {
-		return 0, fmt.Errorf("%w: %s %.40q is not a duration of at least 1s, such as 90m, 12h or 30d", core.ErrInvalid, name, text)
-	}
-	return time.Duration(duration), nil
-}
-
-// parsePolicyPrefix requires the parameter, so that a misspelled one cannot select all paths.
-func parsePolicyPrefix(r *http.Request) (core.Path, error) {
-	if !r.URL.Query().Has("prefix") {
-		return "", fmt.Errorf("%w: the parameter prefix is missing", core.ErrInvalid)
-	}
-	return core.ParsePrefix(r.URL.Query().Get("prefix"))
-}
-
-// parseFlag returns false for an absent parameter.
-func parseFlag(r *http.Request, name string) (bool, error) {
-	text := cmp.Or(r.URL.Query().Get(name), "false")
-	isSet, err := strconv.ParseBool(text)
-	if err != nil {
-		return false, fmt.Errorf("%w: %s %.40q is not true or false", core.ErrInvalid, name, text)
-	}
-	return isSet, nil
-}
-
 func parseRule(r *http.Request) (core.Policy, error) {
+	if err := checkParameters(r, "prefix", "max_age", "since_read", "keep_last", "untagged", "files_only"); err != nil {
+		return core.Policy{}, err
+	}
 	prefix, prefixErr := parsePolicyPrefix(r)
 	maxAge, ageErr := parseDuration("max_age", r.URL.Query().Get("max_age"))
 	isSinceRead, sinceReadErr := parseFlag(r, "since_read")
@@ -55,9 +31,9 @@ func parseRule(r *http.Request) (core.Policy, error) {
 	if isUntaggedOnly && isFilesOnly {
 		return core.Policy{}, fmt.Errorf("%w: untagged and files_only exclude each other", core.ErrInvalid)
 	}
-	countText := cmp.Or(r.URL.Query().Get("keep_last"), "0")
+	countText := r.URL.Query().Get("keep_last")
 	keepLastCount, err := strconv.Atoi(countText)
-	if err != nil || keepLastCount < 0 || keepLastCount > core.MaxKeepLastCount {
+	if err != nil && r.URL.Query().Has("keep_last") || keepLastCount < 0 || keepLastCount > core.MaxKeepLastCount {
 		return core.Policy{}, fmt.Errorf("%w: keep_last %.40q is not from 0 to %d", core.ErrInvalid, countText, core.MaxKeepLastCount)
 	}
 	return core.Policy{

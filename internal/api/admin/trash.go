@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -75,8 +76,8 @@ func describeTrashed(trashed *namespace.TrashedFile) schema.TrashEntry {
 
 // restoreTrashed saves a trashed link again, and then takes it out of the trash.
 func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
-	needsAbsence, err := parseFlag(r, "if_absent")
-	if err != nil {
+	needsAbsence, flagErr := parseFlag(r, "if_absent")
+	if err := cmp.Or(flagErr, checkParameters(r, "path", "version", "if_absent")); err != nil {
 		return nil, err
 	}
 	file, err := h.findTrashed(r)
@@ -85,7 +86,7 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	}
 	restore := restoreFile
 	if file.Path.IsHidden() {
-		restore = h.config.RestoreImage
+		restore = oci.RestoreImage
 	}
 	if err := restore(r.Context(), h.config.Volume, file, core.Precondition{MustNotExist: needsAbsence}); err != nil {
 		return nil, err
@@ -134,7 +135,7 @@ func (h *Handler) statTrashed(r *http.Request, path core.Path, ref core.RefID) (
 func (h *Handler) purgeTrash(r *http.Request) (any, error) {
 	prefix, prefixErr := parsePolicyPrefix(r)
 	isExact, flagErr := parseFlag(r, "exact")
-	if err := cmp.Or(prefixErr, flagErr); err != nil {
+	if err := cmp.Or(prefixErr, flagErr, checkParameters(r, "prefix", "exact")); err != nil {
 		return nil, err
 	}
 	isSpared := func(trashed namespace.TrashedFile) bool { return isExact && trashed.File.Path != prefix }
