@@ -81,12 +81,14 @@ func TestReplicasLeaveASharedHost(t *testing.T) {
 			return f.fetchProblems()["content_misplaced"] != schema.Problem{}
 		}, time.Minute, 10*time.Millisecond)
 		// A drained node refuses every handover, so it must stop, as a real one does.
-		f.Nodes[3].Shards.Drain(t.Context())
+		drained := f.Nodes[3]
+		drained.Shards.Drain(t.Context())
 		f.restartNode(3, func(*node.Config) {})
 
 		f.waitForProblems()
 		f.requireSeparation(3, getHost)
 		copiedBytes := fetchJSON[schema.Status](f, "GET /v1/status").RepairCopiedBytes
+		copiedBytes += drained.Repairer.Progress.CopiedBytes.Load() // The restart has reset this part of the status.
 		require.LessOrEqual(t, copiedBytes, 2*sharedBytes, "a change of leader repeats a copy at most once")
 	})
 }

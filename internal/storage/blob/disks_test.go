@@ -99,6 +99,22 @@ func (f *fixture) copyTree(source, destination string) {
 	require.NoError(f.t, err)
 }
 
+func TestConcurrentMovesEmptyTheDataDirectory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartWithDisks(diskA, diskB)
+		keys := f.addBlobs(40, largeSize)
+		require.NoError(t, f.Confirm(keys))
+		waitForDisks()
+		f.restart(f.captureDisk())
+		waitForDisks()
+		for _, key := range keys {
+			require.False(t, f.isInDirectory(key, testDirectory))
+		}
+		f.requireReadable(keys...)
+		require.EqualValues(t, len(keys), f.getDisk(diskA).BlobCount+f.getDisk(diskB).BlobCount)
+	})
+}
+
 func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		small, pending, large := f.addBlob(smallSize), f.addBlob(largeSize), f.addBlob(30*testBlockSize)
