@@ -45,8 +45,10 @@ groups:
           summary: "The cluster tolerates only {{ $value }} further host failures."
           action: Stop no node. Run `dedupvol status`, and restart or replace the hosts that it names.
       - alert: DedupvolSavesRefused
+        # A quota causes status 507 too, so that counts only while some node is short of space.
         expr: >-
           sum by (job) (rate(dedupvol_http_requests_total{status="507"}[5m])) > 0
+          and min by (job) (dedupvol_node_data_free_bytes / dedupvol_node_data_capacity_bytes) < 0.15
           or max by (job) (dedupvol_cluster_problems{code="too_few_hosts"}) > 0
         for: 1m
         labels: {severity: critical}

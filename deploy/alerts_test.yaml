@@ -40,3 +40,11 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 60m
         exp_samples: [{labels: "{}", value: 20}]
+  - name: a full quota is no lack of space
+    interval: 1m
+    input_series:
+      - {series: 'dedupvol_http_requests_total{front_end="s3", status="507"}', values: 0+1x20}
+      - {series: dedupvol_node_data_capacity_bytes, values: 20x20}
+      - {series: dedupvol_node_data_free_bytes, values: 10x20}
+    alert_rule_test:
+      - {alertname: DedupvolSavesRefused, eval_time: 20m, exp_alerts: []}
