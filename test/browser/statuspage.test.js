@@ -6,7 +6,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, beforeEach, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const BASE_PORT = Number(process.env.BASE_PORT ?? 14000);
@@ -36,6 +36,7 @@ async function signIn(page, token = rootToken, fragment = "") {
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
+const startNodes = () => runCommand("cluster", "up", "--dir", clusterDirectory, "--nodes", "3", "--base-port", String(BASE_PORT));
 const clickLink = (page, name) => page.getByRole("link", { name, exact: true }).click();
 const killNode = (number) => process.kill(Number(readFileSync(join(clusterDirectory, `node-${number}/pid`), "utf8")), "SIGKILL");
 const waitForText = (page, text) => page.getByText(text).first().waitFor();
@@ -61,12 +62,14 @@ function testPage(name, run) {
 }
 
 before(async () => {
-  runCommand("cluster", "up", "--dir", clusterDirectory, "--nodes", "3", "--base-port", String(BASE_PORT));
+  startNodes();
   rootToken = readFileSync(join(clusterDirectory, "env"), "utf8").match(/DEDUPVOL_TOKEN=\W?([\w.]+)/)[1];
   await Promise.all(Array.from({ length: 120 }, (_, index) => saveFile(`builds/${1000 + index}`, "x".repeat(1024))));
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath, args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"] });
 });
+
+beforeEach(() => startNodes()); // The previous test may have killed some.
 
 after(async () => {
   await browser?.close();
@@ -240,6 +243,7 @@ testPage("a killed node appears with the action to take", async (page) => {
 
 testPage("figures of unreachable nodes are unknown", async (page) => {
   killNode(2);
+  killNode(3);
   await signIn(page, rootToken, "#nodes");
   await page.getByRole("row", { name: /2 suspect.* unknown unknown unknown unknown/ }).waitFor();
   await clickLink(page, "Overview");

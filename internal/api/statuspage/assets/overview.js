@@ -8,7 +8,7 @@ import { createPlot, fitLinearAxis, fitLogarithmicAxis } from "./plot.js";
 /** @import {Severity, View} from "./dom.js" */
 
 /** The problems with which requests fail. */
-const CRITICAL_CODES = ["shards_unavailable", "too_few_hosts"];
+const CRITICAL_CODES = ["shards_unavailable", "too_few_hosts", "content_lost"];
 const MAX_PROBLEMS_PER_CODE = 3;
 
 /** @param {Status} status @returns {{label: string, severity: Severity}} */
