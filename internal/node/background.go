@@ -13,7 +13,6 @@ func (n *Node) listLeaderTasks() []shard.Task {
 		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
 		retention.NewTask(n.Mirror, n.Volume),
 		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance.WaitForAudit),
-		n.completeRemovals,
 	}
 	if n.config.NewFrontEndTask != nil {
 		tasks = append(tasks, n.config.NewFrontEndTask(n))
@@ -23,7 +22,7 @@ func (n *Node) listLeaderTasks() []shard.Task {
 
 // measureUsage describes the blob store and the background work for the node's heartbeats.
 func (n *Node) measureUsage() control.Usage {
-	usage, repairs := n.Blobs.GetUsage(), n.Maintenance.RepairProgress()
+	usage, repairs := n.Blobs.GetUsage(), &n.Repairer.Progress
 	dataCapacityBytes, dataFreeBytes := n.Blobs.GetDataSpace()
 	return control.Usage{
 		ContentBytes:        usage.ContentBytes,

@@ -121,9 +121,6 @@ func (n *Node) checkUnreferenced(ctx context.Context, id core.NodeID) error {
 
 // completeRemovals is the control leader's task for steps 2 and 3.
 func (n *Node) completeRemovals(ctx context.Context, leader *shard.Leader) {
-	if leader.GetStatus().Descriptor.Kind != shard.Control {
-		return
-	}
 	for isRetired := map[core.NodeID]bool{}; ctx.Err() == nil; {
 		members, changed := n.Mirror.ListMembers()
 		err := n.retireMembers(ctx, members, isRetired)

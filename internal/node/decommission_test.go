@@ -112,7 +112,7 @@ func TestInterruptedRemovalMovesALateBlobFirst(t *testing.T) {
 		sealed := core.Content{Fingerprint: sha256.Sum256(data), Size: int64(len(data))}
 		for _, holder := range cluster.Nodes[:2] {
 			key := blob.Key{Fingerprint: sealed.Fingerprint, ID: core.NewID[core.BlobID]()}
-			_, err := holder.Blobs.Put(key, data)
+			_, err := holder.Blobs.PutBlock(key, blob.NewRawBlock(data))
 			require.NoError(t, err)
 			sealed.Replicas = append(sealed.Replicas, core.Location{Node: holder.ID(), Blob: key.ID})
 		}

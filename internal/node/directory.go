@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -44,7 +43,7 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 // previous release refuses the directory before it holds anything that the release would misread.
 func upgradeFormat(disk vfs.FS, directory string) error {
 	path := disk.PathJoin(directory, formatFile)
-	version, err := readFormat(disk, path)
+	version, err := readMarker(disk, path)
 	switch {
 	case err != nil:
 		return err
@@ -52,7 +51,7 @@ func upgradeFormat(disk vfs.FS, directory string) error {
 		// An earlier start may have been killed between renaming the file and syncing the directory.
 		return durable.SyncDirectory(disk, directory)
 	case version != previousFormatVersion:
-		return fmt.Errorf("%w: %s holds %q, but this version supports only %q and %q",
+		return fmt.Errorf("%w: %s holds %.100q, but this version supports only %q and %q",
 			core.ErrInvalid, path, version, previousFormatVersion, formatVersion)
 	}
 	// A node of the previous release that still runs holds Pebble's lock, and must be able to restart.
@@ -67,23 +66,8 @@ func upgradeFormat(disk vfs.FS, directory string) error {
 
 func writeFormat(disk vfs.FS, directory string) error {
 	path, temporaryPath := disk.PathJoin(directory, formatFile), disk.PathJoin(directory, temporaryFormatFile)
-	file, err := disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte(formatVersion))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := writeMarker(disk, temporaryPath, formatVersion); err != nil {
 		return err
 	}
 	return errors.Join(disk.Rename(temporaryPath, path), durable.SyncDirectory(disk, directory))
-}
-
-func readFormat(disk vfs.FS, path string) (string, error) {
-	file, err := disk.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	version, err := io.ReadAll(io.LimitReader(file, 100))
-	return string(version), err
 }

@@ -19,7 +19,7 @@ func TestDirectoryOfAKilledFirstStartBecomesDurable(t *testing.T) {
 
 func requireDurableFormat(t *testing.T, disk *vfs.MemFS, expected string) {
 	t.Helper()
-	version, err := readFormat(disk.CrashClone(vfs.CrashCloneCfg{}), "/data/"+formatFile)
+	version, err := readMarker(disk.CrashClone(vfs.CrashCloneCfg{}), "/data/"+formatFile)
 	require.NoError(t, err)
 	require.Equal(t, expected, version)
 }

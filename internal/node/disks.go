@@ -22,7 +22,11 @@ var setDiskRoleMethod = rpc.NewMethod[diskRoleRequest, codec.Empty]("node.setDis
 func (n *Node) configureDisks() {
 	c := &n.config.Blob
 	c.Disks.Node, c.Disks.GetCluster, c.Disks.IsNodeGone = n.ID(), n.Endpoint.Cluster, n.isMemberGone
-	c.IsDueForMove = n.isDueForMove
+	// The store starts its moves before n.Repairer exists.
+	topologies := redundancy.NewTopologyCache(n.Mirror, cmp.Or(c.BlockSize, blob.DefaultBlockSize))
+	c.IsDueForMove = func(info blob.Info) bool {
+		return isDueForMove(info, topologies.GetTopology(), n.Endpoint.Epochs().Now())
+	}
 }
 
 func (n *Node) isMemberGone(id core.NodeID) bool {
@@ -32,15 +36,13 @@ func (n *Node) isMemberGone(id core.NodeID) bool {
 
 // isDueForMove delays the blobs that are likely to be deleted soon. Moving each replica before its encoding
 // would more than double the bytes that the disks write.
-func (n *Node) isDueForMove(info blob.Info) bool {
+func isDueForMove(info blob.Info, topology *redundancy.Topology, now core.Epoch) bool {
 	if info.Pending {
 		return false
 	}
-	if info.Fragment || info.Epoch == blob.UnknownEpoch || info.Epoch+encodingWaitEpochs <= n.Endpoint.Epochs().Now() {
+	if info.Fragment || info.Epoch+encodingWaitEpochs <= now {
 		return true
 	}
-	members, _ := n.Mirror.ListMembers()
-	topology := redundancy.NewTopology(members, cmp.Or(n.config.Blob.BlockSize, blob.DefaultBlockSize))
 	return !topology.ChooseScheme(redundancy.Class{StoredSize: redundancy.RoundSize(info.StoredSize)}).IsCoded()
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"time"
 
@@ -17,8 +16,7 @@ import (
 
 const (
 	// supersededFile keeps a data directory from starting, and describes the twin that runs instead.
-	supersededFile     = "SUPERSEDED"
-	maxSupersededBytes = 1024
+	supersededFile = "SUPERSEDED"
 
 	locateTimeout      = 2 * time.Second
 	twinSearchTimeout  = 5 * time.Second
@@ -66,8 +64,9 @@ func (n *Node) recordSupersession(ctx context.Context) error {
 			ErrSuperseded, n.ID(), n.config.Directory, n.Endpoint.Incarnations().GetTable().Highest[n.ID()])
 	}
 	description := fmt.Sprintf("node %s has a twin on host %s at %s", n.ID(), twin.Host, twin.Address)
-	err := writeSupersededFile(n.config.FS, n.config.Directory, description)
-	return errors.Join(newTwinError(n.config.FS, n.config.Directory, description), err)
+	disk, directory := n.config.FS, n.config.Directory
+	err := writeMarker(disk, disk.PathJoin(directory, supersededFile), description)
+	return errors.Join(newTwinError(disk, directory, description), err, durable.SyncDirectory(disk, directory))
 }
 
 // findTwin asks peers to call the node's ID, and returns the later process that answers, or nil.
@@ -110,27 +109,14 @@ func (n *Node) locateProcess(ctx context.Context, id *core.NodeID) (*processLoca
 	return &processLocation{Incarnation: own.Incarnation, Host: n.config.Host, Address: n.config.Address}, nil
 }
 
-func writeSupersededFile(disk vfs.FS, directory, description string) error {
-	file, err := disk.Create(disk.PathJoin(directory, supersededFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte(description))
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(disk, directory))
-}
-
 // checkNotSuperseded refuses a data directory that recordSupersession has disabled.
 func (n *Node) checkNotSuperseded() error {
 	disk, directory := n.config.FS, n.config.Directory
-	file, err := disk.Open(disk.PathJoin(directory, supersededFile))
+	description, err := readMarker(disk, disk.PathJoin(directory, supersededFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	defer file.Close()
-	description, err := io.ReadAll(io.LimitReader(file, maxSupersededBytes))
-	return errors.Join(newTwinError(disk, directory, string(description)), err)
+	return errors.Join(newTwinError(disk, directory, description), err)
 }
 
 func newTwinError(disk vfs.FS, directory, description string) error {

@@ -26,7 +26,7 @@ func (n *Node) buildMachines() []*shard.Machine {
 			Watermark:  n.watermark,
 			PollRepair: n.Repairer.PollRepair,
 		}),
-		n.Control.NewMachine(n.removeDisplacedMembers),
+		n.Control.NewMachine(n.removeDisplacedMembers, n.completeRemovals),
 	}
 }
 

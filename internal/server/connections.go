@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
@@ -105,10 +106,7 @@ func (t *connectionTable) removeConnection(removed *connection) {
 	removed.isRemoved = true
 	removed.moveToList(nil)
 	delete(t.connections, removed.conn)
-	select {
-	case t.removed <- struct{}{}:
-	default:
-	}
+	core.Notify(t.removed)
 }
 
 // recordState is the http.Server.ConnState hook.

@@ -82,7 +82,7 @@ func TestStatusCountsFinishedAndBlockedRepairs(t *testing.T) {
 		require.EqualValues(t, 5, status.RepairCopiedBytes)
 		var sourcelessCount int64
 		for _, running := range f.Nodes {
-			sourcelessCount += running.Maintenance.RepairProgress().SourcelessCount.Load()
+			sourcelessCount += running.Repairer.Progress.SourcelessCount.Load()
 		}
 		require.Positive(t, sourcelessCount)
 	})

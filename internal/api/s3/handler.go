@@ -133,11 +133,4 @@ func (c *call) authorizeOperation(selected *operation) error {
 }
 
 // isVisible reports whether the token covers any path that starts with prefix.
-func (c *call) isVisible(prefix core.Path) bool {
-	for _, granted := range c.token.Prefixes {
-		if granted.HasPrefix(prefix) || prefix.HasPrefix(granted) {
-			return true
-		}
-	}
-	return len(c.token.Prefixes) == 0
-}
+func (c *call) isVisible(prefix core.Path) bool { return len(c.token.IntersectPrefix(prefix)) > 0 }

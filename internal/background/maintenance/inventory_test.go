@@ -28,7 +28,7 @@ func TestRestoredDiskIsReportedUntilItsBlobsAreReplaced(t *testing.T) {
 		var blobCount, copiedBytes int64
 		for _, member := range cluster.Nodes {
 			blobCount += member.Blobs.GetUsage().BlobCount
-			copiedBytes += member.Maintenance.RepairProgress().CopiedBytes.Load()
+			copiedBytes += member.Repairer.Progress.CopiedBytes.Load()
 		}
 		require.EqualValues(t, 2*fileCount, blobCount)
 		require.EqualValues(t, fileCount*fileSize, copiedBytes)

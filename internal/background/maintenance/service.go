@@ -110,9 +110,6 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Wait()
 }
 
-// RepairProgress returns the counters of the repairs that this node directs.
-func (s *Service) RepairProgress() *repair.Progress { return &s.config.Repairer.Progress }
-
 // CountFailures returns the number of background actions that have failed since the node started.
 func (s *Service) CountFailures() int64 { return s.failureCount.Load() }
 

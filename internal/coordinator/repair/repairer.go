@@ -43,6 +43,7 @@ type Config struct {
 
 // Repairer directs the repairs of one node.
 type Repairer struct {
+	*redundancy.TopologyCache
 	Progress Progress
 
 	config Config
@@ -51,7 +52,6 @@ type Repairer struct {
 
 	backgroundSlots, encodingSlots, recodingSlots *semaphore.Weighted
 
-	topology atomic.Pointer[cachedTopology]
 	// active has the core.Fingerprint of each background repair in progress.
 	active sync.Map
 	// failedConversion names the last conversion that failed, until it succeeds.
@@ -69,6 +69,7 @@ type Repairer struct {
 func New(config Config) *Repairer {
 	return &Repairer{
 		config: config, index: index.NewClient(config.Router), epochs: config.Router.Endpoint().Epochs(),
+		TopologyCache:   redundancy.NewTopologyCache(config.Members, config.BlockSize),
 		backgroundSlots: semaphore.NewWeighted(maxBackgroundRepairs),
 		encodingSlots:   semaphore.NewWeighted(maxEncodings),
 		recodingSlots:   semaphore.NewWeighted(maxRecodings),
@@ -82,23 +83,6 @@ func (r *Repairer) ListTasks() []shard.Task {
 	return []shard.Task{
 		r.runUrgentJobs, r.evacuateNodes, r.repairRequested, r.convertReplicas, r.convertCodes, r.watchHealth,
 	}
-}
-
-// cachedTopology is valid until changed is closed.
-type cachedTopology struct {
-	*redundancy.Topology
-	changed <-chan struct{}
-}
-
-// GetTopology returns the current members as the planner sees them.
-func (r *Repairer) GetTopology() *redundancy.Topology {
-	members, changed := r.config.Members.ListMembers()
-	cached := r.topology.Load()
-	if cached == nil || cached.changed != changed {
-		cached = &cachedTopology{redundancy.NewTopology(members, r.config.BlockSize), changed}
-		r.topology.Store(cached)
-	}
-	return cached.Topology
 }
 
 // countFailure reports whether err, the result of a background repair, is a failure, and counts it if so.

@@ -19,7 +19,7 @@ func (f *fixture) addRawBlob(size int) Key {
 	key, data := f.generateBlob(size)
 	defer func() { require.NoError(f.t, f.Confirm([]Key{key})) }()
 	if size <= testBlockSize {
-		_, err := f.Put(key, data)
+		_, err := f.PutBlock(key, NewRawBlock(data))
 		require.NoError(f.t, err)
 		return key
 	}

@@ -42,11 +42,6 @@ type putRequest struct {
 	result chan error
 }
 
-// Put is PutBlock for content whose compression is left to the store.
-func (s *Store) Put(key Key, data []byte) (core.Epoch, error) {
-	return s.PutBlock(key, NewRawBlock(data))
-}
-
 // PutBlock stores a durable, pending blob of at most SmallLimit content bytes, with one serial fsync.
 // The caller vouches that block matches key.Fingerprint, and never repeats a key.
 func (s *Store) PutBlock(key Key, block StoredBlock) (core.Epoch, error) {
@@ -61,7 +56,7 @@ func (s *Store) PutBlock(key Key, block StoredBlock) (core.Epoch, error) {
 	s.log.mu.Lock()
 	s.log.queue = append(s.log.queue, request)
 	s.log.mu.Unlock()
-	// The caller that gets the lock commits for all, so an uncontended Put needs no goroutine switch.
+	// The caller that gets the lock commits for all, so an uncontended call needs no goroutine switch.
 	for {
 		select {
 		case err := <-request.result:

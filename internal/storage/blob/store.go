@@ -4,7 +4,7 @@
 // Pebble maps each Key to its bytes. Large blobs move from Config.Directory to Config.Disks, if there
 // are any. docs/blob-store.md has the formats. The invariants are:
 //
-//   - A blob is durable, and pending, when Put or Writer.Seal returns.
+//   - A blob is durable, and pending, when PutBlock or Writer.Seal returns.
 //   - Bytes are synced before a catalog row names them, and are removed only after the removal of
 //     that row is synced.
 //   - The absence of a row is no reason to remove a blob, because the catalog may have been lost or

@@ -39,7 +39,7 @@ func (v CommitDroppingVolume) Put(ctx context.Context, request volume.PutRequest
 	epoch := coordinator.Endpoint.Epochs().Now()
 	for _, host := range v.cluster.Nodes[:redundancy.MinReplicaCount] {
 		key := blob.Key{Fingerprint: file.Fingerprint, ID: core.NewID[core.BlobID]()}
-		sealedEpoch, err := host.Blobs.Put(key, data)
+		sealedEpoch, err := host.Blobs.PutBlock(key, blob.NewRawBlock(data))
 		require.NoError(t, err)
 		blobs, epoch = append(blobs, core.Location{Node: host.ID(), Blob: key.ID}), min(epoch, sealedEpoch)
 	}
