@@ -18,25 +18,11 @@ import (
 const diskArgumentHelp = "DISK is a disk ID, HOST:DIRECTORY, or a directory that only one host has."
 
 func newDiskCommand() *cli.Command {
+	disks := drainableKind{noun: "disk", argumentHelp: diskArgumentHelp, resolveRoutes: resolveDiskRoutes}
 	return &cli.Command{Name: "disk", Usage: "list, drain and remove disks", Commands: []*cli.Command{
 		newListingCommand("list the disks", "/v1/disks", printDisks),
-		{
-			Name: "drain", Usage: "move all blobs off disks", ArgsUsage: "DISK...", Description: diskArgumentHelp,
-			Flags: []cli.Flag{&cli.BoolFlag{Name: "cancel", Usage: "let the disks take blobs again"}},
-			Action: func(ctx context.Context, command *cli.Command) error {
-				if command.Bool("cancel") {
-					return changeDisks(ctx, command, http.MethodDelete, "/drain", "is active")
-				}
-				const result = "is draining; `dedupvol disk ls` shows what it still holds"
-				return changeDisks(ctx, command, http.MethodPut, "/drain", result)
-			},
-		},
-		{
-			Name: "remove", Usage: "remove drained or offline disks", ArgsUsage: "DISK...", Description: diskArgumentHelp,
-			Action: func(ctx context.Context, command *cli.Command) error {
-				return changeDisks(ctx, command, http.MethodDelete, "", "is removed")
-			},
-		},
+		disks.newDrainCommand(),
+		disks.newRemoveCommand("remove drained or offline disks"),
 	}}
 }
 
@@ -48,36 +34,24 @@ func printDisks(w io.Writer, list *schema.DiskList) {
 	}
 }
 
-func changeDisks(ctx context.Context, command *cli.Command, method, suffix, result string) error {
-	disks, err := resolveDisks(ctx, command)
-	for _, d := range disks {
-		if err := callAPI(ctx, command, method, "/v1/nodes/"+d.Node+"/disks/"+d.ID+suffix, nil, nil); err != nil {
-			return err
-		}
-		fmt.Fprintln(command.Root().Writer, "Disk", d.ID, result)
-	}
-	return err
-}
-
-// resolveDisks returns the disks that the arguments name.
-func resolveDisks(ctx context.Context, command *cli.Command) ([]schema.Disk, error) {
+// resolveDiskRoutes returns the routes of the disks that the arguments name.
+func resolveDiskRoutes(ctx context.Context, command *cli.Command) (routes []string, _ error) {
 	var list schema.DiskList
 	if err := callAPI(ctx, command, http.MethodGet, "/v1/disks", nil, &list); err != nil {
 		return nil, err
 	}
-	var disks []schema.Disk
 	for _, name := range command.Args().Slice() {
 		matches := slices.DeleteFunc(slices.Clone(list.Disks), func(d schema.Disk) bool { return !matchesDisk(name, &d) })
 		switch len(matches) {
 		case 0:
 			return nil, fmt.Errorf("no disk has the ID or directory %q; see `dedupvol disk ls`", name)
 		case 1:
-			disks = append(disks, matches[0])
+			routes = append(routes, "/v1/nodes/"+matches[0].Node+"/disks/"+matches[0].ID)
 		default:
 			return nil, fmt.Errorf("%q names %d disks; give an ID or HOST:DIRECTORY that names one", name, len(matches))
 		}
 	}
-	return disks, nil
+	return routes, nil
 }
 
 func matchesDisk(name string, d *schema.Disk) bool {
