@@ -9,10 +9,6 @@ import (
 	"github.com/urfave/cli/v3"
 )
 
-func newAdminCommands() []*cli.Command {
-	return []*cli.Command{newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(), newTokenCommand(), newRetentionCommand()}
-}
-
 // printResponse sends a request, and prints the response as JSON or else with printText, whose
 // tabs separate columns.
 func printResponse[Response any](ctx context.Context, command *cli.Command, method, target string, request any, response *Response, printText func(io.Writer, *Response)) error {
