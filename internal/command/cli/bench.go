@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/internal/command/bench"
@@ -48,7 +47,7 @@ func newBenchCommand() *cli.Command {
 			},
 			newJSONFlag(),
 		},
-		Before: requireArguments, Action: runBench,
+		Action: runBench,
 	}
 }
 
@@ -60,11 +59,11 @@ func requirePositive[Number int | float64 | time.Duration](value Number) error {
 }
 
 func parseSizeFlag(command *cli.Command, name string) (int64, error) {
-	size, err := humanize.ParseBytes(command.String(name))
-	if err != nil || size > uint64(core.MaxFileSize) {
-		return 0, fmt.Errorf("--%s %q is not a size of at most %s", name, command.String(name), formatSize(core.MaxFileSize))
+	size, err := parseSize("--"+name, command.String(name))
+	if size > core.MaxFileSize {
+		return 0, fmt.Errorf("--%s %q exceeds %s", name, command.String(name), formatSize(core.MaxFileSize))
 	}
-	return int64(size), nil
+	return size, err
 }
 
 func runBench(ctx context.Context, command *cli.Command) error {
