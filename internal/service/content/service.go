@@ -43,7 +43,8 @@ type Config struct {
 	// CacheBytes bounds the cache of verified blocks. Zero disables it.
 	CacheBytes int64
 	// DefersCompression stores large uploads raw, as format 1 did, for the store to compress later. That is
-	// slower on a node with idle cores (journal/compression-timing.md), so only the simulation sets it.
+	// slower on a node with idle cores (journal/compression-timing.md), so only the simulation sets it,
+	// which would otherwise not reach the background compression of blob files.
 	DefersCompression bool
 }
 
