@@ -21,6 +21,7 @@ type Endpoint struct {
 	members      core.Membership
 	epochs       *core.EpochClock
 	incarnations *Incarnations
+	silence      *SilenceDetector
 	// handlers maps a method name to its callHandler, messageHandler or streamHandler, and a
 	// Method to its typed handler, for local calls.
 	handlers sync.Map
@@ -37,6 +38,7 @@ func NewEndpoint(self core.NodeID, transport Transport, members core.Membership,
 	e := &Endpoint{
 		self: self, transport: transport, members: members, epochs: epochs, incarnations: newIncarnations(self),
 	}
+	e.silence = newSilenceDetector(e)
 	successorMessage.Handle(e, func(_ Process, successor *Process) { e.incarnations.Observe(*successor) })
 	return e
 }
@@ -49,6 +51,9 @@ func (e *Endpoint) Epochs() *core.EpochClock { return e.epochs }
 
 // Incarnations returns the incarnations that the local process knows.
 func (e *Endpoint) Incarnations() *Incarnations { return e.incarnations }
+
+// Silence returns the detector of silent peers that all callers on the local node share.
+func (e *Endpoint) Silence() *SilenceDetector { return e.silence }
 
 // SetCluster records the cluster that the node belongs to. Until then the endpoint serves only
 // calls by address.
@@ -121,6 +126,7 @@ func acceptRequest[H any](e *Endpoint, request []byte) (handler H, from Process,
 		return handler, from, nil, e.incarnations.newSupersededError(e.self)
 	}
 	e.epochs.Observe(header.Epoch)
+	e.silence.recordFrame(header.From)
 	registered, _ := e.handlers.Load(header.Method)
 	handler, ok := registered.(H)
 	if !ok {
@@ -175,6 +181,7 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 		return &supersededResponseError{node: header.From.Node}
 	}
 	e.epochs.Observe(header.Epoch)
+	e.silence.recordFrame(header.From.Node)
 	if err := header.Failure.Err(); err != nil {
 		return err
 	}

@@ -1781,8 +1781,8 @@ func (z reportRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Operations)))
@@ -1794,6 +1794,11 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.WitnessGeneration)
+	o, err = z.Suspect.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Suspect")
+		return
+	}
 	return
 }
 
@@ -1859,6 +1864,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Suspect.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspect")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1877,7 +1890,7 @@ func (z *request) Msgsize() (s int) {
 	for za0001 := range z.Operations {
 		s += z.Operations[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Suspect.Msgsize()
 	return
 }
 

@@ -1,38 +1,135 @@
 package shard
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
-// silentTicksToProbe is the number of ticks without a message after which a follower calls its leader.
-const silentTicksToProbe = 2
+// This file replaces a silent leader before the election timeout. A router that misses a reply tells a
+// follower, which tells the others. Each checks the leader's node itself (rpc.SilenceDetector), and
+// campaigns if it is silent. Raft ignores a pre-vote while it follows a leader, so the election needs a
+// majority with that verdict. All that this file does to Raft is to start campaigns and to drop messages,
+// which is safe at any time.
 
-// probeSilentLeader starts an election before the timeout if the leader's host refuses connections,
-// as after a crash of its process. The election succeeds only if a majority has seen the same.
-func (r *replica) probeSilentLeader() {
-	leaderID, leader := r.leaderID, r.getPeer(r.leaderID)
-	node, responsiveUntilTick := leader.node, leader.responsiveUntilTick
-	if r.tickCount < responsiveUntilTick-electionTicks+silentTicksToProbe || r.isIdle.Load() || !r.canLead() {
-		return
+// silentTicksToCheck is the number of ticks without a message after which a follower suspects its leader.
+const silentTicksToCheck = 2
+
+// failover is a follower's part in the replacement of a silent leader.
+type failover struct {
+	isChecking bool
+	// isYielding means that a better candidate has asked for a pre-vote since this replica last campaigned.
+	isYielding bool
+}
+
+// awaitSuccessor has the followers check suspect. It returns once another node leads, or after successorTimeout.
+func (r *replica) awaitSuccessor(ctx context.Context, suspect core.NodeID) {
+	current := r.view.Load()
+	if current.leader == suspect {
+		r.postFunction(func() {
+			if r.startLeaderCheck() {
+				r.broadcastSignal(signalCheckLeader)
+			}
+		})
 	}
-	interval := r.store.config.TickInterval
-	r.store.group.Go(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, interval)
-		defer cancel()
-		// The request names no shard, because a report would keep this one from becoming idle.
-		_, err := reportMethod.Call(ctx, r.store.endpoint, node, &reportRequest{})
-		// Followers tick in phase, and would split the vote without a random delay.
-		if errors.Is(err, rpc.ErrNotSent) && core.Sleep(ctx, rand.N(interval/2)) {
-			r.postFunction(func() {
-				if r.leaderID == leaderID && leader.responsiveUntilTick == responsiveUntilTick {
-					r.campaignEagerly()
-				}
-			})
+	timeout := time.After(successorTimeout)
+	for ; !current.isLeader && (current.leader == suspect || current.leader == 0); current = r.view.Load() {
+		select {
+		case <-current.replaced:
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		case <-r.ctx.Done():
+			return
 		}
+	}
+}
+
+// checkMissedHeartbeats covers a leader that fails while no router calls it.
+func (r *replica) checkMissedHeartbeats() {
+	lastMessageTick := r.getPeer(r.leaderID).responsiveUntilTick - electionTicks
+	if r.tickCount >= lastMessageTick+silentTicksToCheck && !r.isIdle.Load() {
+		r.startLeaderCheck()
+	}
+}
+
+// startLeaderCheck reports whether it has started a check. A follower runs one at a time.
+func (r *replica) startLeaderCheck() bool {
+	if r.leaderID == 0 || r.leadership != nil || r.failover.isChecking {
+		return false
+	}
+	r.failover.isChecking = true
+	silence, node := r.store.endpoint.Silence(), r.findNode(r.leaderID)
+	return r.store.group.Go(func() {
+		silence.CheckSilence(r.ctx, node)
+		r.postFunction(func() {
+			r.failover.isChecking = false
+			if r.findNode(r.leaderID) == node && silence.IsSilent(node) {
+				r.abandonLeader()
+			}
+		})
 	})
+}
+
+func (r *replica) abandonLeader() {
+	coverage.Mark("follower abandoned a silent leader")
+	// A replica that cannot campaign must still vote.
+	r.stepAll([]*raftpb.Message{{Type: raftpb.MsgForgetLeader.Enum()}})
+	r.campaignEagerly()
+}
+
+// campaignEagerly repeats its pre-vote on every tick, because the other replicas may not exist yet,
+// or not yet have abandoned the leader.
+func (r *replica) campaignEagerly() {
+	r.eagerUntilTick = r.tickCount + electionTicks
+	if r.canLead() {
+		r.startPreVote()
+	}
+}
+
+// repeatPreVote runs on every tick. A yielding replica skips one, so that its rival has a whole interval.
+func (r *replica) repeatPreVote() {
+	if r.isEagerPreCandidate() && !r.failover.isYielding {
+		r.startPreVote()
+	}
+	r.failover.isYielding = false
+}
+
+func (r *replica) startPreVote() {
+	r.failover.isYielding = false
+	_ = r.raft.Campaign()
+}
+
+func (r *replica) isEagerPreCandidate() bool {
+	return r.tickCount <= r.eagerUntilTick && r.raft.BasicStatus().RaftState == raft.StatePreCandidate
+}
+
+// arbitratePreVote reports whether Raft may see received. Followers abandon a leader at the same moment, and
+// would split the vote. Only the one with the longest log, and then the highest ID, therefore continues.
+func (r *replica) arbitratePreVote(received *message) bool {
+	isRequest := received.getType() == raftpb.MsgPreVote && received.Term > r.hardState.Term
+	isGrant := received.getType() == raftpb.MsgPreVoteResp && !received.Reject
+	if !isRequest && !isGrant || !r.isEagerPreCandidate() || !r.canLead() {
+		return true
+	}
+	if isGrant {
+		return !r.failover.isYielding
+	}
+	rivalLast := Position{Term: received.LogTerm, Index: received.Index}
+	if cmp.Or(rivalLast.compare(r.last), cmp.Compare(received.From, r.state.Self)) > 0 {
+		coverage.Mark("pre-candidate yielded to a rival")
+		r.failover.isYielding = true
+		return true
+	}
+	if !r.failover.isYielding {
+		r.startPreVote() // the rival ignored the last request if it still followed the leader
+	}
+	return false
 }

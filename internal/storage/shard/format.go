@@ -139,6 +139,7 @@ type signal uint8
 const (
 	signalWake         signal = iota + 1 // resume ticking at the normal rate
 	signalNeedSnapshot                   // the recipient's log cannot bring the sender up to date
+	signalCheckLeader                    // a router has missed a reply of the leader
 )
 
 // message is a Raft message or a signal, with what the sender knows of the shard.
@@ -175,6 +176,8 @@ type request struct {
 	// WitnessGeneration, if nonzero, asks for a termReport. It is that of the descriptor by which the
 	// router counts a majority.
 	WitnessGeneration uint64
+	// Suspect, if nonzero, is a presumed leader that has not answered the router (failover.go).
+	Suspect core.NodeID
 }
 
 type response struct {

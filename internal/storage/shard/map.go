@@ -30,8 +30,6 @@ type segment struct {
 type route struct {
 	descriptor Descriptor
 	leader     atomic.Uint64
-	// isProbing admits one leader probe at a time.
-	isProbing atomic.Bool
 	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
 	readIndexEnd atomic.Pointer[time.Time]
 }

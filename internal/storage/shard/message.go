@@ -89,7 +89,10 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		r.markActive()
 	case received.Signal == signalNeedSnapshot:
 		r.startSnapshot(received.From)
-	case r.admitMessage(received):
+	case received.Signal == signalCheckLeader:
+		r.markActive()
+		r.startLeaderCheck()
+	case r.admitMessage(received) && r.arbitratePreVote(received):
 		r.trackActivity(received)
 		sender.responsiveUntilTick = r.tickCount + electionTicks
 		if received.isFromLeader() {
@@ -184,6 +187,16 @@ func (r *replica) newMessage(to ReplicaID) outboundMessage {
 		Shard: r.id, From: r.state.Self, To: to, Generation: r.state.Descriptor.Generation,
 		Time: core.NewTimestamp(r.store.config.Clock()), IsIdle: r.isIdle.Load(), Replicated: r.replicatedIndex,
 	}}
+}
+
+func (r *replica) broadcastSignal(sent signal) {
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.ID != r.state.Self {
+			outbound := r.newMessage(member.ID)
+			outbound.message.Signal = sent
+			r.store.sendMessages(outbound)
+		}
+	}
 }
 
 func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {

@@ -68,6 +68,7 @@ type replica struct {
 	peakRowCount int64
 	// eagerUntilTick is the last tick on which the replica campaigns without an election timeout.
 	eagerUntilTick int
+	failover       failover
 	// handover is the leader's request to take over, until the next tick.
 	handover *message
 	// needsSnapshot is set if the replica cannot apply its next entry (merge.go).

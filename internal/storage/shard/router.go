@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,10 +17,8 @@ import (
 
 const (
 	// callTimeout bounds all attempts of one operation, and attemptTimeout each of them.
-	callTimeout    = 10 * time.Second
-	attemptTimeout = 4 * time.Second
-	// probeInterval is how long an attempt waits before it asks another replica who leads.
-	probeInterval     = 150 * time.Millisecond
+	callTimeout       = 10 * time.Second
+	attemptTimeout    = 4 * time.Second
 	maxRetryDelay     = 50 * time.Millisecond
 	maxParallelShards = 32
 )
@@ -31,11 +29,14 @@ var errNoLeader = errors.New("no replica accepts requests as the leader")
 type Router struct {
 	endpoint *rpc.Endpoint
 	shards   *Map
+
+	mu      sync.Mutex
+	watches map[watchedLeader]*leaderWatch
 }
 
 // NewRouter returns a router that reads and updates shards.
 func NewRouter(endpoint *rpc.Endpoint, shards *Map) *Router {
-	return &Router{endpoint: endpoint, shards: shards}
+	return &Router{endpoint: endpoint, shards: shards, watches: map[watchedLeader]*leaderWatch{}}
 }
 
 // Endpoint returns the endpoint that the router calls through.
@@ -51,6 +52,8 @@ type routedCall struct {
 	wasSent    bool
 	isAnswered bool
 	result     result
+	// unreachable is the node on which the last attempt failed without an answer, or zero.
+	unreachable core.NodeID
 }
 
 func (c *routedCall) decodeResult(response codec.Message) error {
@@ -125,11 +128,12 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 		sent.Operations[index] = call.operation
 	}
 	leader := target.getLeader()
+	sent.Suspect, calls[0].unreachable = calls[0].unreachable, 0
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(probeInterval, func() {
+	watchdog := time.AfterFunc(rpc.SuspicionDelay, func() {
 		defer cancel()
-		r.waitForLeaderChange(ctx, min(attemptTimeout, time.Until(deadline)), target, leader)
+		r.waitForLeaderChange(ctx, min(attemptTimeout, time.Until(deadline)), watchedLeader{target, leader})
 	})
 	var round *witnessRound
 	if !calls[0].isCommand && !calls[0].isStale {
@@ -145,6 +149,7 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 	}
 	if err != nil {
 		if ctx.Err() == nil {
+			calls[0].unreachable = leader
 			target.rotateLeader(leader)
 		}
 		return calls, err
@@ -174,37 +179,5 @@ func (r *Router) followRedirect(target *route, received *response) {
 	}
 	for _, descriptor := range received.Descriptors {
 		r.shards.Update(descriptor)
-	}
-}
-
-// waitForLeaderChange returns when another replica reports that leader was replaced, or after
-// timeout. A slow leader thus gets no repeated request, and a paused one costs only its election.
-func (r *Router) waitForLeaderChange(ctx context.Context, timeout time.Duration, target *route, leader core.NodeID) {
-	others := slices.DeleteFunc(slices.Clone(target.descriptor.Replicas), func(replica Replica) bool { return replica.Node == leader })
-	for start := time.Now(); target.getLeader() == leader; {
-		if time.Since(start) >= timeout {
-			target.rotateLeader(leader)
-			return
-		}
-		isProber := len(others) > 0 && target.isProbing.CompareAndSwap(false, true)
-		if isProber {
-			r.probeLeader(ctx, target, others[rand.IntN(len(others))].Node)
-		}
-		keepWaiting := target.getLeader() == leader && core.Sleep(ctx, maxRetryDelay)
-		if isProber {
-			target.isProbing.Store(false)
-		}
-		if !keepWaiting {
-			return
-		}
-	}
-}
-
-func (r *Router) probeLeader(ctx context.Context, target *route, node core.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, probeInterval)
-	defer cancel()
-	probe := &request{Kind: target.descriptor.Kind, Shard: target.descriptor.ID}
-	if received, err := executeMethod.Call(ctx, r.endpoint, node, probe); err == nil {
-		r.followRedirect(target, received)
 	}
 }

@@ -15,6 +15,9 @@ var executeMethod = rpc.NewMethod[request, response]("shard.execute")
 func (s *Store) serveRequest(ctx context.Context, received *request) (*response, error) {
 	reply := &response{}
 	if r := s.findReplica(received.Shard); r != nil {
+		if received.Suspect != 0 {
+			r.awaitSuccessor(ctx, received.Suspect)
+		}
 		switch current := r.view.Load(); {
 		case len(received.Operations) == 0:
 			r.enqueueWake()

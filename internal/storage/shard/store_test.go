@@ -165,16 +165,6 @@ func TestBurstOnOneKeyDoesNotDelayOthers(t *testing.T) {
 	})
 }
 
-func TestCrashedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
-	runCluster(t, 5, 5, func(c *testCluster) {
-		c.incrementCounter("a", 1)
-		c.crashNode(c.findLeader("a").GetStatus().Leader)
-		start := time.Now()
-		c.incrementCounter("a", 1)
-		require.Less(c, time.Since(start), 450*time.Millisecond, "simulated time")
-	})
-}
-
 // The lost appends fill the leader's window, so only an empty append can reveal the gap.
 func TestFollowerCatchesUpUnderContinuousLoad(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {

@@ -77,23 +77,12 @@ func (r *replica) handleTick() {
 	case r.leadership != nil:
 		r.inspectFollowers()
 	case r.leaderID != 0:
-		r.probeSilentLeader()
+		r.checkMissedHeartbeats()
 	case r.tickCount%leaderlessSurveyTicks == 0:
 		r.startLeaderlessSurvey()
 	}
 	r.raft.Tick()
-	if r.tickCount <= r.eagerUntilTick && r.raft.BasicStatus().RaftState == raft.StatePreCandidate {
-		_ = r.raft.Campaign()
-	}
-}
-
-// campaignEagerly repeats its pre-vote on every tick, because the other replicas may not exist yet,
-// or not yet have given up on the leader.
-func (r *replica) campaignEagerly() {
-	r.eagerUntilTick = r.tickCount + electionTicks
-	if r.canLead() {
-		_ = r.raft.Campaign()
-	}
+	r.repeatPreVote()
 }
 
 func (r *replica) isResponsive(id ReplicaID) bool {
@@ -177,11 +166,5 @@ func (r *replica) enqueueWake() {
 
 func (r *replica) wakeGroup() {
 	r.markActive()
-	for _, member := range r.state.Descriptor.Replicas {
-		if member.ID != r.state.Self {
-			outbound := r.newMessage(member.ID)
-			outbound.message.Signal = signalWake
-			r.store.sendMessages(outbound)
-		}
-	}
+	r.broadcastSignal(signalWake)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 // suspendLeader stops the goroutine of the leader on node 1, which then takes itself for the leader
@@ -33,7 +34,7 @@ func (c *testCluster) suspendLeader(beforeSuspension func(*replica)) (router *Ro
 
 // readWithinTimeout ends before the router would ask another replica who leads.
 func (c *testCluster) readWithinTimeout(router *Router, key Key) (counter, error) {
-	ctx, cancel := context.WithTimeout(c.Context(), probeInterval/2)
+	ctx, cancel := context.WithTimeout(c.Context(), rpc.SuspicionDelay/2)
 	defer cancel()
 	return counterQuery.Call(ctx, router, Header{Key: key}, &codec.Empty{})
 }

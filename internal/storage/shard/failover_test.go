@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
+)
+
+// publicationDelay is the time in which the router learns of all voters.
+const publicationDelay = 3 * time.Second
+
+// measureIncrement returns the simulated time of one command.
+func (c *testCluster) measureIncrement() time.Duration {
+	start := time.Now()
+	c.incrementCounter("a", 1)
+	return time.Since(start)
+}
+
+func TestFailedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
+	pauseNode := func(c *testCluster, node core.NodeID) { c.network.Pause(node.String()) }
+	for _, failure := range []struct {
+		name        string
+		failNode    func(*testCluster, core.NodeID)
+		maxDuration time.Duration
+	}{
+		{"crash", (*testCluster).crashNode, 100 * time.Millisecond},
+		{"pause", pauseNode, 200 * time.Millisecond},
+	} {
+		for _, voterCount := range []core.NodeID{3, 5} {
+			for _, idleDuration := range []time.Duration{0, 10 * time.Second} {
+				t.Run(fmt.Sprintf("%s/voters=%d/idle=%s", failure.name, voterCount, idleDuration), func(t *testing.T) {
+					runCluster(t, voterCount, voterCount, func(c *testCluster) {
+						c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
+						time.Sleep(publicationDelay)
+						c.incrementCounter("a", 10)
+						leader := c.findLeader("a").GetStatus()
+						time.Sleep(idleDuration)
+						failure.failNode(c, leader.Leader)
+						require.Less(c, c.measureIncrement(), failure.maxDuration)
+						c.network.Resume(leader.Leader.String())
+						c.requireCounter("a", 11)
+						require.Equal(c, leader.Term+1, c.findLeader("a").GetStatus().Term, "the vote was split")
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestLeaderThatAMajorityHearsIsNotReplaced(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(publicationDelay)
+		c.incrementCounter("a", 1)
+		term := c.findLeader("a").GetStatus().Term
+		c.setLinkBlocked(1, c.router.endpoint.Self(), true)
+		c.setLinkBlocked(1, 2, true)
+		time.AfterFunc(3*time.Second, c.network.Heal)
+		c.incrementCounter("a", 1)
+		require.Equal(c, term, c.findLeader("a").GetStatus().Term)
+	})
+}
+
+func TestBusyLeaderIsNotReplaced(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const busyDuration = 350 * time.Millisecond
+		time.Sleep(publicationDelay)
+		c.incrementCounter("a", 1)
+		leader := c.findLeader("a")
+		term := leader.GetStatus().Term
+		leader.replica.postFunction(func() { time.Sleep(busyDuration) })
+		require.GreaterOrEqual(c, c.measureIncrement(), busyDuration)
+		require.Equal(c, term, c.findLeader("a").GetStatus().Term)
+	})
+}

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// successorTimeout is how long a follower holds a request that suspects its leader.
+	successorTimeout = 25 * time.Millisecond
+	// leaderProbeTimeout is how long a router waits for a follower before it asks another.
+	leaderProbeTimeout = 150 * time.Millisecond
+)
+
+// leaderWatch asks the followers of one shard who leads, for all late attempts on its presumed leader.
+type leaderWatch struct {
+	// waiterCount is guarded by Router.mu.
+	waiterCount int
+	cancel      context.CancelFunc
+	ended       chan struct{}
+}
+
+type watchedLeader struct {
+	route *route
+	node  core.NodeID
+}
+
+// waitForLeaderChange returns when another replica reports that leader was replaced, or after
+// timeout. A slow leader thus gets no repeated request, and a paused one costs only its election.
+func (r *Router) waitForLeaderChange(ctx context.Context, timeout time.Duration, leader watchedLeader) {
+	watch := r.joinWatch(leader)
+	defer r.leaveWatch(leader, watch)
+	select {
+	case <-time.After(timeout):
+		leader.route.rotateLeader(leader.node)
+	case <-watch.ended:
+	case <-ctx.Done():
+	}
+}
+
+func (r *Router) joinWatch(leader watchedLeader) *leaderWatch {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	watch := r.watches[leader]
+	if watch == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		watch = &leaderWatch{cancel: cancel, ended: make(chan struct{})}
+		r.watches[leader] = watch
+		go func() {
+			r.pollFollowers(ctx, leader)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.removeWatch(leader, watch)
+			close(watch.ended)
+		}()
+	}
+	watch.waiterCount++
+	return watch
+}
+
+func (r *Router) leaveWatch(leader watchedLeader, watch *leaderWatch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if watch.waiterCount--; watch.waiterCount == 0 {
+		watch.cancel()
+		r.removeWatch(leader, watch)
+	}
+}
+
+// removeWatch requires r.mu.
+func (r *Router) removeWatch(leader watchedLeader, watch *leaderWatch) {
+	if r.watches[leader] == watch {
+		delete(r.watches, leader)
+	}
+}
+
+// pollFollowers returns when the route no longer presumes leader, or when ctx ends.
+func (r *Router) pollFollowers(ctx context.Context, leader watchedLeader) {
+	isLeader := func(member Replica) bool { return member.Node == leader.node }
+	followers := slices.DeleteFunc(slices.Clone(leader.route.descriptor.Replicas), isLeader)
+	for ctx.Err() == nil {
+		start := time.Now()
+		if len(followers) > 0 {
+			r.probeFollower(ctx, leader, followers[rand.IntN(len(followers))].Node)
+		}
+		if leader.route.getLeader() != leader.node {
+			return
+		}
+		core.Sleep(ctx, successorTimeout-time.Since(start))
+	}
+}
+
+func (r *Router) probeFollower(ctx context.Context, leader watchedLeader, follower core.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	descriptor := &leader.route.descriptor
+	probe := &request{Kind: descriptor.Kind, Shard: descriptor.ID, Suspect: leader.node}
+	received, err := executeMethod.Call(ctx, r.endpoint, follower, probe)
+	if err == nil && received.Leader != leader.node {
+		r.followRedirect(leader.route, received)
+	}
+}
