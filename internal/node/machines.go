@@ -24,6 +24,7 @@ func (n *Node) buildMachines() []*shard.Machine {
 		index.NewMachine(index.MachineConfig{
 			Tasks:      slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
 			Watermark:  n.watermark,
+			Silence:    n.Endpoint.Silence(),
 			PollRepair: n.Repairer.PollRepair,
 		}),
 		n.Control.NewMachine(n.removeDisplacedMembers, n.completeRemovals),

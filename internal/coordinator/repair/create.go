@@ -12,7 +12,7 @@ import (
 // The functions in this file create pending blobs, and change no entry.
 
 // copyReplica returns stored with a new replica. That follows those of plan.Keep, so the next plan prefers
-// it to the others.
+// it to the others. An urgent copy comes last, because it only stands in for a host that may yet answer.
 func (r *Repairer) copyReplica(
 	ctx context.Context, stored core.Content, plan redundancy.Plan, isUrgent bool,
 ) (core.Content, core.Epoch, error) {
@@ -26,7 +26,11 @@ func (r *Repairer) copyReplica(
 	}
 	coverage.Mark("repair copied a blob")
 	r.Progress.CopiedBytes.Add(stored.Size)
-	stored.Replicas = slices.Concat(plan.Keep, []core.Location{added}, core.SubtractLocations(stored.Replicas, plan.Keep))
+	preferred := plan.Keep
+	if isUrgent {
+		preferred = stored.Replicas
+	}
+	stored.Replicas = slices.Concat(preferred, []core.Location{added}, core.SubtractLocations(stored.Replicas, preferred))
 	return stored, epoch, nil
 }
 

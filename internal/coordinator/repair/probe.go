@@ -27,14 +27,17 @@ func probeHosts(
 	return redundancy.ProbeResult{Content: stored, Presence: service.Probe(ctx, stored, requiredHostCount)}
 }
 
-// verifyBlobs probes all blobs of stored. Unless a save waits, a node that is alive gets the whole
+// verifyBlobs probes all blobs of stored, unless a save waits. A node that is alive gets the whole
 // probeTimeout to answer. The repair would otherwise keep replacing the blobs of slow hosts.
 func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgent bool) redundancy.ProbeResult {
+	if isUrgent {
+		return ProbeDurability(ctx, r.config.Content, stored)
+	}
 	probed := probeHosts(ctx, r.config.Content, stored, math.MaxInt)
 	var probes sync.WaitGroup
 	for position, location := range stored.ListLocations() {
 		member, _ := r.config.Members.GetMember(location.Node)
-		if !isUrgent && member.Liveness == core.Alive && probed.Presence[position] == core.Unknown {
+		if member.Liveness == core.Alive && probed.Presence[position] == core.Unknown {
 			single := core.Content{Fingerprint: stored.Fingerprint, Size: stored.Size, Replicas: []core.Location{location}}
 			probes.Go(func() { probed.Presence[position] = probeHosts(ctx, r.config.Content, single, 1).Presence[0] })
 		}

@@ -147,8 +147,12 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 	if err != nil {
 		return false, err
 	}
+	if s.isUrgent {
+		// The silent host had little time to answer, so its blob stays listed. The queued repair trims the surplus.
+		return s.relistContent(ctx, extended, plan, epoch)
+	}
 	// The copy may have taken long, or found a source damaged, so verify again.
-	probed := s.verifyBlobs(ctx, extended, s.isUrgent)
+	probed := s.verifyBlobs(ctx, extended, false)
 	return s.relistContent(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
 }
 

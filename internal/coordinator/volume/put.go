@@ -37,8 +37,7 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 		}
 	}
 	// A small save is slow only in an overloaded cluster, to which its renewals would add load.
-	isSmall := request.Size != core.UnknownSize && request.Size < index.ClaimProgressBytes
-	if request.Fingerprint.IsZero() || isSmall && !request.isDigestFirst() {
+	if request.Fingerprint.IsZero() || isSmallSize(request.Size) && !request.isDigestFirst() {
 		return v.uploadClaimed(ctx, &request, nil)
 	}
 	handle := v.newClaimHandle(claim)
@@ -96,11 +95,12 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 // saveUpload saves the staged body of request. hasClaim means that the caller holds or renews a claim.
 func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *content.Upload, hasClaim bool) (SaveResult, error) {
 	claim := index.Claim{Fingerprint: upload.Fingerprint()}
-	isSmall := upload.Size() < index.ClaimProgressBytes
+	isSmall := isSmallSize(upload.Size())
 	if isSmall && !hasClaim {
 		// Every blob that a save seals is listed. Without a claim, a burst of one new small file would
 		// list thousands. The wait is short, because this save could proceed at once.
-		claim.Claimant, claim.HasBody, claim.MaxWait = string(request.Path), true, stagedClaimTimeout
+		claim.Claimant, claim.MaxWait = string(request.Path), stagedClaimTimeout
+		claim.HasBody, claim.IsStaged = true, true
 	}
 	request.omitsMD5 = request.GetMD5 == nil && !request.MaySkipBody
 	s := v.newSave(&request.Target, bytesStaged, claim, upload.Size())

@@ -22,8 +22,10 @@ import (
 )
 
 // splitByReplica returns the indexes of the nodes that the entry of data lists, and those of the others.
-func (c testCluster) splitByReplica(data []byte) (holders, others []int) {
-	entry, err := index.NewClient(c.Nodes[0].Router).Lookup(c.Context(), sha256.Sum256(data))
+func (c testCluster) splitByReplica(data []byte) (holders, others []int) { return c.splitByReplicaOn(0, data) }
+
+func (c testCluster) splitByReplicaOn(caller int, data []byte) (holders, others []int) {
+	entry, err := index.NewClient(c.Nodes[caller].Router).Lookup(c.Context(), sha256.Sum256(data))
 	require.NoError(c, err)
 	for position, member := range c.Nodes {
 		if slices.ContainsFunc(entry.Replicas, func(replica core.Location) bool { return replica.Node == member.ID() }) {

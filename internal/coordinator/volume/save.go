@@ -79,8 +79,11 @@ type save struct {
 }
 
 func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, size int64) *save {
+	claim.IsSmall, claim.OperationKey = isSmallSize(size), target.Idempotency.Key
 	return &save{Volume: v, target: target, source: source, claim: claim, size: size}
 }
+
+func isSmallSize(size int64) bool { return size != core.UnknownSize && size < index.ClaimProgressBytes }
 
 // runSteps returns the value that has ended the save. After an error, s.next is the step that failed.
 func (s *save) runSteps(ctx context.Context) (_ step, err error) {

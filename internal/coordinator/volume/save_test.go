@@ -150,7 +150,7 @@ func (d callDelayer) Call(ctx context.Context, address string, request []byte) (
 }
 
 func TestDuplicateIsStoredAgainOnlyAfterTheProbeTimeout(t *testing.T) {
-	for delay, isDeduplicated := range map[time.Duration]bool{400 * time.Millisecond: true, 600 * time.Millisecond: false} {
+	for delay, isDeduplicated := range map[time.Duration]bool{1400 * time.Millisecond: true, 1600 * time.Millisecond: false} {
 		runCluster(t, func(c testCluster) {
 			data := generateData(100)
 			c.putFile(0, "a", data)

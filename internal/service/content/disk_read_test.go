@@ -39,7 +39,7 @@ func TestProbeOfSmallContentDoesNotWaitForDisk(t *testing.T) {
 			probes.Go(func() {
 				start := time.Now()
 				assert.Equal(t, []core.Presence{core.Present, core.Present}, c.nodes[2].Probe(t.Context(), content, 2))
-				assert.Equal(t, content.Size == largeSize, time.Since(start) > shortProbeTimeout)
+				assert.Equal(t, content.Size == largeSize, time.Since(start) > batchTimeout)
 			})
 			time.Sleep(time.Microsecond)
 		}

@@ -23,8 +23,8 @@ type peerState struct {
 	load      int
 	slowUntil time.Time
 	fullUntil time.Time
-	// isSilent holds from the timeout of a probe until the next answer to one.
-	isSilent bool
+	// isProbeExpired holds from the timeout of a probe until the next answer to one.
+	isProbeExpired bool
 }
 
 func (p peerState) isSlow() bool { return !p.slowUntil.IsZero() && time.Until(p.slowUntil) > 0 }
@@ -61,8 +61,8 @@ func (t *peerTable) markFull(node core.NodeID) {
 	t.updateState(node, func(state *peerState) { state.fullUntil = time.Now().Add(avoidDuration) })
 }
 
-func (t *peerTable) setSilent(node core.NodeID, isSilent bool) {
-	t.updateState(node, func(state *peerState) { state.isSilent = isSilent })
+func (t *peerTable) setProbeExpired(node core.NodeID, isExpired bool) {
+	t.updateState(node, func(state *peerState) { state.isProbeExpired = isExpired })
 }
 
 // recordFailure avoids node if err is about the node rather than about one blob.

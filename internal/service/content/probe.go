@@ -8,15 +8,19 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 const (
-	// probeTimeout is how long Probe waits for a silent host once another has answered Present.
-	probeTimeout = 500 * time.Millisecond
-	// shortProbeTimeout replaces probeTimeout for hosts that are known to be unresponsive. It is
-	// also how long an unanswered batch delays the next one.
-	shortProbeTimeout = 50 * time.Millisecond
+	// A probe without an answer is repeated after probeRetryInterval. Once the content is readable without it,
+	// Probe waits at most probeTimeout.
+	probeRetryInterval = 500 * time.Millisecond
+	probeTimeout       = 3 * probeRetryInterval
+	// batchTimeout is how long an unanswered batch delays the next one.
+	batchTimeout = 50 * time.Millisecond
+	// copyDurationPerMiB estimates the cost of replacing a blob.
+	copyDurationPerMiB = 10 * time.Millisecond
 )
 
 // prober asks hosts whether they hold their blobs, in one batch at a time for each probeQueue.
@@ -65,14 +69,10 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 			silent = append(silent, index)
 		}
 	}
-	isResponsive := func(index int) bool {
-		node := locations[index].Node
-		return !p.peers.getState(node).isSilent && p.placement.getMember(node).Liveness == core.Alive
-	}
 	p.enqueueProbes(content, locations, silent, answers)
-	ticker := time.NewTicker(shortProbeTimeout)
+	ticker := time.NewTicker(rpc.SuspicionDelay)
 	defer ticker.Stop()
-	for tickCount, hostCount := 0, 0; len(silent) > 0 && hostCount < requiredHostCount; {
+	for waited, hostCount := time.Duration(0), 0; len(silent) > 0 && hostCount < requiredHostCount; {
 		select {
 		case <-ctx.Done():
 			return presence
@@ -89,23 +89,38 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 			}
 		case <-ticker.C:
 			// Counting ticks keeps a pause of this node from being attributed to its peers.
-			tickCount++
-			isExpired := tickCount%int(probeTimeout/shortProbeTimeout) == 0
-			if hostCount > 0 && (isExpired || !slices.ContainsFunc(silent, isResponsive)) {
+			waited += rpc.SuspicionDelay
+			for _, index := range silent {
+				p.endpoint.Silence().StartCheck(locations[index].Node)
+			}
+			isAwaited := func(index int) bool { return waited < p.computeWaitLimit(locations[index].Node, content.Size) }
+			if hostCount > 0 && !slices.ContainsFunc(silent, isAwaited) {
 				for _, index := range silent {
 					p.peers.markSlow(locations[index].Node)
-					if isExpired {
-						p.peers.setSilent(locations[index].Node, true)
+					if waited >= probeTimeout {
+						p.peers.setProbeExpired(locations[index].Node, true)
 					}
 				}
 				return presence
 			}
-			if isExpired {
+			if waited%probeRetryInterval == 0 {
 				p.enqueueProbes(content, locations, silent, answers)
 			}
 		}
 	}
 	return presence
+}
+
+// computeWaitLimit returns how long to wait for the answer of node about content of size bytes. A node that is
+// only busy gets the whole probeTimeout, and a silent one as long as a copy of the content would take.
+func (p *prober) computeWaitLimit(node core.NodeID, size int64) time.Duration {
+	switch {
+	case p.peers.getState(node).isProbeExpired || p.placement.getMember(node).Liveness != core.Alive:
+		return 0
+	case p.endpoint.Silence().IsSilent(node):
+		return min(time.Duration(size>>20)*copyDurationPerMiB, probeTimeout)
+	}
+	return probeTimeout
 }
 
 func (p *prober) enqueueProbes(
@@ -142,7 +157,7 @@ func (p *prober) takeBatch(queue probeQueue) []probeWaiter {
 // runProbeSender sends one batch at a time. If a batch is slow, a new sender takes over the queue.
 func (p *prober) runProbeSender(queue probeQueue) {
 	for batch := p.takeBatch(queue); len(batch) > 0; batch = p.takeBatch(queue) {
-		successor := time.AfterFunc(shortProbeTimeout, func() { p.runProbeSender(queue) })
+		successor := time.AfterFunc(batchTimeout, func() { p.runProbeSender(queue) })
 		p.sendProbes(queue.node, batch)
 		if !successor.Stop() {
 			return
@@ -164,7 +179,7 @@ func (p *prober) sendProbes(node core.NodeID, batch []probeWaiter) {
 		return
 	}
 	if err == nil {
-		p.peers.setSilent(node, false)
+		p.peers.setProbeExpired(node, false)
 	}
 	registeredHost := p.placement.getRegisteredHost(node)
 	for _, waiter := range batch {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -23,8 +24,10 @@ func TestProbeWaits(t *testing.T) {
 		}
 		requireProbe(2, 0, core.Present, core.Present)
 		c.network.SetBlocked(c.nodes[2].address, c.nodes[1].address, true)
-		requireProbe(2, probeTimeout, core.Present, core.Unknown)
-		requireProbe(2, shortProbeTimeout, core.Present, core.Unknown)
+		start := time.Now()
+		require.Equal(t, []core.Presence{core.Present, core.Unknown}, c.nodes[2].Probe(t.Context(), content, 2))
+		require.WithinRange(t, time.Now(), start.Add(100*time.Millisecond), start.Add(120*time.Millisecond))
+		requireProbe(2, rpc.SuspicionDelay, core.Present, core.Unknown)
 		requireProbe(1, 0, core.Present, core.Unknown)
 
 		c.deleteContent(core.Content{Fingerprint: content.Fingerprint, Replicas: content.Replicas[:1]})
@@ -35,6 +38,17 @@ func TestProbeWaits(t *testing.T) {
 		requireProbe(2, 0, core.Missing, core.Unknown)
 		c.updateMembers(func(_ int, member *core.Member) { member.Address = c.nodes[0].address })
 		requireProbe(2, 0, core.Missing, core.Unknown)
+	})
+}
+
+func TestProbeWaitsForAHostThatHasMissedOneProbe(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		content := c.saveData(c.generateData(smallSize))
+		c.network.SetBlocked(c.nodes[0].address, c.nodes[1].address, true)
+		time.AfterFunc(time.Millisecond, c.network.Heal)
+		start := time.Now()
+		require.Equal(t, []core.Presence{core.Present, core.Present}, c.nodes[0].Probe(t.Context(), content, 2))
+		require.Equal(t, probeRetryInterval, time.Since(start))
 	})
 }
 

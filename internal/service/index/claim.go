@@ -1,10 +1,16 @@
 package index
 
-import "time"
+import (
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
 
 const (
 	// claimTimeout is how long a holder may go without ClaimProgressBytes of progress.
 	claimTimeout = 2 * time.Second
+	// smallClaimTimeout replaces claimTimeout for a waiter with small content, until a node has the holder's body.
+	smallClaimTimeout = 200 * time.Millisecond
 	// ClaimProgressBytes is the progress that extends a claim. A slower upload continues, but no
 	// longer makes others wait.
 	ClaimProgressBytes = 1 << 20
@@ -26,18 +32,57 @@ type holder struct {
 	// byteCount is the progress at which deadline was last extended.
 	byteCount  int64
 	hasStarted bool
+	// stagedOn and operationKey are those of the holder's claimRequest.
+	stagedOn     core.NodeID
+	operationKey string
 }
 
 func newClaim() *claim { return &claim{holders: map[string]*holder{}, changed: make(chan struct{})} }
 
-// getDeadline returns the time at which all current holders will have failed.
-func (c *claim) getDeadline() (deadline time.Time) {
+// getDeadline returns the time at which all current holders will have failed, for a waiter whose content isSmall or not.
+func (c *claim) getDeadline(isSmall bool) (latest time.Time) {
 	for _, current := range c.holders {
-		if current.deadline.After(deadline) {
-			deadline = current.deadline
+		deadline := current.deadline
+		if isSmall && current.stagedOn == 0 {
+			deadline = deadline.Add(smallClaimTimeout - claimTimeout)
+		}
+		if deadline.After(latest) {
+			latest = deadline
 		}
 	}
-	return deadline
+	return latest
+}
+
+// listStagingNodes returns the nodes that have the body of a holder.
+func (c *claim) listStagingNodes() (nodes []core.NodeID) {
+	for _, current := range c.holders {
+		if current.stagedOn != 0 {
+			nodes = append(nodes, current.stagedOn)
+		}
+	}
+	return nodes
+}
+
+// expireHolders ends the claims of the holders whose bodies are on node.
+func (c *claim) expireHolders(now time.Time, node core.NodeID) {
+	for _, current := range c.holders {
+		if current.stagedOn == node {
+			current.deadline, current.stagedOn = now, 0
+			c.wakeWaiters()
+		}
+	}
+}
+
+func (c *claim) wakeWaiters() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// yieldsTo reports whether request, which has the holder's name, continues its work: it brings the body for an
+// unused claim, or repeats a request whose body no node has.
+func (h *holder) yieldsTo(request *claimRequest) bool {
+	isRetry := request.OperationKey != "" && request.OperationKey == h.operationKey
+	return request.HasBody && !h.hasStarted || isRetry && h.stagedOn == 0
 }
 
 // admitClaimant reports whether the claimant of request should upload. Successive rounds admit 1, 1, 2,
@@ -51,8 +96,8 @@ func (c *claim) admitClaimant(now time.Time, request *claimRequest) bool {
 		// A previous leader told this caller to wait, so a holder is about to renew its claim.
 		c.holders[""] = &holder{deadline: now.Add(claimTimeout / 2)}
 	}
-	if isTakeover := request.HasBody && reserved != nil && !reserved.hasStarted; !isTakeover {
-		if !now.Before(c.getDeadline()) {
+	if reserved == nil || !reserved.yieldsTo(request) {
+		if !now.Before(c.getDeadline(request.IsSmall)) {
 			c.remainingGrantCount = max(1, 1<<min(c.roundCount, 20)/2)
 			c.roundCount++
 		}
@@ -61,7 +106,10 @@ func (c *claim) admitClaimant(now time.Time, request *claimRequest) bool {
 		}
 		c.remainingGrantCount--
 	}
-	c.holders[request.Claimant] = &holder{deadline: now.Add(claimTimeout), hasStarted: request.HasBody}
+	c.holders[request.Claimant] = &holder{
+		deadline: now.Add(claimTimeout), hasStarted: request.HasBody,
+		stagedOn: request.StagedOn, operationKey: request.OperationKey,
+	}
 	return true
 }
 
@@ -73,8 +121,7 @@ func (c *claim) recordRenewal(now time.Time, request *renewRequest) {
 	case request.IsAbandoned:
 		// Keeping the holder makes a delayed renewal harmless.
 		c.holders[request.Claimant] = &holder{deadline: now, byteCount: request.ByteCount, hasStarted: true}
-		close(c.changed)
-		c.changed = make(chan struct{})
+		c.wakeWaiters()
 	case current == nil || !current.hasStarted || request.ByteCount >= current.byteCount+ClaimProgressBytes:
 		c.holders[request.Claimant] = &holder{deadline: now.Add(claimTimeout), byteCount: request.ByteCount, hasStarted: true}
 	}

@@ -21,13 +21,25 @@ type Claim struct {
 	IsReentrant bool
 	// MaxWait, if nonzero, ends the wait for another holder.
 	MaxWait time.Duration
+	// IsSmall means that the content has less than ClaimProgressBytes.
+	IsSmall bool
+	// IsStaged means that the local node has the whole body. The claim then ends if this node is silent.
+	IsStaged bool
+	// OperationKey, if not empty, is shared by all attempts of one save.
+	OperationKey string
 }
 
 // FindOrClaim returns the entry of the content, as soon as it exists, or nil when the caller should
 // upload. The answer may be stale: only a link with its LinkEpoch proves that the content is stored.
 func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
 	header := shard.Header{Key: EncodeKey(claim.Fingerprint)}
-	request := &claimRequest{Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant}
+	request := &claimRequest{
+		Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant,
+		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey,
+	}
+	if claim.IsStaged {
+		request.StagedOn = c.router.Endpoint().Self()
+	}
 	response, err := claimQuery.Call(ctx, c.router, header, request)
 	request.ShouldWait = true
 	for start := time.Now(); err == nil && response == (claimResponse{}) && claim.Claimant != ""; {

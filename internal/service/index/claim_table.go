@@ -6,7 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -19,6 +22,8 @@ const (
 
 // claimTable holds the claims of all index shards that a node leads or has led.
 type claimTable struct {
+	silence *rpc.SilenceDetector
+
 	mu      sync.Mutex
 	claims  map[shard.Key]*claim
 	sweptAt time.Time
@@ -31,7 +36,7 @@ func (c *claimTable) updateClaim(key shard.Key, update func(now time.Time, curre
 	defer c.mu.Unlock()
 	if now.Sub(c.sweptAt) > claimRetention {
 		c.sweptAt = now
-		maps.DeleteFunc(c.claims, func(_ shard.Key, old *claim) bool { return now.Sub(old.getDeadline()) > claimRetention })
+		maps.DeleteFunc(c.claims, func(_ shard.Key, old *claim) bool { return now.Sub(old.getDeadline(false)) > claimRetention })
 	}
 	if c.claims[key] == nil {
 		c.claims[key] = newClaim()
@@ -53,10 +58,14 @@ func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key s
 	var response claimResponse
 	var changed <-chan struct{}
 	var remaining time.Duration
+	var stagingNodes []core.NodeID
 	if request.Claimant != "" {
 		c.updateClaim(key, func(now time.Time, current *claim) {
 			response.IsGranted = current.admitClaimant(now, request)
-			changed, remaining = current.changed, current.getDeadline().Sub(now)
+			changed, remaining = current.changed, current.getDeadline(request.IsSmall).Sub(now)
+			if request.ShouldWait {
+				stagingNodes = current.listStagingNodes()
+			}
 		})
 	}
 	// The read follows the update, so an entry that it misses ends this claim and not a previous one.
@@ -67,6 +76,11 @@ func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key s
 	if response.IsGranted || request.Claimant == "" || !request.ShouldWait {
 		return response, nil
 	}
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	for _, node := range stagingNodes {
+		go c.expireIfSilent(watchCtx, key, node)
+	}
 	select {
 	case <-changed:
 	case <-time.After(min(remaining, claimPollTimeout)):
@@ -75,6 +89,17 @@ func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key s
 	}
 	request.ShouldWait = false
 	return c.serveClaim(ctx, reader, key, request)
+}
+
+// expireIfSilent checks node until ctx ends, and passes its claim on key to a waiter if it has failed.
+func (c *claimTable) expireIfSilent(ctx context.Context, key shard.Key, node core.NodeID) {
+	for !c.silence.CheckSilence(ctx, node) {
+		if !core.Sleep(ctx, rpc.SuspicionDelay) {
+			return
+		}
+	}
+	coverage.Mark("claim of a silent node expired")
+	c.updateClaim(key, func(now time.Time, current *claim) { current.expireHolders(now, node) })
 }
 
 func (c *claimTable) serveRenew(_ context.Context, reader *shard.Reader, key shard.Key, request *renewRequest) (codec.Empty, error) {

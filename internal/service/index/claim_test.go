@@ -58,3 +58,31 @@ func TestNewLeaderKeepsWaitersUntilHolderRenews(t *testing.T) {
 	require.False(t, tested.admitClaimant(claimStart, waiter))
 	require.True(t, tested.admitClaimant(claimStart.Add(claimTimeout), waiter))
 }
+
+func TestSmallContentWaitsBrieflyForABodyThatNoNodeHas(t *testing.T) {
+	tested, expiry := newClaim(), claimStart.Add(smallClaimTimeout)
+	require.True(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a"}))
+	require.False(t, tested.admitClaimant(expiry.Add(-1), &claimRequest{Claimant: "b", IsSmall: true}))
+	require.False(t, tested.admitClaimant(expiry, &claimRequest{Claimant: "b"}))
+	require.True(t, tested.admitClaimant(expiry, &claimRequest{Claimant: "b", IsSmall: true}))
+}
+
+func TestStagedBodyKeepsItsClaimUntilItsNodeFails(t *testing.T) {
+	tested, now := newClaim(), claimStart.Add(smallClaimTimeout)
+	waiter := &claimRequest{Claimant: "b", IsSmall: true}
+	require.True(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a", HasBody: true, StagedOn: 1}))
+	tested.expireHolders(now, 2)
+	require.False(t, tested.admitClaimant(now, waiter))
+	tested.expireHolders(now, 1)
+	require.True(t, tested.admitClaimant(now, waiter))
+}
+
+func TestRetryTakesOverItsClaimUnlessTheBodyIsStaged(t *testing.T) {
+	tested, attempt := newClaim(), &claimRequest{Claimant: "a", OperationKey: "1"}
+	require.True(t, tested.admitClaimant(claimStart, attempt))
+	require.False(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "a", OperationKey: "2"}))
+	require.True(t, tested.admitClaimant(claimStart, attempt))
+	attempt.HasBody, attempt.StagedOn = true, 1
+	require.True(t, tested.admitClaimant(claimStart, attempt))
+	require.False(t, tested.admitClaimant(claimStart, attempt), "a needless hedge must not seal more blobs")
+}

@@ -556,12 +556,19 @@ func (z *addRefRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *claimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Claimant)
 	o = msgp.AppendBool(o, z.HasBody)
 	o = msgp.AppendBool(o, z.IsReentrant)
 	o = msgp.AppendBool(o, z.ShouldWait)
+	o = msgp.AppendBool(o, z.IsSmall)
+	o, err = z.StagedOn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "StagedOn")
+		return
+	}
+	o = msgp.AppendString(o, z.OperationKey)
 	return
 }
 
@@ -606,6 +613,30 @@ func (z *claimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSmall, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSmall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.StagedOn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StagedOn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OperationKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OperationKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -620,7 +651,7 @@ func (z *claimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.StagedOn.Msgsize() + msgp.StringPrefixSize + len(z.OperationKey)
 	return
 }
 

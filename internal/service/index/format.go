@@ -171,10 +171,13 @@ type recordMD5Request struct {
 
 // claimRequest has the fields of Claim.
 type claimRequest struct {
-	Claimant    string
-	HasBody     bool
-	IsReentrant bool
-	ShouldWait  bool
+	Claimant     string
+	HasBody      bool
+	IsReentrant  bool
+	ShouldWait   bool
+	IsSmall      bool
+	StagedOn     core.NodeID
+	OperationKey string
 }
 
 // claimResponse has neither field set while another claimant holds the claim.

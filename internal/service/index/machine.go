@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -15,6 +16,8 @@ type MachineConfig struct {
 	// Tasks process the queues of the index, and deliver Deletions.
 	Tasks     []shard.Task
 	Watermark *watermark.Tracker
+	// Silence ends the claims of failed nodes.
+	Silence *rpc.SilenceDetector
 	// PollRepair starts or joins the repair of some content. It returns the listed blobs once it is
 	// durable, or none after a short wait.
 	PollRepair func(context.Context, core.Fingerprint) (core.Content, error)
@@ -31,7 +34,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 			return entry.measureCounters()
 		},
 	}
-	claims := &claimTable{claims: map[shard.Key]*claim{}}
+	claims := &claimTable{silence: config.Silence, claims: map[shard.Key]*claim{}}
 	commitCommand.Handle(machine, claims.applyCommit)
 	acquireCommand.Handle(machine, applyAcquire)
 	restoreRefCommand.Handle(machine, applyRestoreRef)
