@@ -48,6 +48,8 @@ type attempt struct {
 	err       error
 }
 
+func (a *attempt) mayBeAnswered() bool { return a.isPending && !a.endpoint.isStalled.Load() }
+
 func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) error {
 	message, err := http.NewRequestWithContext(ctx, call.method, a.endpoint.url+call.route, bytes.NewReader(call.data))
 	if err != nil {
@@ -68,6 +70,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 		}
 		return fmt.Errorf("%s: %w", a.endpoint.url, explainHandshakeError(err))
 	}
+	a.endpoint.lastResponse.Store(new(time.Now()))
 	isSuccess := a.response.StatusCode/100 == 2
 	if isSuccess && call.isStreamed {
 		return nil

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Config describes a cluster and the credentials for it.
@@ -47,6 +49,7 @@ type Client struct {
 	nextDiscovery atomic.Pointer[discovery]
 	// meanLatency is a moving average over small requests, in nanoseconds.
 	meanLatency atomic.Int64
+	hedgeBudget *rate.Limiter
 	// clockOffset is the cluster's time minus the local time, in nanoseconds.
 	clockOffset atomic.Int64
 	// lacksLinkGrant records that the token may upload but not save by digest.
@@ -68,6 +71,7 @@ func New(config Config) (*Client, error) {
 		retryTimeout:   cmp.Or(config.RetryTimeout, time.Minute),
 		minOverlapSize: defaultMinOverlapSize,
 		seeds:          seeds,
+		hedgeBudget:    rate.NewLimiter(hedgesPerSecond, maxHedgeBurst),
 		// HTTP/1.1 only: on HTTP/2, small saves would queue behind large ones in one connection.
 		transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,

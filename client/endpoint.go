@@ -35,7 +35,11 @@ type endpoint struct {
 	// quarantineEnd is nil while the endpoint answers.
 	quarantineEnd atomic.Pointer[time.Time]
 	lastReady     atomic.Pointer[time.Time]
-	probes        singleflight.Group
+	// lastResponse is the time of the last response of any status.
+	lastResponse atomic.Pointer[time.Time]
+	// isStalled holds from the evidence that the endpoint leaves requests unanswered until it answers one.
+	isStalled atomic.Bool
+	probes    singleflight.Group
 }
 
 func parseEndpoints(urls []string) ([]*endpoint, error) {
@@ -60,6 +64,11 @@ func parseEndpoints(urls []string) ([]*endpoint, error) {
 }
 
 func (e *endpoint) startQuarantine() { e.quarantineEnd.Store(new(time.Now().Add(quarantinePeriod))) }
+
+func (e *endpoint) markStalled() {
+	e.isStalled.Store(true)
+	e.startQuarantine()
+}
 
 // admitRequest lets one trial request per quarantinePeriod through to a quarantined endpoint.
 func (e *endpoint) admitRequest() bool {
@@ -105,19 +114,24 @@ func (c *Client) countEndpoints() int {
 
 // probeEndpoint reports whether target is ready. Concurrent callers share a probe and its result.
 func (c *Client) probeEndpoint(target *endpoint) <-chan singleflight.Result {
-	return target.probes.DoChan("", func() (any, error) {
+	return target.probes.DoChan("ready", func() (any, error) {
 		if last := target.lastReady.Load(); last != nil && time.Since(*last) < minHedgeDelay {
 			return nil, nil
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
-		probe := attempt{endpoint: target}
-		err := c.runAttempt(ctx, &request{method: http.MethodGet, route: "/-/ready"}, &probe)
+		err := c.sendProbe(ctx, target).err
 		if err == nil {
 			target.lastReady.Store(new(time.Now()))
 		}
 		return nil, err
 	})
+}
+
+func (c *Client) sendProbe(ctx context.Context, target *endpoint) *attempt {
+	probe := &attempt{endpoint: target}
+	probe.err = c.runAttempt(ctx, &request{method: http.MethodGet, route: "/-/ready"}, probe)
+	return probe
 }
 
 // DiscoverEndpoints asks the cluster for its nodes. Later requests prefer those in zone, then the

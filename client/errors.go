@@ -89,6 +89,13 @@ func isRetryable(err error) bool {
 	return !isSourceError && !isUntrusted && !errors.Is(err, errWrongProtocol)
 }
 
+func isKeyExpired(err error) bool { return errors.Is(err, errKeyExpired) }
+
+func isUnauthenticated(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Status == http.StatusUnauthorized
+}
+
 // explainHandshakeError replaces the errors that a wrong scheme or port causes, and keeps others.
 func explainHandshakeError(err error) error {
 	const noApplicationProtocol = tls.AlertError(120) // A received alert has an unexported type.

@@ -11,14 +11,17 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
 const (
-	minHedgeDelay        = 500 * time.Millisecond
 	maxPendingAttempts   = 3
 	maxImmediateAttempts = 4
 	// stallTimeout exceeds the 15 s in which a node fails a request that makes no progress.
 	stallTimeout = 20 * time.Second
+	// tokenRefusalTimeout is how long a request that has got a 401 retries the endpoints that fail.
+	tokenRefusalTimeout = 2 * time.Second
 )
 
 // exchange is the state of one request across its attempts. Only sendRequest's goroutine uses it.
@@ -33,6 +36,8 @@ type exchange struct {
 	lastActivity time.Time
 	firstFailure time.Time
 	lastError    error
+	// suspicion fires when the endpoint of the last attempt should be checked for a stall.
+	suspicion *time.Timer
 }
 
 var errNoResponse = errors.New("no endpoint answered")
@@ -47,10 +52,12 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	defer c.activeCount.Add(-1)
 	e := exchange{client: c, call: call, finished: make(chan *attempt, maxPendingAttempts), lastProgress: time.Now(), lastError: errNoResponse}
 	defer e.cancelAttempts()
+	e.suspicion = time.NewTimer(c.getSuspicionDelay())
+	defer e.suspicion.Stop()
 	e.startAttempt(ctx)
 	timer := time.NewTimer(c.getHedgeDelay())
 	defer timer.Stop()
-	var probe <-chan singleflight.Result
+	var probe, stallCheck <-chan singleflight.Result
 	for {
 		select {
 		case <-ctx.Done():
@@ -62,9 +69,18 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			probe = nil
 			timer.Reset(e.computeRetryDelay())
 			continue
+		case <-e.suspicion.C:
+			stallCheck = e.startStallCheck()
+			continue
+		case <-stallCheck:
+			if !e.finishStallCheck(ctx) {
+				continue
+			}
 		case result := <-probe:
 			if result.Err == nil {
 				e.lastProgress = time.Now()
+			} else {
+				e.getLastAttempt().endpoint.markStalled()
 			}
 			// A ready node does not prove that this request's connection works.
 			if result.Err != nil || call.write != nil && time.Since(e.lastActivity) > stallTimeout {
@@ -75,10 +91,10 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			case e.collectProgress():
 			case time.Since(e.lastProgress) >= c.retryTimeout:
 				return nil, fmt.Errorf("no progress for %s: %w", c.retryTimeout, e.lastError)
-			case call.isLong && e.attempts[len(e.attempts)-1].isPending:
-				probe = c.probeEndpoint(e.attempts[len(e.attempts)-1].endpoint)
+			case call.isLong && e.getLastAttempt().isPending:
+				probe = c.probeEndpoint(e.getLastAttempt().endpoint)
 				continue
-			default:
+			case c.admitAttempt(e.attempts):
 				e.startAttempt(ctx)
 			}
 		}
@@ -86,10 +102,27 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	}
 }
 
-// getHedgeDelay grows with the usual latency, so that hedges do not multiply the load on a slow
-// link or an overloaded cluster.
-func (c *Client) getHedgeDelay() time.Duration {
-	return max(minHedgeDelay, 2*time.Duration(c.meanLatency.Load()))
+func (e *exchange) getLastAttempt() *attempt { return e.attempts[len(e.attempts)-1] }
+
+// startStallCheck returns nil unless the request could be hedged at once.
+func (e *exchange) startStallCheck() <-chan singleflight.Result {
+	last := e.getLastAttempt()
+	if !last.isPending || e.call.isLong || !e.call.isRepeatable() || e.client.countEndpoints() == 1 {
+		return nil
+	}
+	return e.client.checkEndpoint(last.endpoint)
+}
+
+// finishStallCheck hedges the last attempt if its endpoint is stalled. Otherwise it schedules the next check
+// for twice the attempt's age.
+func (e *exchange) finishStallCheck(ctx context.Context) (isHedged bool) {
+	last := e.getLastAttempt()
+	if !last.isPending || !last.endpoint.isStalled.Load() {
+		e.suspicion.Reset(max(time.Since(last.start), minSuspicionDelay))
+		return false
+	}
+	e.startAttempt(ctx)
+	return true
 }
 
 func (e *exchange) startAttempt(ctx context.Context) {
@@ -106,6 +139,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	a := &attempt{endpoint: target, start: time.Now(), cancel: cancel, isPending: true, upload: uploadBody{section: e.call.section, onProgress: e.call.onProgress}}
 	e.attempts, e.lastActivity = append(e.attempts, a), a.start
+	e.suspicion.Reset(e.client.getSuspicionDelay())
 	e.pendingCount++
 	e.call.attemptCount++
 	go func() {
@@ -151,7 +185,16 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 	if mayHaveApplied && e.call.write != nil {
 		e.call.write.mayHaveApplied = true
 	}
-	if errors.Is(a.err, errKeyExpired) && e.isKeyRefusedByMajority() {
+	if a.response != nil {
+		a.endpoint.isStalled.Store(false)
+	}
+	if isUnauthenticated(a.err) {
+		a.endpoint.startQuarantine()
+		e.firstFailure = cmp.Or(e.firstFailure, time.Now())
+		return e.isTokenRefused()
+	}
+	// Only a majority tells a wrong expiry from a wrong clock on a few nodes.
+	if isKeyExpired(a.err) && e.computeRefusingFraction(isKeyExpired) > 0.5 {
 		if date, err := http.ParseTime(a.response.Header.Get("Date")); err == nil {
 			e.client.clockOffset.Store(int64(time.Until(date)))
 		}
@@ -165,31 +208,50 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 		e.firstFailure = cmp.Or(e.firstFailure, time.Now())
 		return len(e.attempts) >= maxImmediateAttempts && time.Since(e.firstFailure) >= e.client.retryTimeout
 	}
+	e.recordAnswer(a)
+	return true
+}
+
+// recordAnswer updates what the client knows of its endpoints from the final attempt a.
+func (e *exchange) recordAnswer(a *attempt) {
 	for _, overtaken := range e.attempts[:slices.Index(e.attempts, a)] {
 		if overtaken.isPending {
-			overtaken.endpoint.startQuarantine()
+			overtaken.endpoint.markStalled()
 		}
 	}
-	a.endpoint.quarantineEnd.Store(nil)
-	e.client.recordAffinity(a.endpoint)
+	if a.response != nil && a.response.Header[wire.SlowHeader] != nil {
+		a.endpoint.startQuarantine()
+	} else {
+		a.endpoint.quarantineEnd.Store(nil)
+		e.client.recordAffinity(a.endpoint)
+	}
 	if a.err == nil {
 		a.endpoint.lastReady.Store(new(time.Now())) // A busy node that answers needs no probe.
 	}
 	if mean := e.client.meanLatency.Load(); !e.call.isLong {
 		e.client.meanLatency.Store(mean + (int64(time.Since(a.start))-mean)/16) // A lost update is harmless.
 	}
-	return true
 }
 
-// isKeyRefusedByMajority tells a wrong expiry from a wrong clock on a few nodes.
-func (e *exchange) isKeyRefusedByMajority() bool {
+// isTokenRefused tells a wrong token from an endpoint that belongs to another cluster.
+func (e *exchange) isTokenRefused() bool {
+	if slices.ContainsFunc(e.attempts, (*attempt).mayBeAnswered) {
+		return false
+	}
+	fraction, elapsed := e.computeRefusingFraction(isUnauthenticated), time.Since(e.firstFailure)
+	return fraction >= 1 || fraction >= 0.5 && elapsed >= tokenRefusalTimeout || elapsed >= e.client.retryTimeout
+}
+
+// computeRefusingFraction returns the number of endpoints that have answered with a matching error, divided by
+// the number that a request tries at once.
+func (e *exchange) computeRefusingFraction(matches func(error) bool) float64 {
 	refusers := map[*endpoint]bool{}
 	for _, a := range e.attempts {
-		if !a.isPending && errors.Is(a.err, errKeyExpired) {
+		if !a.isPending && matches(a.err) {
 			refusers[a.endpoint] = true
 		}
 	}
-	return len(refusers) > min(e.client.countEndpoints(), maxImmediateAttempts)/2
+	return float64(len(refusers)) / float64(min(e.client.countEndpoints(), maxImmediateAttempts))
 }
 
 // computeRetryDelay moves on at once for the first few endpoints, because a 503 or a broken

@@ -29,6 +29,9 @@ const (
 	PrefixSize           = 1 << 20
 )
 
+// SlowHeader is on the responses of a node whose disk or network is much slower than those of its peers.
+const SlowHeader = "X-Node-Slow"
+
 // ZstdEncoding is the Content-Encoding of a response that has zstd frames of up to 1 MiB of content.
 const ZstdEncoding = "zstd"
 

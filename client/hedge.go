@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// A hedge is an attempt that joins an unanswered one. It helps if one endpoint has failed, and only adds
+// load if all are slow. A client therefore hedges freely once it has evidence that an endpoint is stalled,
+// and otherwise late and within a budget.
+
+const (
+	// minSuspicionDelay is how long a small request waits before its endpoint is checked for a stall, and
+	// stallProbeTimeout how long that check waits at least.
+	minSuspicionDelay = 50 * time.Millisecond
+	stallProbeTimeout = 60 * time.Millisecond
+	// referenceFactor is how many times as long as another endpoint a suspected one may take to answer a probe.
+	referenceFactor = 4
+
+	// The delay and the budget of the hedges without evidence.
+	minHedgeDelay   = 500 * time.Millisecond
+	hedgesPerSecond = 1
+	maxHedgeBurst   = 4
+)
+
+func (c *Client) getSuspicionDelay() time.Duration {
+	return minSuspicionDelay + time.Duration(c.meanLatency.Load())
+}
+
+// getHedgeDelay grows with the usual latency, as on a slow link or an overloaded cluster.
+func (c *Client) getHedgeDelay() time.Duration {
+	return max(minHedgeDelay, 2*time.Duration(c.meanLatency.Load()))
+}
+
+// admitAttempt reports whether one more attempt may follow attempts, and charges it to the budget if necessary.
+func (c *Client) admitAttempt(attempts []*attempt) bool {
+	return !slices.ContainsFunc(attempts, (*attempt).mayBeAnswered) || c.hedgeBudget.Allow()
+}
+
+// checkEndpoint updates suspect.isStalled. Concurrent callers share a check.
+func (c *Client) checkEndpoint(suspect *endpoint) <-chan singleflight.Result {
+	return suspect.probes.DoChan("stall", func() (any, error) {
+		if !suspect.isStalled.Load() && c.detectStall(suspect) {
+			suspect.markStalled()
+		}
+		return nil, nil
+	})
+}
+
+// detectStall reports whether suspect answers neither a request nor a probe, in much more time than another
+// endpoint needs for a probe. That comparison rules out a slow link, a paused client and a general overload.
+func (c *Client) detectStall(suspect *endpoint) bool {
+	lastResponse := suspect.lastResponse.Load()
+	if lastResponse != nil && time.Since(*lastResponse) < minSuspicionDelay/2 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	go func() {
+		if probe := c.sendProbe(ctx, suspect); probe.response != nil {
+			cancel()
+		}
+	}()
+	staysSilent := func(duration time.Duration) bool {
+		select {
+		case <-time.After(duration):
+			return suspect.lastResponse.Load() == lastResponse
+		case <-ctx.Done():
+			return false
+		}
+	}
+	if !staysSilent(stallProbeTimeout) {
+		return false
+	}
+	reference, start := c.selectEndpoint([]*attempt{{endpoint: suspect, isPending: true}}), time.Now()
+	if reference == nil || c.sendProbe(ctx, reference).response == nil {
+		return false
+	}
+	return staysSilent((referenceFactor - 1) * time.Since(start))
+}
