@@ -1000,8 +1000,8 @@ func (z *MD5) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendString(o, z.Endpoint)
@@ -1013,6 +1013,7 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.FreeBytes)
 	o = msgp.AppendString(o, z.BootID)
 	o = msgp.AppendString(o, z.DefaultHost)
+	o = msgp.AppendBool(o, z.IsSlow)
 	return
 }
 
@@ -1125,6 +1126,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSlow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSlow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1139,7 +1148,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Endpoint) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.BootID) + msgp.StringPrefixSize + len(z.DefaultHost)
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Endpoint) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.BootID) + msgp.StringPrefixSize + len(z.DefaultHost) + msgp.BoolSize
 	return
 }
 

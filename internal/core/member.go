@@ -51,6 +51,9 @@ type Member struct {
 	// DefaultHost is the node's host name if the operator chose no Host. A Membership then reports
 	// one Host for all such members with the same BootID.
 	DefaultHost string
+	// IsSlow means that the node's disk or network is much slower than those of its peers. It should lead
+	// no shard and get no new blob.
+	IsSlow bool
 }
 
 // AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.

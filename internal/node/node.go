@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
+	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -41,6 +42,7 @@ type Node struct {
 	Fsck        *fsck.Checker
 	Maintenance *maintenance.Service
 	Repairer    *repair.Repairer
+	Health      *health.Monitor
 
 	config    Config
 	watermark *watermark.Tracker
@@ -75,6 +77,7 @@ func Open(config Config) (*Node, error) {
 	setDiskRoleMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveSetDiskRole))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
+	n.startHealthMonitor()
 	n.startLoop(n.advanceEpochs)
 	n.startLoop(n.quotas.Run)
 	n.startLoop(n.Volume.SendQueuedReads)

@@ -63,6 +63,7 @@ func newHandler(
 		StatusPage: statuspage.NewHandler(local.Volume, local.Mirror),
 		Traffic:    &local.Control.Traffic,
 		CheckReady: local.CheckReady,
+		IsSlow:     local.Health.IsSlow,
 		Limits:     limits,
 		Registry:   metrics,
 		Logger:     logger,

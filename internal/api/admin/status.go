@@ -114,7 +114,7 @@ func (b *statusBuilder) addMember(member core.Member, isSilent bool) {
 	}
 	b.nodes[member.ID] = &schema.Node{
 		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Address: member.Address, URL: member.Endpoint,
-		Liveness: liveness.String(), Role: member.Role.String(),
+		Liveness: liveness.String(), Role: member.Role.String(), IsSlow: member.IsSlow && !isSilent,
 	}
 }
 

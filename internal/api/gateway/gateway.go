@@ -32,7 +32,9 @@ type Config struct {
 	S3         http.Handler // every path outside /v1/, /v2/ and /-/
 	// CheckReady answers /-/ready. Clients call it while they wait, so it must be cheap.
 	CheckReady func(context.Context) error
-	Limits     Limits
+	// IsSlow, if not nil, says whether responses should ask clients to prefer other nodes.
+	IsSlow func() bool
+	Limits Limits
 	// Registry receives the request metrics and is served at /-/metrics.
 	Registry *prometheus.Registry
 	// Traffic, if not nil, counts the requests for files and images.
@@ -72,6 +74,9 @@ func newProbe(check func(context.Context) error) http.HandlerFunc {
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(api.RequestIDHeader, strconv.FormatUint(rand.Uint64()|1<<63, 16))
+	if g.IsSlow != nil && g.IsSlow() {
+		w.Header().Set(wire.SlowHeader, "true")
+	}
 	frontEnd, handler := g.selectFrontEnd(r)
 	record, start, isAborted := newRecorder(w, r, g.admission), time.Now(), true
 	g.metrics.inFlight.Inc()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/ring"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -76,6 +77,12 @@ func (p *planInput) planAction() action {
 			voters = append(voters, member)
 		}
 	}
+	successor, hasSuccessor := p.chooseSuccessor(voters)
+	canHandOver := hasSuccessor && isFitToLead(p.members[successor])
+	if canHandOver && p.members[p.leader].IsSlow {
+		coverage.Mark("slow leader handed over")
+		return action{operation: transferLeadership, node: successor}
+	}
 	if len(learners) > 0 {
 		return p.planLearner(learners[0], voters)
 	}
@@ -98,7 +105,7 @@ func (p *planInput) planAction() action {
 	case hasCandidate && p.isImprovement(voters, candidate):
 		return action{operation: addLearner, node: candidate.ID, isOptional: true}
 	}
-	if successor, ok := p.chooseSuccessor(voters); ok && p.descriptor.Kind != shard.Control && p.leaderCounts[successor] < p.leaderCounts[p.leader] {
+	if canHandOver && p.descriptor.Kind != shard.Control && p.leaderCounts[successor] < p.leaderCounts[p.leader] {
 		return action{operation: transferLeadership, node: successor, isOptional: true}
 	}
 	return action{}
@@ -222,6 +229,8 @@ func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) b
 		cmp.Compare(p.getLoad(candidate), p.getLoad(displaced))) < 0
 }
 
+func isFitToLead(member core.Member) bool { return !member.NeedsReplacement() && !member.IsSlow }
+
 // chooseSuccessor returns the other voter that is best suited to lead.
 func (p *planInput) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.ID == p.leader || !p.isAvailable(voter) })
@@ -229,7 +238,7 @@ func (p *planInput) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
 		return 0, false
 	}
 	return slices.MinFunc(eligible, p.compareBy(func(voter core.Member) rank {
-		return rank{toInt(voter.NeedsReplacement()), p.leaderCounts[voter.ID]}
+		return rank{toInt(voter.NeedsReplacement()), toInt(voter.IsSlow), p.leaderCounts[voter.ID]}
 	})).ID, true
 }
 

@@ -38,6 +38,8 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 				p.isCurrent[id], p.isLearnerStuck = false, name == "stuck"
 			case "current":
 				p.isCurrent[id] = true
+			case "slow":
+				member.IsSlow = true
 			case "draining":
 				member.Role = core.Draining
 			case "removed":
@@ -99,6 +101,10 @@ func TestPlanAction(t *testing.T) {
 		"voter, voter, voter loaded zone=b, spare":  {},
 		"voter, voter loaded, voter suspect, spare": {},
 		"voter leading, voter leading, voter":       {transferLeadership, 3, true},
+		"voter slow, voter leading, voter lagging":  {transferLeadership, 2, false},
+		"voter slow, voter slow, voter leading":     {transferLeadership, 3, false},
+		"voter slow, voter slow, voter slow":        {},
+		"voter leading, voter slow, voter slow":     {},
 		"voter leading unpublished, voter, voter":   {},
 		"voter, voter, voter, voter loaded, voter":  {removeReplica, 4, false},
 		"voter, voter, voter, voter, voter, spare":  {},

@@ -22,7 +22,9 @@ import (
 )
 
 // splitByReplica returns the indexes of the nodes that the entry of data lists, and those of the others.
-func (c testCluster) splitByReplica(data []byte) (holders, others []int) { return c.splitByReplicaOn(0, data) }
+func (c testCluster) splitByReplica(data []byte) (holders, others []int) {
+	return c.splitByReplicaOn(0, data)
+}
 
 func (c testCluster) splitByReplicaOn(caller int, data []byte) (holders, others []int) {
 	entry, err := index.NewClient(c.Nodes[caller].Router).Lookup(c.Context(), sha256.Sum256(data))

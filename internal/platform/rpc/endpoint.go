@@ -55,6 +55,12 @@ func (e *Endpoint) Incarnations() *Incarnations { return e.incarnations }
 // Silence returns the detector of silent peers that all callers on the local node share.
 func (e *Endpoint) Silence() *SilenceDetector { return e.silence }
 
+// IsImpaired reports whether node is known to be slow or silent, so that a caller with a choice should avoid it.
+func (e *Endpoint) IsImpaired(node core.NodeID) bool {
+	member, _ := e.members.GetMember(node)
+	return member.IsSlow || member.Liveness != core.Alive || e.silence.IsSilent(node)
+}
+
 // SetCluster records the cluster that the node belongs to. Until then the endpoint serves only
 // calls by address.
 func (e *Endpoint) SetCluster(id core.ClusterID) { e.cluster.Store(uint64(id)) }

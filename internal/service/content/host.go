@@ -35,7 +35,7 @@ func newHost(config Config) *host {
 		group:     core.NewGroup(),
 		endpoint:  config.Endpoint,
 		peers:     peers,
-		placement: &placement{self: self, members: config.Members, peers: peers},
+		placement: &placement{self: self, members: config.Members, peers: peers, isSilent: config.Endpoint.Silence().IsSilent},
 		pacer:     newEncodePacer(config.Store.BlockSize()),
 		logger:    config.Logger,
 

@@ -21,6 +21,8 @@ type placement struct {
 	self    core.NodeID
 	members core.Membership
 	peers   *peerTable
+	// isSilent is rpc.SilenceDetector.IsSilent.
+	isSilent func(core.NodeID) bool
 
 	mu     sync.Mutex
 	groups *placementGroups
@@ -73,8 +75,8 @@ func (p *placement) newWriteSelector(
 // newUploadSelector is newWriteSelector with a preference for the local disk, if it is healthy.
 func (p *placement) newUploadSelector(size int64) nodeSelector {
 	var preferred []core.NodeID
-	state := p.peers.getState(p.self)
-	if p.getMember(p.self).Role == core.Active && !state.isSlow() && !state.isFull() {
+	member, state := p.getMember(p.self), p.peers.getState(p.self)
+	if member.Role == core.Active && !member.IsSlow && !state.isSlow() && !state.isFull() {
 		preferred = append(preferred, p.self)
 	}
 	return p.newWriteSelector(size, preferred, nil)
@@ -123,10 +125,12 @@ func (p *placement) chooseNode(size int64, holders []core.Member, tried []core.N
 	return slices.MinFunc(choices, func(a, b *core.Member) int { return getCost(a) - getCost(b) }).ID, true
 }
 
-// getPenalty counts the reasons to expect that member fails to store size bytes.
+// getPenalty counts the reasons to expect that member fails to store size bytes. Each outweighs a slow host.
 func (p *placement) getPenalty(member *core.Member, size int64) int {
 	state := p.peers.getState(member.ID)
-	return countTrue(!member.AcceptsReplicas(), state.isSlow(), state.isFull(), lacksSpace(member, size))
+	isUnresponsive := state.isSlow() || p.isSilent(member.ID)
+	reasonCount := countTrue(!member.AcceptsReplicas(), isUnresponsive, state.isFull(), lacksSpace(member, size))
+	return 2*reasonCount + countTrue(member.IsSlow)
 }
 
 func (p *placement) getWeight(member *core.Member) float64 {
@@ -140,7 +144,9 @@ func (p *placement) newReadSelector(replicas []core.Location) nodeSelector {
 	getCost := func(location core.Location) int {
 		member, state := p.getMember(location.Node), p.peers.getState(location.Node)
 		isRemote := member.ID != self.ID
-		return countTrue(state.isSlow(), isRemote && member.Liveness != core.Alive, member.Role == core.Removed)<<24 +
+		isUnresponsive := state.isSlow() || p.isSilent(member.ID)
+		return countTrue(isUnresponsive, isRemote && member.Liveness != core.Alive, member.Role == core.Removed)<<24 +
+			countTrue(isRemote && member.IsSlow)<<23 +
 			countTrue(isRemote, member.Host != self.Host, member.Zone != self.Zone)<<20 + state.load
 	}
 	remaining := slices.Clone(replicas)

@@ -15,7 +15,7 @@ func TestPlacement(t *testing.T) {
 	c.updateMembers(func(index int, member *core.Member) {
 		member.Zone, member.CapacityBytes, member.FreeBytes = fmt.Sprint(index%3), 100, 10
 	})
-	p := &placement{self: 1, members: c, peers: &peerTable{}}
+	p := &placement{self: 1, members: c, peers: &peerTable{}, isSilent: isNeverSilent}
 	selectMember := func() core.Member {
 		node, ok := p.newWriteSelector(1, nil, []core.Location{{Node: 1}})(nil)
 		require.True(t, ok)
@@ -51,7 +51,7 @@ func TestPlacement(t *testing.T) {
 func newTestPlacement(nodeCount int, update func(index int, member *core.Member)) (*placement, *testCluster) {
 	c := &testCluster{members: generateMembers(nodeCount), changed: make(chan struct{})}
 	c.updateMembers(update)
-	return &placement{self: 1, members: c, peers: &peerTable{}}, c
+	return &placement{self: 1, members: c, peers: &peerTable{}, isSilent: isNeverSilent}, c
 }
 
 func TestGroupsSpreadOverHostsAndZones(t *testing.T) {
@@ -120,3 +120,5 @@ func TestOnlyHostOfAZoneGetsItsShareOfFragments(t *testing.T) {
 	}
 	require.InEpsilon(t, fileCount*scheme.CountBlobs()/nodeCount, fragmentCount, 0.3)
 }
+
+func isNeverSilent(core.NodeID) bool { return false }

@@ -37,6 +37,7 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, removeDisplacedCommand, applyRemoveDisplaced)
 	handleCommand(machine, setHealthCommand, applySetHealth)
 	handleCommand(machine, setSilencesCommand, applySetSilences)
+	handleCommand(machine, setSlowCommand, applySetSlow)
 	handleCommand(machine, setRoleCommand, applySetRole)
 	handleCommand(machine, declareLostCommand, applyDeclareLost)
 	handleCommand(machine, publishCommand, applyPublish)

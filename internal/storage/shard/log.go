@@ -43,6 +43,7 @@ type logWriter struct {
 	wake  chan struct{}
 	// incarnations is the last table that is durable. Each batch includes the changes since.
 	incarnations atomic.Pointer[rpc.IncarnationTable]
+	batchCount   atomic.Int64
 
 	mu        sync.Mutex
 	queue     []*logWrite
@@ -99,6 +100,9 @@ func (w *logWriter) flushWrites() {
 	}
 }
 
+// CountLogWrites returns the number of batches that the Store has appended to its logs.
+func (s *Store) CountLogWrites() int64 { return s.writer.batchCount.Load() }
+
 // isStalled reports whether the current batch has taken longer than timeout.
 func (w *logWriter) isStalled(timeout time.Duration) bool {
 	w.mu.Lock()
@@ -148,6 +152,7 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 		return err
 	}
 	w.incarnations.Store(incarnations)
+	w.batchCount.Add(1)
 	for _, write := range writes {
 		if write.flushed != nil {
 			close(write.flushed)

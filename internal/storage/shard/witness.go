@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 // A linearizable query needs proof that no later leader was elected before it began. Raft's ReadIndex
@@ -33,14 +34,22 @@ type witnessRound struct {
 	reports   chan *termReport
 }
 
-// selectWitnesses returns the voters that form a majority with leader, and prefers that on node self.
-func (d *Descriptor) selectWitnesses(leader, self core.NodeID) []Replica {
+// selectWitnesses returns the voters that form a majority with leader. It prefers the caller's own node, and
+// avoids impaired ones.
+func (d *Descriptor) selectWitnesses(leader core.NodeID, caller *rpc.Endpoint) []Replica {
 	isExcluded := func(member Replica) bool { return member.IsLearner || member.Node == leader }
 	followers := slices.DeleteFunc(slices.Clone(d.Replicas), isExcluded)
 	rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	if index := slices.IndexFunc(followers, func(member Replica) bool { return member.Node == self }); index > 0 {
-		followers[0], followers[index] = followers[index], followers[0]
+	getCost := func(member Replica) int {
+		switch {
+		case member.Node == caller.Self():
+			return 0
+		case !caller.IsImpaired(member.Node):
+			return 1
+		}
+		return 2
 	}
+	slices.SortStableFunc(followers, func(a, b Replica) int { return getCost(a) - getCost(b) })
 	return followers[:d.CountVoters()/2]
 }
 
@@ -51,7 +60,7 @@ func (r *Router) startWitnessRound(ctx context.Context, target *route, leader co
 	if end := target.readIndexEnd.Load(); leader == self || end != nil && time.Now().Before(*end) {
 		return nil
 	}
-	witnesses := target.descriptor.selectWitnesses(leader, self)
+	witnesses := target.descriptor.selectWitnesses(leader, r.endpoint)
 	round := &witnessRound{witnesses: witnesses, reports: make(chan *termReport, len(witnesses))}
 	for _, witness := range witnesses {
 		if witness.Node == self {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -115,6 +116,10 @@ func (f *faultyFile) runSync(sync func() error) error {
 		func(s *Settings) bool { return s.StallsSyncs }, func(counters *Counters) { counters.StalledSyncCount++ })
 	if injector.settings.Load().FailsSyncs {
 		return syscall.EIO
+	}
+	if factor := injector.settings.Load().SyncSlowdown; factor > 1 {
+		start := time.Now()
+		defer func() { time.Sleep(time.Duration(factor-1) * time.Since(start)) }()
 	}
 	return injector.syncedSizes.recordSync(f.path, f.File, sync)
 }

@@ -41,7 +41,10 @@ type Settings struct {
 	BlockedDestinations []string
 	// BlockedSources lists the peer addresses that receive requests, but whose responses are lost.
 	BlockedSources []string
-	ClockOffset    time.Duration
+	// PeerDelay delays each message, request and response on the connections to DelayedPeers.
+	DelayedPeers []string
+	PeerDelay    time.Duration
+	ClockOffset  time.Duration
 	// DiskCapacity, if nonzero, limits the total size of the files in the data directory.
 	DiskCapacity int64
 	// FullDirectory, if not empty, has no space for its files, whatever the disk usage reports.
@@ -53,7 +56,9 @@ type Settings struct {
 	FailsSyncs bool
 	// StallsSyncs blocks every sync of a file.
 	StallsSyncs bool
-	Breakpoint  Breakpoint
+	// SyncSlowdown, if above 1, multiplies the duration of every sync of a file.
+	SyncSlowdown int
+	Breakpoint   Breakpoint
 }
 
 // Counters prove that a fault took effect. They start at zero in each process.
@@ -96,7 +101,9 @@ func OpenNode(nodeConfig node.Config) (*node.Node, error) {
 	}
 	injector, clock := &Injector{}, nodeConfig.Clock
 	injector.settings.Store(&config.Settings)
-	nodeConfig.Transport = &faultyTransport{nodeConfig.Transport, injector}
+	nodeConfig.Transport = &faultyTransport{
+		Transport: nodeConfig.Transport, injector: injector, delayQueues: map[string]chan delayedMessage{},
+	}
 	nodeConfig.FS = &faultyFS{FS: nodeConfig.FS, injector: injector, directory: nodeConfig.Directory}
 	if len(nodeConfig.Blob.Disks.Directories) > 0 {
 		nodeConfig.FS = errorfs.Wrap(nodeConfig.FS, errorfs.InjectorFunc(injector.interceptOperation))

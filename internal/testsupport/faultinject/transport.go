@@ -3,6 +3,7 @@ package faultinject
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
@@ -12,6 +13,9 @@ import (
 type faultyTransport struct {
 	rpc.Transport
 	injector *Injector
+
+	mu          sync.Mutex
+	delayQueues map[string]chan delayedMessage
 }
 
 func countBlockedFrame(counters *Counters) { counters.BlockedFrameCount++ }
@@ -35,7 +39,9 @@ func (t *faultyTransport) Call(ctx context.Context, address string, request []by
 	if err := t.waitToSend(ctx, address); err != nil {
 		return nil, err
 	}
+	t.delayFrame(ctx, address)
 	response, err := t.Transport.Call(ctx, address, request)
+	t.delayFrame(ctx, address)
 	if err == nil && isMatch && breakpoint.IsAfter {
 		err = t.injector.waitAtBreakpoint(ctx, breakpoint, address)
 	}
@@ -50,7 +56,7 @@ func (t *faultyTransport) Send(address string, message []byte) {
 		t.injector.updateCounters(countBlockedFrame)
 		return
 	}
-	t.Transport.Send(address, message)
+	t.sendDelayed(address, message)
 }
 
 func (t *faultyTransport) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {

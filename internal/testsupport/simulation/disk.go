@@ -29,6 +29,7 @@ type disk struct {
 	// images are earlier states of files, all with the same node ID.
 	images        []*vfs.MemFS
 	stalledUntil  time.Time
+	slowUntil     time.Time
 	fullUntil     time.Time
 	failsNextSync bool
 	bulkFaults    [2]bulkFault
@@ -88,6 +89,9 @@ func (d *mountedDisk) interceptOperation(operation errorfs.Op) error {
 		d.process.instance.offerStep()
 		d.process.instance.offerBlobSync(operation.Path)
 		time.Sleep(max(time.Until(d.stalledUntil), 0) + rand.N(d.process.instance.syncLatency))
+		if time.Now().Before(d.slowUntil) {
+			time.Sleep(5 * d.process.instance.syncLatency) // 10 times the mean
+		}
 		if d.failsNextSync {
 			d.failsNextSync, d.process.hasInjectedError = false, true
 			return syscall.EIO

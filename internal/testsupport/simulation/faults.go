@@ -32,6 +32,7 @@ var infrastructureFaults = []fault{
 	{"kill at an fsync of a blob store, then a power cut", atBlobSync(cutPowerAfterRestart)},
 	{"graceful restart", restartGracefully},
 	{"pause", func(i *instance) { i.pauseProcess(choose(drawFaultDuration(), drawFaultDuration(), 11*time.Second)) }},
+	{"brief pauses", pauseBriefly},
 	{"repeated pauses of the control leader", pauseControlLeaderRepeatedly},
 	{"reads routed to a deposed leader", readFromDeposedLeader},
 	{"saves stalled across a fence and a split", splitDuringSaves},
@@ -42,6 +43,7 @@ var infrastructureFaults = []fault{
 	{"partition", partitionNetwork},
 	{"lossy network", degradeNetwork},
 	{"stalled disk", func(i *instance) { holdUntil(&i.disk.stalledUntil) }},
+	{"slow disk", slowDownDisk},
 	{"full disk", func(i *instance) { holdUntil(&i.disk.fullUntil) }},
 	{"failed fsync", func(i *instance) { setTemporarily(&i.disk.failsNextSync, true) }},
 	{"clock jump", onVictim(shiftClock)},
@@ -166,6 +168,19 @@ func (i *instance) pauseProcess(duration time.Duration) {
 		p.IsStopped = p != i.process
 		scheduler.ResumeProcesses()
 	}
+}
+
+// pauseBriefly makes peers find a process silent that resumes during their reaction.
+func pauseBriefly(i *instance) {
+	for range 5 {
+		i.pauseProcess(drawDuration(80*time.Millisecond, 400*time.Millisecond))
+		time.Sleep(drawDuration(10*time.Millisecond, time.Second))
+	}
+}
+
+func slowDownDisk(i *instance) {
+	i.disk.slowUntil = time.Now().Add(3*time.Second + drawFaultDuration())
+	time.Sleep(time.Until(i.disk.slowUntil))
 }
 
 func pauseControlLeaderRepeatedly(i *instance) {

@@ -49,6 +49,8 @@ type Node struct {
 	URL     string `json:"url"`
 	// Liveness is "alive", "suspect" or "dead".
 	Liveness string `json:"liveness"`
+	// IsSlow means that the node leads no shard and gets no new data, because of a slow disk or network.
+	IsSlow bool `json:"slow,omitempty"`
 	// Role is "active", "draining" or, during its removal, "retiring".
 	Role             string `json:"role"`
 	PhysicalBytes    int64  `json:"physical_bytes"`

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{code: string, message: string, action: string}} Problem
- * @typedef {{id: string, host: string, zone: string, address: string, liveness: string, role: string,
+ * @typedef {{id: string, host: string, zone: string, address: string, liveness: string, slow?: boolean, role: string,
  *   physical_bytes: number, capacity_bytes: number, free_bytes: number, blob_count: number,
  *   corrupt_blob_count: number, replica_count: number, leader_count: number, disks?: {state: string}[]}} Member
  * @typedef {{id: string, kind: string, start: string, leader: string, voters: string[],

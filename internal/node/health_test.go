@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+type delayedTransport struct {
+	rpc.Transport
+	delay func()
+}
+
+func (d delayedTransport) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	d.delay()
+	return d.Transport.Call(ctx, address, request)
+}
+
+// saveContinuously saves 20 new files per simulated second, through all nodes in turn.
+func saveContinuously(t *testing.T, cluster *nodetest.Cluster, duration time.Duration) {
+	for index, start := 0, time.Now(); time.Since(start) < duration; index++ {
+		name := rand.Text()
+		request := volume.PutRequest{Target: volume.Target{Path: core.Path(name)}, Body: strings.NewReader(name), Size: int64(len(name))}
+		_, err := cluster.Nodes[index%len(cluster.Nodes)].Volume.Put(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestSlowHostLosesItsWorkUntilItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+			if config.Address == nodetest.FormatAddress(0) {
+				config.Transport = delayedTransport{config.Transport, func() { time.Sleep(time.Duration(delay.Load())) }}
+			}
+		})
+		slow := cluster.Nodes[0]
+		requireSlow := func(isSlow bool) {
+			t.Helper()
+			recorded, _ := cluster.Nodes[1].Mirror.GetMember(slow.ID())
+			require.Equal(t, isSlow, recorded.IsSlow)
+			require.Equal(t, isSlow, slow.Health.IsSlow())
+			isLeader := func(status shard.Status) bool { return status.IsLeader }
+			require.Equal(t, !isSlow, slices.ContainsFunc(slow.Shards.ListStatuses(), isLeader))
+			blobCount := slow.Blobs.GetUsage().BlobCount
+			saveContinuously(t, cluster, time.Second)
+			require.Equal(t, !isSlow, slow.Blobs.GetUsage().BlobCount > blobCount)
+		}
+		time.Sleep(30 * time.Second)
+		requireSlow(false)
+		delay.Store(int64(2 * time.Millisecond))
+		saveContinuously(t, cluster, 4*time.Second)
+		requireSlow(true)
+		delay.Store(0)
+		time.Sleep(30 * time.Second)
+		requireSlow(false)
+	})
+}
