@@ -96,6 +96,13 @@ func (n *Node) ReadLogTail() string {
 	return string(log[max(int64(len(log))-5000, n.logOffset):])
 }
 
+// CountLogMatches returns the number of occurrences of text in the output of all the node's processes.
+func (n *Node) CountLogMatches(text string) int {
+	log, err := os.ReadFile(n.getLogPath())
+	require.NoError(n.cluster.t, err)
+	return strings.Count(string(log), text)
+}
+
 // IsRunning reports whether the node has a process, which may be paused.
 func (n *Node) IsRunning() bool {
 	select {

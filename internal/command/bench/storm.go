@@ -95,7 +95,12 @@ func runStorm(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	if err := r.runOpenLoop(ctx, slices.Values(r.scheduleNeighbors("other-before", known.sha256, min(r.Duration, baselineDuration)))); err != nil {
+	baseline, baselineErr := r.scheduleNeighbors(ctx, "before", known.sha256, min(r.Duration, baselineDuration))
+	operations, err := r.scheduleNeighbors(ctx, "during", known.sha256, r.Duration)
+	if err := cmp.Or(baselineErr, err); err != nil {
+		return err
+	}
+	if err := r.runOpenLoop(ctx, slices.Values(baseline)); err != nil {
 		return err
 	}
 	var (
@@ -113,7 +118,6 @@ func runStorm(ctx context.Context, r *run) error {
 		waits.recordSample("storm-wait", wait, 0, err)
 		return err
 	}
-	operations := r.scheduleNeighbors("other-during", known.sha256, r.Duration)
 	for range r.Clients {
 		offset := time.Duration(r.random.Int64N(int64(r.Duration)))
 		operations = append(operations, operation{class: "storm", action: saveLayer, file: r.newDuplicate(known.original), offset: offset})
@@ -128,16 +132,31 @@ func runStorm(ctx context.Context, r *run) error {
 	return known.verifyDuplicates(ctx, r)
 }
 
-// scheduleNeighbors returns saves of new files whose hash has the first byte of sha256, and so
-// belongs to the same index shard unless the index has more than 256.
-func (r *run) scheduleNeighbors(class, sha256 string, duration time.Duration) (operations []operation) {
-	for offset := time.Duration(0); offset < duration; {
+// scheduleNeighbors returns saves on the index shard of sha256: new files as "other-PHASE", and between them
+// duplicates as "duplicate-PHASE". It saves one original for each duplicate, so few nodes have cached its entry.
+func (r *run) scheduleNeighbors(ctx context.Context, phase, sha256 string, duration time.Duration) ([]operation, error) {
+	var operations []operation
+	var originals []file
+	save, interval := enqueueAfter(saveFile, &r.stored), time.Duration(float64(time.Second)/r.Rate)+1
+	for offset := time.Duration(0); offset < duration; offset += interval {
+		original := r.newNeighbor(sha256)
+		originals = append(originals, original)
+		operations = append(operations,
+			operation{class: "other-" + phase, action: save, file: r.newNeighbor(sha256), offset: offset},
+			operation{class: "duplicate-" + phase, action: save, file: r.newDuplicate(original), offset: offset + interval/2})
+	}
+	r.stored.files = append(r.stored.files, originals...)
+	return operations, r.runUntimed(ctx, saveFile, originals)
+}
+
+// newNeighbor returns a new file whose hash has the first byte of sha256, and so belongs to the same index shard
+// unless the index has more than 256.
+func (r *run) newNeighbor(sha256 string) file {
+	for {
 		if f := r.newFile(tinySize); r.generator.hashContent(f)[:2] == sha256[:2] {
-			operations = append(operations, operation{class: class, action: enqueueAfter(saveFile, &r.stored), file: f, offset: offset})
-			offset += time.Duration(float64(time.Second)/r.Rate) + 1
+			return f
 		}
 	}
-	return operations
 }
 
 func runPullStorm(ctx context.Context, r *run) (err error) {
