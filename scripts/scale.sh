@@ -3,11 +3,13 @@
 #
 #   scale.sh storm SECONDS [KILL_SECOND]   5,000 saves of one layer; kills its index leader
 #   scale.sh idle [SHARD_COUNT]            start-up time, balance, and the cost of an idle node
+#   scale.sh quiet SECONDS [SHARD_COUNT]   latencies at 12 saves a second, in two consecutive periods
+#   scale.sh restart SHARD_COUNT           the time and CPU that a restart of all nodes takes
 #   scale.sh pull MIB [READ_COUNT]         5,000 reads of one file; the copies that nodes send to peers
 #   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
 #
-# With NODES=0, idle, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, and measure the nodes
+# With NODES=0, idle, quiet, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, and measure the nodes
 # in $DEDUPVOL_ENDPOINTS. These two always do:
 #
 #   scale.sh hosts SECONDS                 saves per second and host, while other hosts run `bench`
@@ -17,6 +19,7 @@
 # DATA_ROOT  a directory on the disk to measure
 # BASE_PORT  the first port
 # DEDUPVOL   the binary
+# CORPUS     a directory of build outputs, from which quiet cuts its files
 # SETTLE_SECONDS  the wait before idle measures (240), in which the runtime returns unused memory
 #
 # Requires curl, jq and ss.
@@ -101,11 +104,11 @@ measure_storm() {
   wait $bench_pid
 }
 
-# create_shards COUNT needs --split-rows 100, and returns when no replica has moved for 20 s.
+# create_shards COUNT ROWS needs --split-rows ROWS, and returns when no replica has moved for 20 s.
 create_shards() {
   local previous current=
   for _ in $(seq 20); do # Thousands of splits at once would overload nodes that share their cores.
-    "$dedupvol" bench --count $(($1 * 3 / 2)) --clients 4 --keep fill >/dev/null
+    "$dedupvol" bench --count $(($1 * $2 * 3 / 200)) --clients 4 --keep fill >/dev/null
     sleep 12
   done
   until [[ $current == "${previous-none}" ]]; do
@@ -118,13 +121,43 @@ create_shards() {
 measure_idle() {
   local cpu traffic seconds=60
   start_cluster --split-rows 100
-  if (($#)); then create_shards "$1"; fi
+  if (($#)); then create_shards "$1" 100; fi
   sleep "${SETTLE_SECONDS:-240}"
   cpu=$(list_cpu_seconds) traffic=$(list_peer_traffic)
   sleep $seconds
   list_cpu_seconds | subtract_counters "$cpu" "${seconds}e-2" | summarize_values '% of a core'
   list_peer_traffic | subtract_counters "$traffic" $seconds | summarize_values 'bytes sent per second'
   list_peer_traffic | cut -d' ' -f3 | summarize_values 'peer connections'
+  print_memory
+  print_shards
+}
+
+measure_quiet() {
+  local cpu
+  start_cluster ${2:+--split-rows 1000}
+  if (($# > 1)); then create_shards "$2" 1000; fi
+  for seed in 1 2; do
+    cpu=$(list_cpu_seconds)
+    "$dedupvol" bench --rate 12 --size 512KiB --duration "$1s" --seed $seed ${CORPUS:+--corpus "$CORPUS"} --keep mixed
+    list_cpu_seconds | subtract_counters "$cpu" "$1e-2" | summarize_values '% of a core'
+  done
+  print_memory
+  print_shards
+}
+
+# The second audit begins three minutes after the start.
+measure_restart() {
+  start_cluster --split-rows 100
+  create_shards "$1" 100
+  "$dedupvol" cluster down --dir "$directory"
+  local start=$SECONDS
+  "$dedupvol" cluster up --dir "$directory" >/dev/null
+  echo "ready again after $((SECONDS - start)) s"
+  until call_api /v1/status | jq -e '.problems | length == 0' >/dev/null; do sleep 5; done
+  echo "healthy after $((SECONDS - start)) s"
+  list_cpu_seconds | cut -d' ' -f2 | summarize_values 'CPU seconds until then'
+  while ((SECONDS - start < 300)); do sleep 1; done
+  list_cpu_seconds | cut -d' ' -f2 | summarize_values 'CPU seconds in five minutes'
   print_memory
   print_shards
 }
