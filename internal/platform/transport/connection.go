@@ -1,14 +1,13 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
@@ -16,18 +15,18 @@ import (
 
 const (
 	// headerSize is the size of a frame's type (1 byte), tag (8) and payload length (4).
-	headerSize    = 13
-	tlsRecordSize = 16 << 10
-	// socketBufferSize is about the most that one system call moves. crypto/tls alone would make one
-	// call for each record.
-	socketBufferSize      = 128 << 10
-	initialReadBufferSize = 1 << 10
+	headerSize = 13
+	// The receiver keeps a buffer for the largest TLS record for the life of the connection.
+	streamRecordSize = 16 << 10
+	linkRecordSize   = 4 << 10
 )
+
+var recordBuffers = sync.Pool{New: func() any { return new([streamRecordSize]byte) }}
 
 type frameType byte
 
 const (
-	// On a link. The tag pairs a response with its request.
+	// On a link. The tag pairs a response with its request. A keepalive from the client is a ping.
 	frameRequest frameType = iota + 1
 	frameResponse
 	frameMessage
@@ -53,57 +52,23 @@ func checkFrameSize(size int) error {
 
 func newFrameTypeError(f frame) error { return fmt.Errorf("unexpected frame of type %d", f.frameType) }
 
-// socket buffers a net.Conn below TLS and records its activity. The buffers grow with the traffic,
-// because a node of a large cluster has thousands of connections that carry little.
-type socket struct {
-	net.Conn
-	reader *bufio.Reader
-	// wasFilled means that a system call has filled the buffer of reader.
-	wasFilled bool
-	unsent    []byte
-	// isBatching makes Write leave its bytes in unsent. The first Write after it is cleared
-	// flushes them. Only Write touches unsent, and crypto/tls serializes calls of Write.
-	isBatching atomic.Bool
-	readCount  atomic.Uint64
-	// wroteLast is true if nothing has been received since the last write began.
-	wroteLast atomic.Bool
-}
-
-func (s *socket) Read(buffer []byte) (int, error) {
-	if s.wasFilled && s.reader.Buffered() == 0 && s.reader.Size() < socketBufferSize {
-		s.reader, s.wasFilled = bufio.NewReaderSize(s.Conn, 2*s.reader.Size()), false
-	}
-	count, err := s.reader.Read(buffer)
-	s.wasFilled = s.wasFilled || count+s.reader.Buffered() >= s.reader.Size()
-	s.readCount.Add(1)
-	s.wroteLast.Store(false)
-	return count, err
-}
-
-func (s *socket) Write(record []byte) (int, error) {
-	s.wroteLast.Store(true)
-	if s.unsent = append(s.unsent, record...); s.isBatching.Load() && len(s.unsent) < socketBufferSize {
-		return len(record), nil
-	}
-	_, err := s.Conn.Write(s.unsent)
-	s.unsent = s.unsent[:0]
-	return len(record), err
-}
-
 // connection carries frames over TLS. One goroutine may write while another reads.
 type connection struct {
 	socket socket
 	tls    *tls.Conn
 	// close closes the socket, which unblocks the reader and the writer. It never blocks.
-	close  func()
+	close      func()
+	recordSize int
+	// record is nil outside writeFrames.
 	record []byte
 	header [headerSize]byte
 }
 
 // newConnection returns a connection that closes when ctx ends. The role is tls.Client or tls.Server.
 func newConnection(ctx context.Context, raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
-	c := &connection{socket: socket{Conn: raw, reader: bufio.NewReaderSize(raw, initialReadBufferSize)}}
-	c.tls = role(&c.socket, config)
+	c := &connection{socket: socket{Conn: raw}}
+	c.socket.resizeReadBuffer(initialReadBufferSize)
+	c.tls, c.recordSize = role(&c.socket, config), streamRecordSize
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c.close = func() {
 		stop()
@@ -112,8 +77,22 @@ func newConnection(ctx context.Context, raw net.Conn, role func(net.Conn, *tls.C
 	return c
 }
 
+// configureForLink also turns off TCP's keepalives, which would be heartbeats between all pairs of nodes.
+func (c *connection) configureForLink() {
+	c.recordSize = linkRecordSize
+	if tcp, ok := c.socket.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlive(false) // fails only if the connection is closed
+	}
+}
+
 // writeFrames sends frames in as few TLS records and system calls as possible.
 func (c *connection) writeFrames(frames ...frame) error {
+	buffer := recordBuffers.Get().(*[streamRecordSize]byte)
+	c.record = buffer[:0]
+	defer func() {
+		c.record = nil
+		recordBuffers.Put(buffer)
+	}()
 	c.socket.isBatching.Store(true)
 	for _, f := range frames {
 		header := [headerSize]byte{byte(f.frameType)}
@@ -128,13 +107,12 @@ func (c *connection) writeFrames(frames ...frame) error {
 	}
 	c.socket.isBatching.Store(false)
 	_, err := c.tls.Write(c.record)
-	c.record = c.record[:0]
 	return err
 }
 
 // appendBytes encrypts every full record but the last, so that c.record is never left empty.
 func (c *connection) appendBytes(data []byte) error {
-	for free := tlsRecordSize - len(c.record); len(data) > free; free = tlsRecordSize {
+	for free := c.recordSize - len(c.record); len(data) > free; free = c.recordSize {
 		c.record = append(c.record, data[:free]...)
 		if _, err := c.tls.Write(c.record); err != nil {
 			return err

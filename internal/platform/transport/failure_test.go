@@ -18,8 +18,8 @@ import (
 
 // pipeNetwork connects a client to a server in memory, so that timeouts take only simulated time.
 type pipeNetwork struct {
-	listener             *pipeListener
-	dialCount, openCount atomic.Int64
+	listener                         *pipeListener
+	dialCount, openCount, writeCount atomic.Int64
 	// silentBelow makes the connections with a lower dial index discard what is written to them.
 	silentBelow atomic.Int64
 }
@@ -50,6 +50,7 @@ type pipeConn struct {
 }
 
 func (c *pipeConn) Write(data []byte) (int, error) {
+	c.network.writeCount.Add(1)
 	if c.dialIndex < c.network.silentBelow.Load() {
 		return len(data), nil
 	}
@@ -106,7 +107,61 @@ func TestConnectionsAreReusedUntilIdle(t *testing.T) {
 		}
 		require.EqualValues(t, 2, network.dialCount.Load())
 		time.Sleep(idleTimeout)
+		require.EqualValues(t, 2, network.openCount.Load(), "only the two ends of the link remain")
+		time.Sleep(linkIdleTimeout)
 		require.Zero(t, network.openCount.Load())
+	})
+}
+
+func TestDormantLinkIsSilentAndNeedsNoHandshake(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, server *testServer) {
+		request := []byte(strings.Repeat("request", 100_000))
+		for range 5 {
+			client.Send("server", []byte("message"))
+			require.Equal(t, "message", string(<-server.messages))
+			response, err := client.Call(t.Context(), "server", request)
+			require.NoError(t, err)
+			require.Equal(t, request, response)
+			socket := &client.getLink("server").conn.socket
+			require.True(t, socket.hasGrown.Load())
+
+			time.Sleep(2 * keepaliveInterval)
+			writeCount := network.writeCount.Load()
+			time.Sleep(linkIdleTimeout / 2)
+			require.Equal(t, writeCount, network.writeCount.Load())
+			require.False(t, socket.hasGrown.Load())
+		}
+		require.EqualValues(t, 1, network.dialCount.Load())
+	})
+}
+
+func TestCallReplacesStaleLink(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, _ *testServer) {
+		requireCallAndStream(t, client)
+		time.Sleep(2 * staleLinkAge)
+		network.silentBelow.Store(network.dialCount.Load())
+		start := time.Now()
+		_, err := client.Call(t.Context(), "server", nil)
+		require.NoError(t, err)
+		require.Equal(t, pingDelay+pingTimeout, time.Since(start))
+
+		time.Sleep(2 * staleLinkAge)
+		network.silentBelow.Store(network.dialCount.Load() + 1)
+		_, err = client.Call(t.Context(), "server", nil)
+		require.ErrorContains(t, err, errStale.Error())
+		require.NotErrorIs(t, err, rpc.ErrNotSent)
+	})
+}
+
+func TestSlowCallKeepsDormantLink(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, _ *testServer) {
+		requireCallAndStream(t, client)
+		time.Sleep(2 * staleLinkAge)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := client.Call(ctx, "server", []byte("block"))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.EqualValues(t, 2, network.dialCount.Load())
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 const (
@@ -18,6 +19,13 @@ const (
 	keepaliveInterval   = time.Second
 	silentIntervalLimit = 4
 
+	// A firewall or a reboot of the peer's host can end a connection without notice. If a link has
+	// received nothing for staleLinkAge, its next use is followed by a ping after pingDelay of silence.
+	// Without an answer within pingTimeout, the link is replaced.
+	staleLinkAge = 30 * time.Second
+	pingDelay    = 50 * time.Millisecond
+	pingTimeout  = 150 * time.Millisecond
+
 	// The queue lengths in bytes above which messages are dropped and calls are refused.
 	messageQueueLimit = 64 << 20
 	callQueueLimit    = 256 << 20
@@ -25,6 +33,7 @@ const (
 
 var (
 	errIdle       = errors.New("connection is idle")
+	errStale      = fmt.Errorf("peer did not answer a ping within %s", pingTimeout)
 	errPeerSilent = fmt.Errorf("peer sent nothing for %s", silentIntervalLimit*keepaliveInterval)
 	errQueueFull  = fmt.Errorf("send queue exceeds %d bytes", callQueueLimit)
 )
@@ -32,14 +41,11 @@ var (
 // link is the client's end of a connection for calls and messages. A failed link is never reused:
 // the next frame for its address starts a new one.
 type link struct {
-	queue *sendQueue
-	// ctx ends with the link, and its cause says why.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	linkEnd
 	// connected is closed after a successful handshake.
 	connected chan struct{}
-	// idleIntervals counts the keepalive intervals since the link was last used.
-	idleIntervals atomic.Int64
+	// lastActivity is nil until the link first becomes dormant.
+	lastActivity atomic.Pointer[activitySample]
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -47,14 +53,32 @@ type link struct {
 	pending map[uint64]chan []byte
 }
 
-// Call implements rpc.Transport.
+type activitySample struct {
+	time      time.Time
+	readCount uint64
+}
+
+// Call implements rpc.Transport. It repeats request once if the link turns out to be stale.
 func (t *Transport) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
 	l := t.getLink(address)
+	response, err := t.callOnLink(ctx, address, l, request)
+	if err == nil || ctx.Err() != nil || l.ctx.Err() == nil || !l.mayBeStale() {
+		return response, err
+	}
+	response, retryErr := t.callOnLink(ctx, address, t.getLink(address), request)
+	if errors.Is(retryErr, rpc.ErrNotSent) {
+		return nil, errors.Join(err, ctx.Err()) // the first attempt may have been received
+	}
+	return response, retryErr
+}
+
+func (t *Transport) callOnLink(ctx context.Context, address string, l *link, request []byte) ([]byte, error) {
 	result := make(chan []byte, 1)
 	tag, err := l.sendRequest(ctx, request, result)
 	if err != nil {
 		return nil, newNotSentError(ctx, address, err)
 	}
+	t.activateLink(l)
 	select {
 	case response, ok := <-result:
 		if !ok {
@@ -73,7 +97,9 @@ func (t *Transport) Send(address string, message []byte) {
 		t.config.Logger.Error("dropped a peer message", "address", address, "error", err)
 		return
 	}
-	t.getLink(address).queue.enqueueFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
+	l := t.getLink(address)
+	l.queue.enqueueFrame(frame{frameType: frameMessage, payload: message}, messageQueueLimit)
+	t.activateLink(l)
 }
 
 func (t *Transport) getLink(address string) *link {
@@ -81,7 +107,8 @@ func (t *Transport) getLink(address string) *link {
 	defer t.mu.Unlock()
 	l := t.links[address]
 	if l == nil || l.ctx.Err() != nil {
-		l = &link{queue: newSendQueue(), connected: make(chan struct{}), pending: map[uint64]chan []byte{}}
+		l = &link{connected: make(chan struct{}), pending: map[uint64]chan []byte{}}
+		l.queue, l.idleTimeout = newSendQueue(), linkIdleTimeout
 		l.ctx, l.cancel = context.WithCancelCause(t.ctx)
 		if t.ctx.Err() == nil {
 			t.links[address] = l
@@ -89,7 +116,6 @@ func (t *Transport) getLink(address string) *link {
 			go t.runLink(address, l)
 		}
 	}
-	l.idleIntervals.Store(0)
 	return l
 }
 
@@ -98,11 +124,11 @@ func (t *Transport) runLink(address string, l *link) {
 	if conn, err := t.openConnection(l.ctx, address, linkProtocol); err != nil {
 		l.cancel(err)
 	} else {
+		l.conn = conn
+		conn.configureForLink()
 		close(l.connected)
-		t.goroutines.Go(func() { l.cancel(l.queue.writeBatches(l.ctx, conn)) })
-		t.goroutines.Go(func() { l.cancel(l.readResponses(conn)) })
-		t.monitorLink(l, &conn.socket)
-		conn.close()
+		context.AfterFunc(l.ctx, conn.close)
+		l.cancel(l.readResponses(conn))
 	}
 	t.config.Logger.Debug("peer connection ended", "address", address, "cause", context.Cause(l.ctx))
 
@@ -120,23 +146,59 @@ func (t *Transport) runLink(address string, l *link) {
 	}
 }
 
-// monitorLink ends l when it is idle or its peer is silent, and returns once l has ended.
-func (t *Transport) monitorLink(l *link, s *socket) {
-	var silentIntervals, lastReadCount uint64
-	for core.Sleep(l.ctx, core.ComputeTickDelay(keepaliveInterval)) {
+// activateLink must follow every frame that is queued on l.
+func (t *Transport) activateLink(l *link) {
+	if !l.markUsed() {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	if l.mayBeStale() {
+		t.goroutines.Go(l.verifyConnection)
+	}
+	t.goroutines.Go(l.runActivePeriod)
+}
+
+// runActivePeriod ends l if its peer becomes silent.
+func (l *link) runActivePeriod() {
+	select {
+	case <-l.connected:
+	case <-l.ctx.Done():
+		return
+	}
+	s := &l.conn.socket
+	silentIntervals, lastReadCount := 0, s.readCount.Load()
+	l.runUntilDormant(func() bool {
 		l.mu.Lock()
-		hasPending := len(l.pending) > 0
+		hasOutstanding := len(l.pending) > 0 || s.wroteLast.Load()
 		l.mu.Unlock()
-		if readCount := s.readCount.Load(); readCount != lastReadCount || !hasPending && !s.wroteLast.Load() {
+		if readCount := s.readCount.Load(); readCount != lastReadCount || !hasOutstanding {
 			silentIntervals, lastReadCount = 0, readCount
 		} else if silentIntervals++; silentIntervals == silentIntervalLimit {
 			l.cancel(errPeerSilent)
 		}
-		t.mu.Lock() // Excludes getLink, so that no caller is given a link as it expires.
-		if l.idleIntervals.Add(1) > int64(idleTimeout/keepaliveInterval) && !hasPending {
-			l.cancel(errIdle)
-		}
-		t.mu.Unlock()
+		return hasOutstanding
+	})
+	if l.ctx.Err() == nil {
+		l.lastActivity.Store(&activitySample{time: time.Now(), readCount: s.readCount.Load()})
+	}
+}
+
+func (l *link) mayBeStale() bool {
+	last := l.lastActivity.Load()
+	return last != nil && last.readCount == l.conn.socket.readCount.Load() && time.Since(last.time) >= staleLinkAge
+}
+
+func (l *link) verifyConnection() {
+	if !core.Sleep(l.ctx, pingDelay) || !l.mayBeStale() {
+		return
+	}
+	l.queue.enqueueFrame(frame{frameType: frameKeepalive}, callQueueLimit)
+	if core.Sleep(l.ctx, pingTimeout) && l.mayBeStale() {
+		l.cancel(errStale)
 	}
 }
 

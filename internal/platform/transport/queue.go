@@ -32,6 +32,12 @@ func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
 	return hasRoom
 }
 
+func (q *sendQueue) isEmpty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.frames) == 0
+}
+
 // writeBatches writes the queued frames to conn until ctx ends or a write fails.
 func (q *sendQueue) writeBatches(ctx context.Context, conn *connection) error {
 	var batch []frame

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
@@ -82,36 +80,52 @@ func (s *server) serveConnection(raw net.Conn) error {
 }
 
 func (s *server) serveLink(conn *connection) error {
-	queue := newSendQueue()
+	// The client closes an idle link first, unless it is unreachable.
+	end := &linkEnd{conn: conn, queue: newSendQueue(), idleTimeout: 2 * linkIdleTimeout}
+	end.ctx, end.cancel = context.WithCancelCause(s.ctx)
+	context.AfterFunc(end.ctx, conn.close)
 	var activeCalls atomic.Int64
-	group, ctx := errgroup.WithContext(s.ctx)
-	group.Go(func() error { return queue.writeBatches(ctx, conn) })
-	group.Go(func() error {
-		for {
-			f, err := conn.readFrame(nil)
-			switch {
-			case err != nil:
-				return err
-			case f.frameType == frameMessage:
-				s.handler.ServeMessage(f.payload)
-				continue
-			case f.frameType != frameRequest:
-				return newFrameTypeError(f)
-			}
-			activeCalls.Add(1)
-			s.submitTask(func() {
-				queue.enqueueFrame(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)}, math.MaxInt)
-				activeCalls.Add(-1)
-			})
+	sendKeepalive := func() (hasOutstanding bool) {
+		hasOutstanding = activeCalls.Load() > 0 || !conn.socket.wroteLast.Load()
+		if hasOutstanding {
+			end.queue.enqueueFrame(frame{frameType: frameKeepalive}, 0)
 		}
-	})
-	for core.Sleep(ctx, core.ComputeTickDelay(keepaliveInterval)) {
-		if activeCalls.Load() > 0 || !conn.socket.wroteLast.Load() {
-			queue.enqueueFrame(frame{frameType: frameKeepalive}, 0)
+		return hasOutstanding
+	}
+	activate := func() {
+		if end.markUsed() {
+			s.goroutines.Go(func() { end.runUntilDormant(sendKeepalive) })
 		}
 	}
-	conn.close()
-	return group.Wait()
+	conn.configureForLink()
+	conn.socket.onRead = activate
+	activate()
+	end.cancel(s.readRequests(conn, &activeCalls, func(reply frame) {
+		end.queue.enqueueFrame(reply, math.MaxInt)
+		activate()
+	}))
+	return context.Cause(end.ctx)
+}
+
+func (s *server) readRequests(conn *connection, activeCalls *atomic.Int64, sendReply func(frame)) error {
+	for {
+		switch f, err := conn.readFrame(nil); {
+		case err != nil:
+			return err
+		case f.frameType == frameMessage:
+			s.handler.ServeMessage(f.payload)
+		case f.frameType == frameKeepalive:
+			sendReply(frame{frameType: frameKeepalive})
+		case f.frameType == frameRequest:
+			activeCalls.Add(1)
+			s.submitTask(func() {
+				sendReply(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)})
+				activeCalls.Add(-1)
+			})
+		default:
+			return newFrameTypeError(f)
+		}
+	}
 }
 
 // submitTask runs task on an idle worker, or on a new one. It never blocks.

@@ -2,8 +2,8 @@
 //
 // All calls and messages to one peer share one connection, a link, whose writer sends whatever is
 // queued in one write. Each stream has a connection to itself, taken from a pool, so bulk data
-// never delays a call and TCP alone provides flow control. Connections are dialed on first use and
-// closed when idle, so their number follows the traffic and not the size of the cluster.
+// never delays a call and TCP alone provides flow control. Connections are dialed on first use. A link
+// then stays open for hours, because a handshake costs more than a small save, and is silent while unused.
 package transport
 
 import (
@@ -24,7 +24,9 @@ const (
 	// connectTimeout covers the dial and the TLS handshake. It is short because TCP's exponential
 	// backoff would otherwise delay the reconnection after a partition.
 	connectTimeout = 3 * time.Second
-	idleTimeout    = 30 * time.Second
+	// idleTimeout applies to stream connections, and linkIdleTimeout to links.
+	idleTimeout     = 30 * time.Second
+	linkIdleTimeout = 4 * time.Hour
 )
 
 // The ALPN names of the two kinds of connection. The suffix is the version of the framing.
