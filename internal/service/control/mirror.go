@@ -191,6 +191,7 @@ func (m *Mirror) publishView(position cursor, records []record) {
 	for _, r := range records {
 		if r.Shard != nil {
 			m.shards.Update(r.Shard.Descriptor)
+			m.shards.PresumeLeader(&r.Shard.Descriptor, r.Shard.Leader)
 		}
 	}
 	close(previous.replaced)

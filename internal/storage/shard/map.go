@@ -69,6 +69,18 @@ func (m *Map) Update(descriptor Descriptor) {
 	m.segments[descriptor.Kind] = slices.Delete(segments, first+len(merged), end)
 }
 
+// PresumeLeader sends the next requests for the shard of descriptor to leader, unless a newer descriptor is
+// known. A node that seldom calls a shard would otherwise pay for a redirect on most calls.
+func (m *Map) PresumeLeader(descriptor *Descriptor, leader core.NodeID) {
+	found := m.findRoute(descriptor.Kind, descriptor.Start)
+	if found == nil || found.descriptor.ID != descriptor.ID || found.descriptor.Generation != descriptor.Generation {
+		return
+	}
+	if _, isMember := descriptor.FindReplica(leader); isMember {
+		found.leader.Store(uint64(leader))
+	}
+}
+
 // Lookup returns the newest known descriptor that covers key.
 func (m *Map) Lookup(kind Kind, key Key) (Descriptor, bool) {
 	if found := m.findRoute(kind, key); found != nil {
