@@ -60,7 +60,7 @@ type replica struct {
 	recovery          recovery
 	peers             map[ReplicaID]*peer
 	tickCount         int
-	quietTickCount    int
+	ticksToIdle       int
 	results           resultFilter
 	rows              rowCache
 	setting           settingCache

@@ -19,10 +19,9 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 			r.awaitSuccessor(ctx, received.Suspect)
 		}
 		switch current := r.view.Load(); {
-		case len(received.Operations) == 0:
-			r.enqueueWake()
+		case len(received.Operations) == 0 && received.WitnessGeneration != 0:
 			reply.Term = r.reportTerm(current, received.WitnessGeneration)
-		case !current.isLeader:
+		case len(received.Operations) == 0, !current.isLeader:
 			r.enqueueWake()
 		default:
 			var err error

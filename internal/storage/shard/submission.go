@@ -82,7 +82,7 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 	var batch []*submission
 	batchBytes := 0
 	for _, submitted := range submissions {
-		r.markActive()
+		r.markRequested()
 		switch {
 		case len(submitted.operations) == 0:
 			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)

@@ -14,8 +14,9 @@ import (
 // A shard without requests becomes idle: its replicas receive only every idleTickDivisor-th tick,
 // so heartbeats and election timeouts slow down together. Any request restores the normal rate.
 const (
-	idleTickDivisor  = 30
-	quietTicksToIdle = 20
+	idleTickDivisor = 30
+	// maxTicksToIdle is how long a shard stays active after a burst of requests, or after any other event.
+	maxTicksToIdle = 20
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
 	stalledDiskTicks = 10
 )
@@ -76,6 +77,11 @@ func (r *replica) handleTick() {
 	switch {
 	case r.leadership != nil:
 		r.inspectFollowers()
+	case r.leaderID != 0 && r.isIdle.Load():
+		// The election timeout of an idle shard is far longer than control takes to suspect a node.
+		if member, _ := r.store.config.Members.GetMember(r.findNode(r.leaderID)); member.Liveness != core.Alive {
+			r.wakeGroup()
+		}
 	case r.leaderID != 0:
 		r.checkMissedHeartbeats()
 	case r.tickCount%leaderlessSurveyTicks == 0:
@@ -91,7 +97,8 @@ func (r *replica) isResponsive(id ReplicaID) bool {
 
 // inspectFollowers updates what the leader derives from its followers' progress.
 func (r *replica) inspectFollowers() {
-	isSettled := r.state.Applied == r.last
+	// r.last lacks the entries that were proposed in this iteration.
+	isSettled := r.state.Applied == r.last && len(r.leadership.proposed)+len(r.leadership.readRounds) == 0
 	r.replicatedIndex = r.last.Index
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
@@ -102,11 +109,10 @@ func (r *replica) inspectFollowers() {
 			isSettled = isSettled && member.Liveness != core.Alive
 		}
 	})
-	if !isSettled {
-		r.markActive()
-	} else if r.quietTickCount++; r.quietTickCount > quietTicksToIdle {
-		r.isIdle.Store(true)
+	if isSettled {
+		r.ticksToIdle = max(r.ticksToIdle-1, 0)
 	}
+	r.setIdle(isSettled && r.ticksToIdle == 0)
 	// A replica that needs a snapshot can serve nothing. It leads only to hand over its log, which
 	// may be the only one long enough to win an election.
 	if r.store.isDraining.Load() || r.needsSnapshot {
@@ -140,8 +146,19 @@ func (r *replica) findSuccessor(minIndex uint64, isEligible func(ReplicaID) bool
 }
 
 func (r *replica) markActive() {
-	r.quietTickCount = 0
-	if r.isIdle.Swap(false) {
+	r.ticksToIdle = maxTicksToIdle
+	r.setIdle(false)
+}
+
+// markRequested keeps the shard active for one more tick. In a large cluster most shards get a request every
+// few seconds, and each then causes one round of heartbeats instead of maxTicksToIdle.
+func (r *replica) markRequested() {
+	r.ticksToIdle = min(r.ticksToIdle+1, maxTicksToIdle)
+	r.setIdle(false)
+}
+
+func (r *replica) setIdle(isIdle bool) {
+	if wasIdle := r.isIdle.Swap(isIdle); wasIdle && !isIdle {
 		core.Notify(r.store.activated)
 	}
 }
@@ -150,7 +167,9 @@ func (r *replica) markActive() {
 func (r *replica) trackActivity(received *message) {
 	switch {
 	case received.getType() == raftpb.MsgHeartbeatResp:
-	case received.getType() == raftpb.MsgHeartbeat && received.IsIdle && received.From == r.leaderID:
+	case received.getType() == raftpb.MsgAppResp:
+		r.setIdle(false)
+	case received.isFromLeader() && received.IsIdle && received.From == r.leaderID:
 		r.isIdle.Store(true)
 	default:
 		r.markActive()
