@@ -449,8 +449,8 @@ func (z *linkResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *listRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Prefix.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Prefix")
@@ -458,6 +458,7 @@ func (z *listRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Delimiter)
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendInt(o, z.MaxSize)
 	return
 }
 
@@ -494,6 +495,14 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -508,7 +517,7 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *listRequest) Msgsize() (s int) {
-	s = 1 + z.Prefix.Msgsize() + msgp.StringPrefixSize + len(z.Delimiter) + msgp.IntSize
+	s = 1 + z.Prefix.Msgsize() + msgp.StringPrefixSize + len(z.Delimiter) + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -97,6 +97,8 @@ type listRequest struct {
 	Prefix    core.Path
 	Delimiter string
 	Limit     int
+	// MaxSize is the size of the rows at which a response ends.
+	MaxSize int
 }
 
 type listResponse struct {

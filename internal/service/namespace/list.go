@@ -10,9 +10,15 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// maxListResponseSize bounds the rows that one query returns, so that the caller can reserve their
-// memory in advance. A page of ordinary files needs one query for each shard.
-const maxListResponseSize = 256 << 10
+const (
+	// maxListResponseSize bounds the rows that one round of queries returns, so that the caller can reserve
+	// their memory in advance. A page of ordinary files needs one query for each shard.
+	maxListResponseSize = 256 << 10
+	// While shards have few rows, as after a mass delete, each round queries listFanoutFactor times as many
+	// in parallel, up to maxListFanout.
+	listFanoutFactor = 8
+	maxListFanout    = 32
+)
 
 // List returns one page. It reads only the shards that the page covers, and each path linearizably.
 // The request in ctx holds the page's memory until it ends or lists the next page.
@@ -43,29 +49,103 @@ func (c Client) queryPage(ctx context.Context, request core.ListRequest, memory 
 	}
 	var listing core.Listing
 	// One item beyond the limit shows whether another page follows.
-	for query.Limit = limit + 1; query.Limit > 0; {
-		if err := memory.reserveQuery(ctx, query.Limit); err != nil {
-			return core.Listing{}, err
-		}
-		page, err := listQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(start)}, query)
+	query.Limit = limit + 1
+	for fanout := 1; query.Limit > 0; {
+		starts := c.listShardStarts(keyRange{shard.Key(start), shard.Key(findPrefixEnd(request.Prefix))}, fanout)
+		pages, err := c.queryShards(ctx, starts, *query, memory)
 		if err != nil {
 			return core.Listing{}, err
 		}
-		memory.addResponse(&page)
-		listing.Files = append(listing.Files, page.Files...)
-		listing.Prefixes = append(listing.Prefixes, page.Prefixes...)
-		query.Limit -= len(page.Files) + len(page.Prefixes)
-		if start = page.Resume; start == "" && query.Limit > 0 {
+		itemCount := 0
+		for _, page := range pages {
+			memory.addResponse(&page)
+			listing.Files = append(listing.Files, page.Files...)
+			listing.Prefixes = append(listing.Prefixes, page.Prefixes...)
+			itemCount += len(page.Files) + len(page.Prefixes)
+			start = page.Resume
+		}
+		query.Limit -= itemCount
+		if start == "" && query.Limit > 0 {
 			return listing, nil
 		}
+		isSparse := len(pages) == len(starts) && itemCount*listFanoutFactor < query.Limit
+		if isSparse && c.isShardStart(start) {
+			fanout = min(fanout*listFanoutFactor, maxListFanout)
+		} else {
+			fanout = 1
+		}
 	}
-	if _, isPrefix := findLastItem(&listing); isPrefix {
-		listing.Prefixes = listing.Prefixes[:len(listing.Prefixes)-1]
-	} else {
-		listing.Files = listing.Files[:len(listing.Files)-1]
-	}
-	listing.Next, _ = findLastItem(&listing)
+	truncateListing(&listing, limit)
 	return listing, nil
+}
+
+func (c Client) isShardStart(path core.Path) bool {
+	descriptor, _ := c.router.Map().Lookup(shard.Namespace, shard.Key(path))
+	return descriptor.Start == shard.Key(path)
+}
+
+// listShardStarts returns keys.start and the starts of the following shards in keys, at most maxCount in all.
+func (c Client) listShardStarts(keys keyRange, maxCount int) []shard.Key {
+	starts := []shard.Key{keys.start}
+	for len(starts) < maxCount {
+		descriptor, _ := c.router.Map().Lookup(shard.Namespace, starts[len(starts)-1])
+		if descriptor.End == "" || descriptor.End >= keys.end {
+			break
+		}
+		starts = append(starts, descriptor.End)
+	}
+	return starts
+}
+
+// queryShards runs query from each of starts in parallel. It returns the responses up to the first that does
+// not resume at the next start, so a stale shard map or a truncated response leaves no gap.
+func (c Client) queryShards(
+	ctx context.Context, starts []shard.Key, query listRequest, memory *pageMemory,
+) ([]listResponse, error) {
+	query.MaxSize = maxListResponseSize / len(starts)
+	if err := memory.reserveQueries(ctx, &query, len(starts)); err != nil {
+		return nil, err
+	}
+	// The page may end before a shard that is unavailable, and must not wait for it.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses, results := make([]listResponse, len(starts)), make([]chan error, len(starts))
+	for index, start := range slices.Backward(starts) {
+		results[index] = make(chan error, 1)
+		callShard := func() {
+			var err error
+			responses[index], err = listQuery.Call(ctx, c.router, shard.Header{Key: start}, &query)
+			results[index] <- err
+		}
+		if index == 0 {
+			callShard()
+		} else {
+			go callShard()
+		}
+	}
+	itemCount := 0
+	for count := 1; ; count++ {
+		if err := <-results[count-1]; err != nil {
+			return nil, err
+		}
+		last := &responses[count-1]
+		itemCount += len(last.Files) + len(last.Prefixes)
+		if count == len(starts) || itemCount >= query.Limit || shard.Key(last.Resume) != starts[count] {
+			return responses[:count], nil
+		}
+	}
+}
+
+// truncateListing keeps the first limit items of a listing that has more.
+func truncateListing(listing *core.Listing, limit int) {
+	for len(listing.Files)+len(listing.Prefixes) > limit {
+		if _, isPrefix := findLastItem(listing); isPrefix {
+			listing.Prefixes = listing.Prefixes[:len(listing.Prefixes)-1]
+		} else {
+			listing.Files = listing.Files[:len(listing.Files)-1]
+		}
+	}
+	listing.Next, _ = findLastItem(listing)
 }
 
 func findLastItem(listing *core.Listing) (last core.Path, isPrefix bool) {
@@ -87,7 +167,7 @@ func serveList(_ context.Context, reader *shard.Reader, start shard.Key, request
 	for isSeeking := true; isSeeking && isBelowLimit(); {
 		isSeeking = false
 		for row, value := range reader.ScanUntil(shard.Row{Table: linkTable, Key: shard.Key(next)}, shard.Row{Table: linkTable, Key: shard.Key(end)}) {
-			if responseSize >= maxListResponseSize {
+			if responseSize >= request.MaxSize {
 				page.Resume = core.Path(row.Key)
 				return page, nil
 			}

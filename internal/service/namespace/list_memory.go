@@ -24,9 +24,10 @@ type pageMemory struct {
 	reservedBytes, usedBytes int64
 }
 
-// reserveQuery covers the largest response with itemCount items.
-func (m *pageMemory) reserveQuery(ctx context.Context, itemCount int) error {
-	return m.resize(ctx, m.usedBytes+queryCostFactor*int64(min(itemCount*maxRowSize, maxListResponseSize)))
+// reserveQueries covers the largest responses to queryCount queries. The last row may exceed query.MaxSize.
+func (m *pageMemory) reserveQueries(ctx context.Context, query *listRequest, queryCount int) error {
+	responseSize := min(query.Limit*maxRowSize, query.MaxSize)
+	return m.resize(ctx, m.usedBytes+queryCostFactor*int64(queryCount*responseSize+(queryCount-1)*maxRowSize))
 }
 
 func (m *pageMemory) addResponse(response *listResponse) {
