@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,32 +107,63 @@ func (c *watermarkCollector) runRounds(ctx context.Context, leader *shard.Leader
 			}
 			continue
 		}
-		watermark, hasRaisedFloors := collectWatermark(ctx, leader.Router(), target)
-		c.raiseTo(0, watermark)
-		if watermark < target && !hasRaisedFloors {
+		c.raiseShards(ctx, leader.Router(), target)
+	}
+}
+
+// raiseShards returns once the watermark has reached target. Each round calls only the shards that are
+// still below it, so one unavailable shard causes no load on the others.
+func (c *watermarkCollector) raiseShards(ctx context.Context, router *shard.Router, target core.Epoch) {
+	lagging := keyRange{end: maxKey}.splitByShards(router.Map().List(shard.Namespace))
+	for len(lagging) > 0 && ctx.Err() == nil {
+		reports, errs := rangeOperation[codec.Empty, watermarkReport]{
+			callBatch:   reportQuery.CallBatch,
+			newRequest:  func(shard.Key) codec.Empty { return codec.Empty{} },
+			getShardEnd: watermarkReport.getEnd,
+		}.callRanges(ctx, router, lagging)
+		round := watermarkRound{target: target, watermark: target}
+		for index, keys := range lagging {
+			if errs[index] != nil {
+				round.watermark, round.lagging = 0, append(round.lagging, keys)
+			} else {
+				round.addReports(keys, reports[index])
+			}
+		}
+		c.raiseTo(0, round.watermark)
+		raiseFloorCommand.CallBatch(ctx, router, round.raises)
+		if lagging = round.lagging; len(lagging) > 0 && len(round.raises) == 0 {
 			coverage.Mark("watermark waited for a shard")
 			core.Sleep(ctx, collectionRetryInterval)
 		}
 	}
 }
 
-// collectWatermark returns the cluster's watermark, or zero if a shard does not answer. It then raises
-// the floors that are below target.
-func collectWatermark(ctx context.Context, router *shard.Router, target core.Epoch) (_ core.Epoch, hasRaisedFloors bool) {
-	getEnd := func(report watermarkReport) shard.Key { return report.End }
-	reports, err := reportQuery.CallAllShards(ctx, router, codec.Empty{}, getEnd)
-	if err != nil {
-		return 0, false
-	}
-	type raiseCall = shard.Call[core.Epoch, codec.Empty]
-	var raises []raiseCall
-	watermark := reports[0].Response.Watermark
+func (r watermarkReport) getEnd() shard.Key { return cmp.Or(r.End, maxKey) }
+
+type raiseCall = shard.Call[core.Epoch, codec.Empty]
+
+// watermarkRound is the outcome of one round of reports.
+type watermarkRound struct {
+	target core.Epoch
+	// watermark is at most target, which the keys of earlier rounds have reached.
+	watermark core.Epoch
+	lagging   []keyRange
+	raises    []raiseCall
+}
+
+// addReports takes reports that cover keys.
+func (r *watermarkRound) addReports(keys keyRange, reports []watermarkReport) {
+	slices.SortFunc(reports, func(a, b watermarkReport) int { return cmp.Compare(a.getEnd(), b.getEnd()) })
+	isLagging, start := false, keys.start
 	for _, report := range reports {
-		watermark = min(watermark, report.Response.Watermark)
-		if report.Response.Floor < target {
-			raises = append(raises, raiseCall{Header: report.Header, Request: target})
+		r.watermark = min(r.watermark, report.Watermark)
+		isLagging = isLagging || report.Watermark < r.target
+		if report.Floor < r.target && start < keys.end {
+			r.raises = append(r.raises, raiseCall{Header: shard.Header{Key: start}, Request: r.target})
 		}
+		start = report.getEnd()
 	}
-	raiseFloorCommand.CallBatch(ctx, router, raises)
-	return watermark, len(raises) > 0
+	if isLagging {
+		r.lagging = append(r.lagging, keys)
+	}
 }
