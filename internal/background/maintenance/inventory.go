@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // fenceDelayEpochs lets the cluster pass the epochs of the blobs that this node sealed before its
@@ -36,9 +38,7 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 	for diskReturned := s.config.Blobs.WatchDiskReturns(); ctx.Err() == nil; {
 		select {
 		case <-fenceTimer.C:
-			s.retryAuditStep(ctx, func(ctx context.Context) error {
-				return s.index.FenceShards(ctx, s.config.Watermark, s.getEpochBefore(pendingEpochCount+1))
-			})
+			s.retryAuditStep(ctx, s.fenceLateCommits)
 			s.retryAuditStep(ctx, s.reportMissingBlobs)
 			s.retryAuditStep(ctx, func(ctx context.Context) error { return s.resolveAdoptedBlobs(ctx, diskReturned) })
 		case <-diskReturned:
@@ -48,6 +48,15 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// fenceLateCommits chooses the epoch before a random delay. Of the nodes that have started together, the
+// first then raises the floors for the others.
+func (s *Service) fenceLateCommits(ctx context.Context) error {
+	epoch := s.getEpochBefore(pendingEpochCount + 1)
+	shardCount := len(s.config.Router.Map().List(shard.Index))
+	core.Sleep(ctx, time.Duration(shardCount)*rand.N(auditPause))
+	return s.index.FenceShards(ctx, s.config.Watermark, epoch)
 }
 
 func (s *Service) retryAuditStep(ctx context.Context, step func(context.Context) error) {

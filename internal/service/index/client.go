@@ -9,7 +9,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -88,16 +87,6 @@ func (c *Client) RequestRepairs(ctx context.Context, fingerprints []core.Fingerp
 	for index := 0; index < len(calls) && err == nil; index++ {
 		err = calls[index].Err
 	}
-	return err
-}
-
-// FenceShards waits until the watermark is above epoch, and then raises the floor of every index shard
-// above it. Each blob of that epoch is then listed already, or never will be.
-func (c *Client) FenceShards(ctx context.Context, tracker *watermark.Tracker, epoch core.Epoch) error {
-	if err := tracker.WaitUntilAbove(ctx, epoch); err != nil {
-		return err
-	}
-	_, err := fenceCommand.CallAllShards(ctx, c.router, epoch, func(end shard.Key) shard.Key { return end })
 	return err
 }
 

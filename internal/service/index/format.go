@@ -19,6 +19,7 @@ import (
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Entry refValue addRefRequest relistRequest claimRequest claimResponse renewRequest
 //msgp:vartuple commitRequest commitResult acquireRequest SharedContent ranking MD5Progress recordMD5Request
+//msgp:vartuple floorReport
 
 // The key of every table is the 32 bytes of a fingerprint.
 const (
@@ -62,6 +63,7 @@ var (
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
 	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
 	repairQuery          = shard.NewQuery[codec.Empty, core.Content](shard.Index, 14).AllowStale()
+	floorQuery           = shard.NewQuery[codec.Empty, floorReport](shard.Index, 60)
 	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
 	classifyCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 50)
@@ -151,6 +153,12 @@ type addRefRequest struct {
 	Size     int64
 	Replicas []core.Location
 	MD5      core.MD5
+}
+
+// floorReport describes the shard that ends at End.
+type floorReport struct {
+	Floor core.Epoch
+	End   shard.Key
 }
 
 // relistRequest has the fields of Relisting.

@@ -50,10 +50,8 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	requestRepairCommand.Handle(machine, applyRequestRepair)
 	finishRepairCommand.Handle(machine, applyFinishRepair)
 	recordMD5Command.Handle(machine, applyRecordMD5)
-	fenceCommand.Handle(machine, func(tx *shard.Transaction, _ shard.Key, epoch *core.Epoch) (shard.Key, error) {
-		tx.Fence(*epoch)
-		return tx.Descriptor().End, nil
-	})
+	fenceCommand.Handle(machine, applyFence)
+	floorQuery.Handle(machine, serveFloor)
 	lookupQuery.Handle(machine, serveLookup)
 	refQuery.Handle(machine, serveRef)
 	rankingQuery.Handle(machine, serveRanking)
