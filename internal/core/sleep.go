@@ -2,6 +2,8 @@ package core
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,9 +17,15 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// ComputeTickDelay returns the time until the system clock's next multiple of interval. Periodic
-// work that waits this long shares its wake-ups, which are most of an idle node's CPU time, with
-// the node's other loops and with the messages of its peers.
+// tickPhase is added to the system clock, in nanoseconds.
+var tickPhase atomic.Int64
+
+// RandomizeTickPhase shifts the ticks of this process against those of all others. Otherwise the periodic work
+// of a whole cluster coincides, and delays requests wherever nodes share a CPU, a peer or a switch.
+func RandomizeTickPhase() { tickPhase.Store(int64(rand.N(time.Hour))) }
+
+// ComputeTickDelay returns the time until the process's next tick of interval. Periodic work that waits
+// this long shares its wake-ups, which are most of an idle node's CPU time, with the node's other loops.
 func ComputeTickDelay(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
+	return interval - time.Duration(time.Now().UnixNano()+tickPhase.Load())%interval
 }

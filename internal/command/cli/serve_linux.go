@@ -16,6 +16,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/background/balance"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/server"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -81,6 +82,7 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 				return err
 			}
 			growDescriptorTable()
+			core.RandomizeTickPhase()
 			cacheBytes.Store(n.Database.CacheBytes + n.Content.CacheBytes)
 			return run(ctx, config)
 		},
