@@ -113,8 +113,11 @@ func (c *connection) writeFrames(frames ...frame) error {
 // appendBytes encrypts every full record but the last, so that c.record is never left empty.
 func (c *connection) appendBytes(data []byte) error {
 	for free := c.recordSize - len(c.record); len(data) > free; free = c.recordSize {
-		c.record = append(c.record, data[:free]...)
-		if _, err := c.tls.Write(c.record); err != nil {
+		record := data[:free]
+		if len(c.record) > 0 {
+			record = append(c.record, record...)
+		}
+		if _, err := c.tls.Write(record); err != nil {
 			return err
 		}
 		c.record, data = c.record[:0], data[free:]
