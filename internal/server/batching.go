@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wutong-build/dedupvol/internal/api"
 )
 
@@ -22,12 +24,16 @@ const (
 var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchBufferSize) }}
 
 // batchResponses sends a small file and its headers with one system call. net/http has a fixed buffer of
-// 4 KiB, so it would make two or three, and each of them would wake the client.
+// 4 KiB, so it would make two or three, and each of them would wake the client. It gives a long response a sendQueue.
 func batchResponses(handler http.Handler) http.HandlerFunc {
+	longQueues := semaphore.NewWeighted(maxLongQueueCount)
 	return func(w http.ResponseWriter, r *http.Request) {
 		used, isTracked := api.GetConnection(r.Context()).(*connection)
 		if isTracked && r.ProtoMajor == 1 && r.Method == http.MethodGet {
-			w = &batchingWriter{ResponseWriter: w, conn: unwrapConn(used.conn).(*batchingConn)}
+			conn := unwrapConn(used.conn).(*batchingConn)
+			writer := &batchingWriter{ResponseWriter: w, conn: conn, queue: sendQueue{conn: conn, longQueues: longQueues}}
+			defer writer.queue.finishResponse()
+			w = writer
 		}
 		handler.ServeHTTP(w, r)
 	}
@@ -37,6 +43,7 @@ func batchResponses(handler http.Handler) http.HandlerFunc {
 type batchingWriter struct {
 	http.ResponseWriter
 	conn       *batchingConn
+	queue      sendQueue
 	hasWritten bool
 }
 
@@ -47,6 +54,7 @@ func (w *batchingWriter) Write(data []byte) (int, error) {
 	isBatched := !w.hasWritten && len(data) <= maxBatchedBodySize
 	w.hasWritten = true
 	if !isBatched {
+		defer w.queue.recordWrite(len(data))
 		return w.ResponseWriter.Write(data)
 	}
 	w.conn.startBatch()

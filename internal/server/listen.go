@@ -17,11 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsentBytes bounds what a client's socket queues beyond the bytes in flight. By default Linux accepts
-// 4 MiB for a client that reads nothing, and producing those bytes for hundreds of such clients takes
-// seconds of CPU from the others (journal/request-admission.md).
-const maxUnsentBytes = 256 << 10
-
 // openListeners also completes the advertised addresses in config.Node.
 func openListeners(config *Config) (client, peer net.Listener, err error) {
 	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
@@ -46,9 +41,7 @@ func openListeners(config *Config) (client, peer net.Listener, err error) {
 // listenForClients sets maxUnsentBytes on the listener, from which the accepted sockets inherit it.
 func listenForClients(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		})
+		return limitUnsentBytes(socket, maxUnsentBytes)
 	}}
 	config.SetMultipathTCP(false) // Go's default is MPTCP, for which older kernels lack the option.
 	listener, err := config.Listen(context.Background(), "tcp", address)
