@@ -259,6 +259,7 @@ func TestRebuild(t *testing.T) {
 					c.deleteFragment(content, fragment)
 				}
 				require.NoError(t, c.nodes[0].verifyRead(content))
+				time.Sleep(time.Second) // A late attempt of the read would keep the deleted fragment open.
 				c.deleteFragment(content, 4)
 				_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 1})
 				require.ErrorIs(t, err, core.ErrContentMissing)
