@@ -202,17 +202,28 @@ func compareReads(b *testing.B, nodeCount, parityCount int, source []byte) {
 // BenchmarkCodedRepair measures from the declaration of a host's death until all its fragments are rebuilt.
 func BenchmarkCodedRepair(b *testing.B) {
 	for _, shape := range []struct{ nodeCount, dataCount int }{{8, 4}, {24, 16}} {
-		b.Run(fmt.Sprint("hosts-", shape.nodeCount), func(b *testing.B) { measureRepair(b, shape.nodeCount, shape.dataCount) })
+		for _, load := range []string{"idle", "saves"} {
+			b.Run(fmt.Sprint(load, "-", shape.nodeCount), func(b *testing.B) {
+				measureRepair(b, shape.nodeCount, shape.dataCount, load == "saves")
+			})
+		}
 	}
 }
 
-func measureRepair(b *testing.B, nodeCount, dataCount int) {
+func measureRepair(b *testing.B, nodeCount, dataCount int, hasSaves bool) {
 	const fileMiB = 32
+	runPhase := func(name string, wait func()) {
+		if hasSaves {
+			b.ReportMetric(measureSaveP99(b, cluster, wait), "p99-"+name+"-ms")
+		} else {
+			wait()
+		}
+	}
 	cluster := testcluster.Start(b, testcluster.Config{
 		NodeCount: nodeCount, HasDefaultIntervals: true, Faults: &faultinject.Config{},
 		ServeFlags: []string{"--dead-timeout=8s", "--reclaim-delay=0s"},
 	})
-	b.ReportMetric(measureSaveP99(b, cluster, func() { time.Sleep(5 * time.Second) }), "p99-before-ms")
+	runPhase("before", func() { time.Sleep(5 * time.Second) })
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
 		path := fmt.Sprint(index)
 		return cluster.GetNode(index).PutFile(b.Context(), path, testcluster.GenerateContent(path, fileMiB<<20))
@@ -224,7 +235,7 @@ func measureRepair(b *testing.B, nodeCount, dataCount int) {
 			return testcluster.Checkf(count >= *repairMiB/fileMiB*fragmentsPerFile, "the disks hold %d fragments", count)
 		})
 	}
-	b.ReportMetric(measureSaveP99(b, cluster, waitForFragments), "p99-encoding-ms")
+	runPhase("encoding", waitForFragments)
 	cluster.WaitForTolerance(2)
 	readMB := float64(countFragments(b, cluster.Nodes[:1], fileMiB<<20/2)) * (fileMiB << 20) / 1e6
 	cluster.DiscardHost(cluster.Nodes[0])
@@ -232,7 +243,7 @@ func measureRepair(b *testing.B, nodeCount, dataCount int) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	start := time.Now()
-	b.ReportMetric(measureSaveP99(b, cluster, waitForFragments), "p99-repair-ms")
+	runPhase("repair", waitForFragments)
 	b.ReportMetric(time.Since(start).Seconds(), "repair-s")
 	b.ReportMetric(readMB/time.Since(start).Seconds()/float64(len(cluster.Nodes)), "MB/s/host")
 	cluster.WaitForConvergence()
