@@ -3,7 +3,7 @@
 #
 #   [BASE_PORT=PORT] compare-space.sh CORPUS [SYSTEM...]
 #
-# A SYSTEM is dedupvol-NODE_COUNT or a name of peers.sh. Files named *.log, such as write-ahead logs,
+# A SYSTEM is dedupvol-N, for N nodes, or a name of peers.sh. Files named *.log, such as write-ahead logs,
 # have a bounded size and are not counted. Requires curl, jq and what peers.sh requires.
 set -euo pipefail
 
