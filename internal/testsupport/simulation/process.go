@@ -50,7 +50,7 @@ func (i *instance) startProcess() {
 		instance: i, transport: i.network.NewTransport(i.address),
 		killed: make(chan struct{}), leaders: map[shard.ID]*shard.Leader{},
 	}
-	i.process = p
+	i.process, p.OnPanic = p, p.handlePanic
 	config := i.tunables
 	config.FS, config.Directory = i.disk.mount(p), dataDirectory
 	config.Transport, config.OnFatal, config.Logger = p, p.handleFatalError, i.logger.With("at", i.name)
@@ -139,6 +139,14 @@ func (p *process) handleFatalError(err error) {
 	time.Sleep(drawDuration(10*time.Millisecond, time.Second))
 	i.startProcess()
 	select {}
+}
+
+// handlePanic accepts a panic during a start that a disk error has already failed: pebble.Open then closes
+// its caches while its own goroutines still use them. Any other panic fails the seed.
+func (p *process) handlePanic(value any) {
+	if p.hasInjectedError && p.node == nil {
+		p.handleFatalError(fmt.Errorf("panic: %v", value))
+	}
 }
 
 func (s *simulation) callAnyNode(function nodeFunction) error {

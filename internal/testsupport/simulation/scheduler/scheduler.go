@@ -11,6 +11,8 @@ type Process = struct {
 	// IsStopped keeps the goroutines of the process from being scheduled. Call ResumeProcesses
 	// after clearing it.
 	IsStopped bool
+	// OnPanic runs on a goroutine of the process that is about to panic.
+	OnPanic func(value any)
 }
 
 var (
