@@ -82,7 +82,7 @@ func TestLastDeleteRacesNewLink(t *testing.T) {
 	generateContent := func(index int) []byte { return testcluster.GenerateContent(fmt.Sprint(index), 1000) }
 	const delayStep = int64(4 * time.Millisecond)
 	var linkFirstCount, reclaimFirstCount, linkDelay atomic.Int64
-	require.NoError(t, testcluster.RunParallel(raceCount, 64, func(index int) error {
+	runRace := func(index int) error {
 		content, oldPath := generateContent(index), fmt.Sprint("old/", index)
 		if err := cluster.GetNode(index).PutFile(ctx, oldPath, content); err != nil {
 			return err
@@ -103,7 +103,15 @@ func TestLastDeleteRacesNewLink(t *testing.T) {
 			return err
 		})
 		return race.Wait()
-	}))
+	}
+	require.NoError(t, testcluster.RunParallel(raceCount, 64, runRace))
+	// On a busy machine, the delay needs more races to reach the latency of a reclaim.
+	for reclaimFirstCount.Load() == 0 && time.Duration(linkDelay.Load()) < 15*time.Second {
+		const batchSize = 128
+		runNextRace := func(index int) error { return runRace(raceCount + index) }
+		require.NoError(t, testcluster.RunParallel(batchSize, batchSize, runNextRace))
+		raceCount += batchSize
+	}
 	t.Logf("the link came first %d times and the reclaim %d times; final delay %s", linkFirstCount.Load(), reclaimFirstCount.Load(), time.Duration(linkDelay.Load()))
 	require.Positive(t, linkFirstCount.Load())
 	require.Positive(t, reclaimFirstCount.Load())
