@@ -120,9 +120,10 @@ func (z *declareLostRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.RestartedCount)
+	o = msgp.AppendInt(o, z.DeferredCount)
 	o, err = z.Failure.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Failure")
@@ -151,6 +152,14 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.RestartedCount, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RestartedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeferredCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeferredCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -199,7 +208,7 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *declareLostResponse) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + z.Failure.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.IntSize + msgp.IntSize + z.Failure.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Descriptors {
 		s += z.Descriptors[za0001].Msgsize()
 	}

@@ -39,7 +39,8 @@ type declareLostRequest struct {
 
 type declareLostResponse struct {
 	RestartedCount int
-	// Failure concerns the other shards. The error of a call would discard RestartedCount.
+	DeferredCount  int
+	// Failure concerns the other shards. The error of a call would discard the counts.
 	Failure core.Failure
 	// Descriptors describes the node's replicas. It is empty if RestartsShards was set.
 	Descriptors []shard.Descriptor

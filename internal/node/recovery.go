@@ -20,8 +20,9 @@ import (
 const (
 	suspendTimeout = 5 * time.Second
 	restartTimeout = 2 * time.Minute
-	// maxFailedRounds is above 1 because a replica that one survivor restarts cannot report to another.
-	maxFailedRounds = 3
+	// maxFailedRounds is above 1 because a replica that one survivor restarts cannot report to another,
+	// and because the logs grow until an old leader steps down.
+	maxFailedRounds = 5
 )
 
 var (
@@ -47,6 +48,10 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 	for failedCount := 0; ; {
 		_, total, err := n.broadcastLoss(ctx, survivors, request, restartTimeout)
 		restartedCount += total.RestartedCount
+		if err == nil && total.RestartedCount == 0 && total.DeferredCount > 0 {
+			err = fmt.Errorf("%w: the survivors of a shard disagree on the longest log; run the command again",
+				core.ErrUnavailable)
+		}
 		if err != nil {
 			failedCount++
 		}
@@ -156,6 +161,7 @@ func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *
 			defer mu.Unlock()
 			if callErr == nil {
 				total.RestartedCount += response.RestartedCount
+				total.DeferredCount += response.DeferredCount
 				total.Descriptors = append(total.Descriptors, response.Descriptors...)
 				callErr = response.Failure.Err()
 			}
@@ -186,6 +192,8 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 	}
 	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
-	restarted, err := n.Shards.DeclareLost(ctx, request.Lost, request.SplitParents...)
-	return &declareLostResponse{RestartedCount: len(restarted), Failure: core.NewFailure(err)}, nil
+	forced, err := n.Shards.DeclareLost(ctx, request.Lost, request.SplitParents...)
+	return &declareLostResponse{
+		RestartedCount: forced.RestartedCount, DeferredCount: forced.DeferredCount, Failure: core.NewFailure(err),
+	}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,15 +18,18 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
-// reportDropper fails the next dropCount requests for a shard report.
+// reportDropper fails the next dropCount requests for a shard report, and delays the others.
 type reportDropper struct {
 	rpc.Transport
 	dropCount *atomic.Int64
 }
 
 func (d reportDropper) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
-	if bytes.Contains(request, []byte("shard.report")) && d.dropCount.Add(-1) >= 0 {
-		return nil, core.ErrUnavailable
+	if bytes.Contains(request, []byte("shard.report")) {
+		if d.dropCount.Add(-1) >= 0 {
+			return nil, core.ErrUnavailable
+		}
+		time.Sleep(5 * time.Millisecond)
 	}
 	return d.Transport.Call(ctx, address, request)
 }
@@ -51,6 +55,24 @@ func TestForcedRecoveryRepeatsAFailedRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, lost, dropCount := startWithLostNodes(t, 2)
 		dropCount.Store(1)
+		forcedCount, err := cluster.Nodes[0].ForceRecovery(t.Context(), lost)
+		require.NoError(t, err)
+		require.Len(t, cluster.Nodes[0].Shards.ListStatuses(), forcedCount)
+	})
+}
+
+// While the old leader appends, each survivor finds the other's log longer than its own.
+func TestForcedRecoveryWaitsForGrowingLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, lost, _ := startWithLostNodes(t, 2)
+		var proposals sync.WaitGroup
+		defer proposals.Wait()
+		for index := range 400 {
+			proposals.Go(func() {
+				time.Sleep(time.Duration(index) * 3 * time.Millisecond)
+				_ = cluster.Nodes[0].Control.CreateToken(t.Context(), node.NewRootToken())
+			})
+		}
 		forcedCount, err := cluster.Nodes[0].ForceRecovery(t.Context(), lost)
 		require.NoError(t, err)
 		require.Len(t, cluster.Nodes[0].Shards.ListStatuses(), forcedCount)

@@ -17,31 +17,43 @@ import (
 // those of a frozen shard after its rows were sent, or those that only lost replicas had.
 const generationGap = 1 << 16
 
+// ForceResult counts the shards that DeclareLost found without a quorum.
+type ForceResult struct {
+	RestartedCount int
+	// DeferredCount is the number of shards left to a survivor with a longer log. While an old leader
+	// appends, every survivor may defer to another.
+	DeferredCount int
+}
+
 // DeclareLost is the local part of forced recovery, which the operator runs on every surviving
 // node. The lost nodes count as having reported in recovery handshakes until this node restarts.
 // A shard that has lost its quorum continues on its survivors, from the longest surviving log. If it
 // is in parents, the result of FindSplitParents, only the replicas with that range count as survivors.
 //
 // Acknowledged commands may be lost, so the caller first suspends reclamation, and the lost nodes
-// must never return with their disks. It returns the shards that it restarted; call it again until
-// no node returns any, because the surviving logs may contain splits.
-func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID, parents ...Descriptor) ([]Descriptor, error) {
+// must never return with their disks. Call it again until every node returns the zero
+// ForceResult, because the surviving logs may contain splits.
+func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID, parents ...Descriptor) (ForceResult, error) {
 	s.addLostNodes(lost)
 	s.ConfirmOnlyVoters()
-	var restarted []Descriptor
+	var result ForceResult
 	var failures []error
 	for _, r := range s.listReplicas() {
 		descriptor := r.view.Load().state.Descriptor
 		collected := s.collectReports(ctx, descriptor, nil)
 		survivors, err := collected.rankSurvivors(parents)
-		if err == nil && collected.descriptor.ID == r.id && len(survivors) > 0 && survivors[0].Node == s.endpoint.Self() {
+		switch {
+		case err != nil || collected.descriptor.ID != r.id || len(survivors) == 0:
+		case survivors[0].Node != s.endpoint.Self():
+			result.DeferredCount++
+		default:
 			if err = s.forceReplicas(ctx, r, survivors, collected); err == nil {
-				restarted = append(restarted, descriptor)
+				result.RestartedCount++
 			}
 		}
 		failures = append(failures, err)
 	}
-	return restarted, errors.Join(failures...)
+	return result, errors.Join(failures...)
 }
 
 // FindSplitParents returns the descriptors in surviving that precede a split whose right half has no

@@ -128,9 +128,9 @@ func TestDeclareLostRestoresQuorum(t *testing.T) {
 		require.ErrorContains(c, err, "neither reachable nor declared lost")
 		c.network.Heal()
 		for node, expectedCount := range map[core.NodeID]int{4: 1, 5: 0} {
-			restarted, err := c.stores[node].DeclareLost(c.Context(), lost)
+			forced, err := c.stores[node].DeclareLost(c.Context(), lost)
 			require.NoError(c, err)
-			require.Len(c, restarted, expectedCount)
+			require.Equal(c, expectedCount, forced.RestartedCount)
 		}
 		c.incrementCounter("a", 1)
 		c.requireCounter("a", 8)
