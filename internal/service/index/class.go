@@ -155,10 +155,7 @@ func classifyPage(ctx context.Context, leader *shard.Leader, first shard.Key) (n
 		}
 	})
 	classifyCommand.CallBatch(ctx, leader.Router(), calls)
-	for index := range calls {
-		err = cmp.Or(err, calls[index].Err)
-	}
-	return next, cmp.Or(err, ctx.Err())
+	return next, cmp.Or(err, cmp.Or(shard.ListErrors(calls)...), ctx.Err())
 }
 
 func applyClassify(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {

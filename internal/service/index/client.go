@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -78,16 +79,13 @@ func listRefCalls[Response any](refs []Ref) []shard.Call[core.RefID, Response] {
 }
 
 // RequestRepairs durably queues a check of the replicas of each fingerprint.
-func (c *Client) RequestRepairs(ctx context.Context, fingerprints []core.Fingerprint) (err error) {
+func (c *Client) RequestRepairs(ctx context.Context, fingerprints []core.Fingerprint) error {
 	calls := make([]repairCall, len(fingerprints))
 	for index, fingerprint := range fingerprints {
 		calls[index].Key, calls[index].Request = EncodeKey(fingerprint), core.NewID[core.CommandID]()
 	}
 	requestRepairCommand.CallBatch(ctx, c.router, calls)
-	for index := 0; index < len(calls) && err == nil; index++ {
-		err = calls[index].Err
-	}
-	return err
+	return cmp.Or(shard.ListErrors(calls)...)
 }
 
 // AwaitRepair has the index leader make some content durable, and then returns its listed blobs. The

@@ -31,7 +31,7 @@ func (c *Client) Relist(ctx context.Context, change Relisting) error {
 }
 
 // RelistAll is Relist for each of changes, with one log write for each shard.
-func (c *Client) RelistAll(ctx context.Context, changes []Relisting) (errs []error) {
+func (c *Client) RelistAll(ctx context.Context, changes []Relisting) []error {
 	calls := make([]shard.Call[relistRequest, codec.Empty], len(changes))
 	for index, change := range changes {
 		key := EncodeKey(change.Expected.Fingerprint)
@@ -43,10 +43,7 @@ func (c *Client) RelistAll(ctx context.Context, changes []Relisting) (errs []err
 		}
 	}
 	relistCommand.CallBatch(ctx, c.router, calls)
-	for index := range calls {
-		errs = append(errs, calls[index].Err)
-	}
-	return errs
+	return shard.ListErrors(calls)
 }
 
 // applyRelist implements safety rule 9: the blobs that the caller verified are all still listed, so no

@@ -15,11 +15,7 @@ func (c Client) RecordReads(ctx context.Context, paths []core.Path) []error {
 		calls[index].Key = shard.Key(path)
 	}
 	recordReadCommand.CallBatch(ctx, c.router, calls)
-	errs := make([]error, len(paths))
-	for index := range calls {
-		errs[index] = calls[index].Err
-	}
-	return errs
+	return shard.ListErrors(calls)
 }
 
 func applyRecordRead(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {

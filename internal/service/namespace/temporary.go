@@ -51,10 +51,7 @@ func markTemporaryBatch(ctx context.Context, leader *shard.Leader, start shard.K
 		}
 	})
 	markTemporaryCommand.CallBatch(ctx, leader.Router(), calls)
-	for _, call := range calls {
-		err = cmp.Or(err, call.Err)
-	}
-	return next, err
+	return next, cmp.Or(err, cmp.Or(shard.ListErrors(calls)...))
 }
 
 func applyMarkTemporary(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {

@@ -34,6 +34,15 @@ type Call[Request, Response any] struct {
 	IsAnswered bool
 }
 
+// ListErrors returns the Err of each of calls, which is nil after a success.
+func ListErrors[Request, Response any](calls []Call[Request, Response]) []error {
+	errs := make([]error, len(calls))
+	for index := range calls {
+		errs[index] = calls[index].Err
+	}
+	return errs
+}
+
 // caller is the client side of a Command or a Query.
 type caller[Request, Response any] struct {
 	kind      Kind
