@@ -24,7 +24,8 @@ func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 		return report, err
 	}
 	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
-	err := s.visitBlobs(Key{}, func(key Key) error {
+	err := s.visitBlobs(Key{}, func(info Info) error {
+		key := info.Key
 		err := s.CheckPresence(key)
 		if err == nil && verify {
 			err = s.verifyBlob(key, buffer, func(int) error { return ctx.Err() })
@@ -67,15 +68,15 @@ func (r *AuditReport) addFinding(counter *int64, description string) {
 	}
 }
 
-// visitBlobs calls visit for each key that follows after. It holds no iterator during a call.
-func (s *Store) visitBlobs(after Key, visit func(Key) error) error {
+// visitBlobs calls visit for each blob whose key follows after. It holds no iterator during a call.
+func (s *Store) visitBlobs(after Key, visit func(Info) error) error {
 	for {
 		page, err := s.Scan(after, scanPageSize)
 		if err != nil || len(page) == 0 {
 			return err
 		}
 		for _, info := range page {
-			if err := visit(info.Key); err != nil {
+			if err := visit(info); err != nil {
 				return err
 			}
 			after = info.Key

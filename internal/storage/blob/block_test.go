@@ -94,7 +94,7 @@ func TestFragmentVerifiesAgainstItsDigest(t *testing.T) {
 			require.NoError(t, err)
 			for block := range slices.Chunk(data, testBlockSize) {
 				state.Write(block)
-				require.NoError(t, writer.AppendBlock(block, GetCheckpoint(state)))
+				require.NoError(t, writer.AppendStoredBlock(NewRawBlock(block), GetCheckpoint(state)))
 			}
 			_, err = writer.SealFragment(key, digest, int64(size))
 			require.NoError(t, err)

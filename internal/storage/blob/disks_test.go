@@ -124,7 +124,7 @@ func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
 		writer, err := f.CreateWriter(smallSize)
 		require.NoError(t, err)
 		writer.KeepResident()
-		require.NoError(t, writer.AppendBlock(data, Checkpoint{}))
+		require.NoError(t, writer.AppendStoredBlock(NewRawBlock(data), Checkpoint{}))
 		_, err = writer.SealFragment(resident, resident.Fingerprint, smallSize)
 		require.NoError(t, errors.Join(err, writer.Close(), f.Confirm([]Key{resident})))
 		reader, err := f.OpenReader(large)

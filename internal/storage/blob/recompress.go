@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -61,25 +62,17 @@ func (s *Store) runRecompression(ctx context.Context) {
 }
 
 // compressFiles makes one pass over the catalog, and continues after a failure.
-func (s *Store) compressFiles(ctx context.Context) (lastErr error) {
-	for after := (Key{}); ctx.Err() == nil; {
-		page, err := s.Scan(after, scanPageSize)
-		if err != nil {
-			return err
-		}
-		if len(page) == 0 {
-			break
-		}
-		for _, info := range page {
-			if after = info.Key; !info.AwaitsCompression || info.Pending {
-				continue
-			}
+func (s *Store) compressFiles(ctx context.Context) error {
+	var lastErr error
+	err := s.visitBlobs(Key{}, func(info Info) error {
+		if info.AwaitsCompression && !info.Pending {
 			if err := s.compressFile(ctx, info.Key); err != nil && !IsLost(err) {
 				lastErr = err
 			}
 		}
-	}
-	return lastErr
+		return ctx.Err()
+	})
+	return errors.Join(err, lastErr)
 }
 
 // compressFile makes the blob key final, if it is large.

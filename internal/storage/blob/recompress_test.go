@@ -29,7 +29,7 @@ func (f *fixture) addRawBlob(size int) Key {
 	digest := sha256.New()
 	for block := range slices.Chunk(data, testBlockSize) {
 		digest.Write(block)
-		require.NoError(f.t, writer.AppendBlock(block, GetCheckpoint(digest)))
+		require.NoError(f.t, writer.AppendStoredBlock(NewRawBlock(block), GetCheckpoint(digest)))
 	}
 	_, err = writer.Seal(key, int64(size))
 	require.NoError(f.t, err)

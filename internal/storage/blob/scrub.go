@@ -36,11 +36,11 @@ func (s *Store) scrubBlobs(ctx context.Context) error {
 		return s.saveScrubCursor(cursor)
 	}
 	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
-	err := s.visitBlobs(cursor, func(key Key) error {
-		if err := s.verifyBlob(key, buffer, paceRead); err != nil && !IsLost(err) && ctx.Err() == nil {
-			s.config.Logger.Warn("scrub skipped a blob", "blob", key, "error", err)
+	err := s.visitBlobs(cursor, func(info Info) error {
+		if err := s.verifyBlob(info.Key, buffer, paceRead); err != nil && !IsLost(err) && ctx.Err() == nil {
+			s.config.Logger.Warn("scrub skipped a blob", "blob", info.Key, "error", err)
 		}
-		cursor = key
+		cursor = info.Key
 		return ctx.Err()
 	})
 	if err != nil {

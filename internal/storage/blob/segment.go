@@ -155,7 +155,7 @@ func (t *transaction) insertLogRecord(key Key, row record) int64 {
 	return t.state.TailOffset
 }
 
-// isSegmentWritable reports whether an active segment has room and still exists: the fsync of a file
+// isSegmentWritable reports whether an active segment is below SegmentSize and still exists: the fsync of a file
 // that was removed by another process would succeed and preserve nothing.
 func (s *Store) isSegmentWritable() bool {
 	if s.log.file == nil || s.log.offset >= s.config.SegmentSize {

@@ -208,7 +208,7 @@ func TestBufferedAndDirectWritesOnDisk(t *testing.T) {
 	digest := sha256.New()
 	for block := range slices.Chunk(data, store.BlockSize()) {
 		digest.Write(block)
-		require.NoError(t, writer.AppendBlock(block, GetCheckpoint(digest)))
+		require.NoError(t, writer.AppendStoredBlock(NewRawBlock(block), GetCheckpoint(digest)))
 		writer.BypassPageCache()
 	}
 	key := Key{Fingerprint: sha256.Sum256(data)}

@@ -52,11 +52,6 @@ func (s *Store) CreateWriter(expectedSize int64) (*Writer, error) {
 	return &Writer{store: s, file: file, expectedSize: expectedSize, isFinal: true}, nil
 }
 
-// AppendBlock is AppendStoredBlock for a fragment, or for content whose compression is left to the store.
-func (w *Writer) AppendBlock(data []byte, end Checkpoint) error {
-	return w.AppendStoredBlock(NewRawBlock(data), end)
-}
-
 // AppendStoredBlock writes the next block, given the checkpoint at its end. Only the last block may
 // have fewer than BlockSize content bytes, and its checkpoint is ignored.
 func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
@@ -145,7 +140,7 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 func (w *Writer) SetFragmentSaving(byteCount int64) { w.fragmentSaving = byteCount }
 
 // SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
-// with AppendBlock. The caller vouches that digest is their SHA-256. They are never compressed.
+// as raw blocks. The caller vouches that digest is their SHA-256. They are never compressed.
 // key.ID must come from NewFragmentID.
 func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (core.Epoch, error) {
 	if w.storedSize != w.rawSize {
