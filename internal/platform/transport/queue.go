@@ -20,8 +20,8 @@ func newSendQueue() *sendQueue { return &sendQueue{wakeup: make(chan struct{}, 1
 // enqueueFrame adds f unless more than byteLimit bytes are waiting. It never blocks.
 func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
 	q.mu.Lock()
-	wasEmpty, hasRoom := len(q.frames) == 0, q.byteCount <= byteLimit
-	if hasRoom {
+	wasEmpty, hasCapacity := len(q.frames) == 0, q.byteCount <= byteLimit
+	if hasCapacity {
 		q.frames = append(q.frames, f)
 		q.byteCount += headerSize + len(f.payload)
 	}
@@ -29,7 +29,7 @@ func (q *sendQueue) enqueueFrame(f frame, byteLimit int) bool {
 	if wasEmpty {
 		q.wakeup <- struct{}{} // The writer takes the previous signal before it empties the queue.
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 func (q *sendQueue) isEmpty() bool {

@@ -25,7 +25,7 @@ type hedge[Result any] struct {
 	// selectNode returns a node that it has not returned before. It is given the nodes whose
 	// attempts have succeeded, followed by those whose attempts are running.
 	selectNode nodeSelector
-	// attempt runs on its own goroutine, and may outlive run, whose return ends ctx.
+	// attempt runs on its own goroutine, and may outlive runAttempts, whose return ends ctx.
 	attempt func(ctx context.Context, node core.NodeID) (Result, error)
 	// discard, if set, releases a result that arrives too late.
 	discard func(Result)

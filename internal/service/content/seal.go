@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -73,7 +74,7 @@ func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
 	defer u.uploader.sealLatency.recordSince(time.Now())
 	selectNode := u.uploader.placement.newUploadSelector(u.size)
 	return hedge[sealedBlob]{
-		requiredCount: sealCount,
+		requiredCount: redundancy.MinReplicaCount,
 		delay:         u.uploader.sealLatency.getHedgeDelay(),
 		selectNode: func(active []core.NodeID) (core.NodeID, bool) {
 			node, ok := selectNode(active)
@@ -140,7 +141,7 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 		}
 	}()
 	sealed, err := hedge[sealedBlob]{
-		requiredCount: sealCount,
+		requiredCount: redundancy.MinReplicaCount,
 		delay:         stallDelay,
 		selectNode:    u.uploader.placement.newWriteSelector(u.size, nodes, nil),
 		attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {

@@ -35,7 +35,7 @@ type session struct {
 type operation struct {
 	command uploadCommand
 	block   *buffer         // for commandAppend
-	result  chan core.Epoch // nil, or has room for one
+	result  chan core.Epoch // nil, or has a capacity of one
 	// compressed, if set, is closed once block may be read.
 	compressed <-chan struct{}
 	// releaseMemory, if set, ends the reservation of a block from a peer.

@@ -7,11 +7,9 @@ import (
 	"io"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
-
-// sealCount is the number of hosts on which a save is durable before it is acknowledged.
-const sealCount = 2
 
 // uploader stores the bodies of clients on the hosts that placement chooses.
 type uploader struct {
@@ -95,7 +93,8 @@ func (u *Upload) receiveBody(ctx context.Context, source *bodyReader) (err error
 		}
 	}
 	selectNode := u.uploader.placement.newUploadSelector(size)
-	if u.sessions, err = u.uploader.openSessions(ctx, sealCount, size, selectNode); err != nil {
+	u.sessions, err = u.uploader.openSessions(ctx, redundancy.MinReplicaCount, size, selectNode)
+	if err != nil {
 		return fmt.Errorf("start upload: %w", err)
 	}
 	return u.streamBody(ctx, source, first)
