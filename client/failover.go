@@ -57,7 +57,7 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	e.startAttempt(ctx)
 	timer := time.NewTimer(c.getHedgeDelay())
 	defer timer.Stop()
-	var probe, stallCheck <-chan singleflight.Result
+	var probe, stallCheck, hedgeRequest <-chan singleflight.Result
 	for {
 		select {
 		case <-ctx.Done():
@@ -76,6 +76,11 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			if !e.finishStallCheck(ctx) {
 				continue
 			}
+		case result := <-hedgeRequest:
+			if result.Err != nil {
+				continue
+			}
+			e.startAttempt(ctx)
 		case result := <-probe:
 			if result.Err == nil {
 				e.lastProgress = time.Now()
@@ -94,7 +99,9 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			case call.isLong && e.getLastAttempt().isPending:
 				probe = c.probeEndpoint(e.getLastAttempt().endpoint)
 				continue
-			case c.admitAttempt(e.attempts):
+			case slices.ContainsFunc(e.attempts, (*attempt).mayBeAnswered) && time.Since(e.lastActivity) < stallTimeout:
+				hedgeRequest = c.requestHedge(e.attempts)
+			default:
 				e.startAttempt(ctx)
 			}
 		}

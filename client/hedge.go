@@ -2,15 +2,17 @@ package client
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
 // A hedge is an attempt that joins an unanswered one. It helps if one endpoint has failed, and only adds
 // load if all are slow. A client therefore hedges freely once it has evidence that an endpoint is stalled,
-// and otherwise late and within a budget.
+// and otherwise late, within a budget, and only to an endpoint with spare capacity.
 
 const (
 	// minSuspicionDelay is how long a small request waits before its endpoint is checked for a stall, and
@@ -24,7 +26,11 @@ const (
 	minHedgeDelay   = 500 * time.Millisecond
 	hedgesPerSecond = 1
 	maxHedgeBurst   = 4
+	// maxIdleProbeLatency is the latency of a probe above which its endpoint counts as busy.
+	maxIdleProbeLatency = 100 * time.Millisecond
 )
+
+var errBusy = errors.New("the endpoint is busy")
 
 func (c *Client) getSuspicionDelay() time.Duration {
 	return minSuspicionDelay + time.Duration(c.meanLatency.Load())
@@ -35,9 +41,24 @@ func (c *Client) getHedgeDelay() time.Duration {
 	return max(minHedgeDelay, 2*time.Duration(c.meanLatency.Load()))
 }
 
-// admitAttempt reports whether one more attempt may follow attempts, and charges it to the budget if necessary.
-func (c *Client) admitAttempt(attempts []*attempt) bool {
-	return !slices.ContainsFunc(attempts, (*attempt).mayBeAnswered) || c.hedgeBudget.Allow()
+// requestHedge asks whether a hedge may join attempts although no endpoint is stalled. That needs a share of the
+// budget, and another endpoint that answers a probe in time and is not busy. It returns nil if the answer is no
+// at once, and otherwise a channel that yields a result without an error for yes.
+func (c *Client) requestHedge(attempts []*attempt) <-chan singleflight.Result {
+	target := c.selectEndpoint(attempts)
+	if target == nil || !c.hedgeBudget.Allow() {
+		return nil
+	}
+	return target.probes.DoChan("capacity", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		start := time.Now()
+		probe := c.sendProbe(ctx, target)
+		if probe.err == nil && (probe.response.Header[wire.BusyHeader] != nil || time.Since(start) > maxIdleProbeLatency) {
+			return nil, errBusy
+		}
+		return nil, probe.err
+	})
 }
 
 // checkEndpoint updates suspect.isStalled. Concurrent callers share a check.

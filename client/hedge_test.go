@@ -95,13 +95,27 @@ func TestAllRequestsToAPausedEndpointAreHedgedEarly(t *testing.T) {
 }
 
 func TestHedgesDoNotAmplifyAnOverload(t *testing.T) {
-	for _, probeDelay := range []time.Duration{0, 200 * time.Millisecond, 3 * time.Second} {
+	const count, seconds = 100, 3
+	for name, test := range map[string]struct {
+		probeDelay    time.Duration
+		isBusy        bool
+		maxHedgeCount int64
+	}{
+		"no sign of load": {maxHedgeCount: maxHedgeBurst + seconds*hedgesPerSecond},
+		"busy nodes":      {isBusy: true},
+		"late probes":     {probeDelay: 200 * time.Millisecond},
+		"expired probes":  {probeDelay: 3 * time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			const count, seconds = 100, 3
 			var requestCount atomic.Int64
-			overloaded := respondAfter(probeDelay, seconds*time.Second, &requestCount)
+			overloaded := func(w http.ResponseWriter, r *http.Request) {
+				if test.isBusy {
+					w.Header().Set(wire.BusyHeader, "true")
+				}
+				respondAfter(test.probeDelay, seconds*time.Second, &requestCount)(w, r)
+			}
 			measureDeletes(t, newSimulatedClient(t, overloaded, overloaded, overloaded), count)
-			require.LessOrEqual(t, requestCount.Load(), int64(count+maxHedgeBurst+seconds*hedgesPerSecond), probeDelay)
+			require.LessOrEqual(t, requestCount.Load(), count+test.maxHedgeCount, name)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
@@ -69,4 +71,27 @@ func TestPreemptionAbortsStalledTransfersOfBothProtocols(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestReadinessReportsABusyNode(t *testing.T) {
+	admitted := make(chan error)
+	handler := New(Config{
+		S3: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			admitted <- api.Admit(r.Context(), &auth.Token{})
+			<-t.Context().Done()
+		}),
+		CheckReady: func(context.Context) error { return nil },
+		Registry:   prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+	})
+	sendRequest := func(path string) http.Header {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		return response.Header()
+	}
+	for range busyRequestCount {
+		require.NotContains(t, sendRequest("/-/ready"), wire.BusyHeader)
+		go sendRequest("/bucket/key")
+		require.NoError(t, <-admitted)
+	}
+	require.Contains(t, sendRequest("/-/ready"), wire.BusyHeader)
 }

@@ -23,6 +23,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/traffic"
 )
 
+// busyRequestCount is about the number of concurrent small saves that saturates a node.
+const busyRequestCount = 128
+
 // Config holds the front ends, of which any may be nil, and the node's probes.
 type Config struct {
 	Native     http.Handler // /v1/files and /v1/batch
@@ -55,7 +58,7 @@ func New(config Config) http.Handler {
 	registerAdmissionMetrics(config.Registry, controller)
 	probes := map[string]http.Handler{
 		"/-/healthy": newProbe(func(context.Context) error { return nil }),
-		"/-/ready":   newProbe(config.CheckReady),
+		"/-/ready":   reportBusy(controller, newProbe(config.CheckReady)),
 		"/-/metrics": promhttp.HandlerFor(config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}),
 	}
 	return &gateway{Config: config, admission: controller, metrics: newRequestMetrics(config.Registry), probes: probes}
@@ -69,6 +72,16 @@ func newProbe(check func(context.Context) error) http.HandlerFunc {
 			return
 		}
 		api.WriteJSON(w, http.StatusOK, map[string]bool{"ok": true})
+	}
+}
+
+// reportBusy adds wire.BusyHeader to the responses of probe while controller has busyRequestCount requests.
+func reportBusy(controller *admission.Controller, probe http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if usage := controller.GetUsage(); usage.QueuedCount > 0 || usage.AdmittedCount >= busyRequestCount {
+			w.Header().Set(wire.BusyHeader, "true")
+		}
+		probe(w, r)
 	}
 }
 

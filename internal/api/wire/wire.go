@@ -32,6 +32,9 @@ const (
 // SlowHeader is on the responses of a node whose disk or network is much slower than those of its peers.
 const SlowHeader = "X-Node-Slow"
 
+// BusyHeader is on the readiness responses of a node that has too many requests to take hedges.
+const BusyHeader = "X-Node-Busy"
+
 // ZstdEncoding is the Content-Encoding of a response that has zstd frames of up to 1 MiB of content.
 const ZstdEncoding = "zstd"
 
