@@ -18,8 +18,11 @@ import (
 // majority with that verdict. All that this file does to Raft is to start campaigns and to drop messages,
 // which is safe at any time.
 
-// silentTicksToCheck is the number of ticks without a message after which a follower suspects its leader.
-const silentTicksToCheck = 2
+const (
+	// silentTicksToCheck is the number of ticks without a message after which a follower suspects its leader.
+	silentTicksToCheck = 2
+	splitVoteTimeout   = 30 * time.Millisecond
+)
 
 // failover is a follower's part in the replacement of a silent leader.
 type failover struct {
@@ -112,7 +115,7 @@ func (r *replica) isEagerPreCandidate() bool {
 }
 
 // arbitratePreVote reports whether Raft may see received. Followers abandon a leader at the same moment, and
-// would split the vote. Only the one with the longest log, and then the highest ID, therefore continues.
+// would split the vote. Only the one with the highest rank therefore continues.
 func (r *replica) arbitratePreVote(received *message) bool {
 	isRequest := received.getType() == raftpb.MsgPreVote && received.Term > r.hardState.Term
 	isGrant := received.getType() == raftpb.MsgPreVoteResp && !received.Reject
@@ -122,8 +125,7 @@ func (r *replica) arbitratePreVote(received *message) bool {
 	if isGrant {
 		return !r.failover.isYielding
 	}
-	rivalLast := Position{Term: received.LogTerm, Index: received.Index}
-	if cmp.Or(rivalLast.compare(r.last), cmp.Compare(received.From, r.state.Self)) > 0 {
+	if r.isOutrankedBy(received) {
 		coverage.Mark("pre-candidate yielded to a rival")
 		r.failover.isYielding = true
 		return true
@@ -132,4 +134,30 @@ func (r *replica) arbitratePreVote(received *message) bool {
 		r.startPreVote() // the rival ignored the last request if it still followed the leader
 	}
 	return false
+}
+
+// isOutrankedBy ranks candidates by their logs, and then by their IDs.
+func (r *replica) isOutrankedBy(voteRequest *message) bool {
+	rivalLast := Position{Term: voteRequest.LogTerm, Index: voteRequest.Index}
+	return cmp.Or(rivalLast.compare(r.last), cmp.Compare(voteRequest.From, r.state.Self)) > 0
+}
+
+// resolveSplitVote has the higher ranked of two candidates in one term campaign again after splitVoteTimeout,
+// unless the term has a leader by then. Raft would wait for another election timeout.
+func (r *replica) resolveSplitVote(voteRequest *message) {
+	isCandidate := func() bool {
+		status := r.raft.BasicStatus()
+		return status.RaftState == raft.StateCandidate && status.GetTerm() == voteRequest.Term
+	}
+	if !isCandidate() || r.isOutrankedBy(voteRequest) {
+		return
+	}
+	time.AfterFunc(splitVoteTimeout, func() {
+		r.postFunction(func() {
+			if isCandidate() {
+				coverage.Mark("split vote was repeated")
+				r.campaignEagerly()
+			}
+		})
+	})
 }

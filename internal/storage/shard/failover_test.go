@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
@@ -75,5 +76,20 @@ func TestBusyLeaderIsNotReplaced(t *testing.T) {
 		leader.replica.postFunction(func() { time.Sleep(busyDuration) })
 		require.GreaterOrEqual(c, c.measureIncrement(), busyDuration)
 		require.Equal(c, term, c.findLeader("a").GetStatus().Term)
+	})
+}
+
+func TestSplitVoteIsRepeatedBeforeTheElectionTimeout(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(publicationDelay)
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
+		term := c.findLeader("a").GetStatus().Term
+		c.crashNode(1)
+		for _, store := range c.stores {
+			r := store.listReplicas()[0]
+			r.postFunction(func() { r.stepAll([]*raftpb.Message{{Type: raftpb.MsgTimeoutNow.Enum()}}) }) // skips the pre-vote
+		}
+		require.Less(c, c.measureIncrement(), 200*time.Millisecond)
+		require.Equal(c, term+2, c.findLeader("a").GetStatus().Term)
 	})
 }

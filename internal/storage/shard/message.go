@@ -101,6 +101,9 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		if received.getType() == raftpb.MsgTimeoutNow {
 			r.handover = received
 		}
+		if received.getType() == raftpb.MsgVote {
+			r.resolveSplitVote(received)
+		}
 		if r.needsSnapshot {
 			r.store.requestSnapshot(from.Node, received)
 		}
