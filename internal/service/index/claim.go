@@ -32,9 +32,10 @@ type holder struct {
 	// byteCount is the progress at which deadline was last extended.
 	byteCount  int64
 	hasStarted bool
-	// stagedOn and operationKey are those of the holder's claimRequest.
+	// The remaining fields are those of the holder's claimRequest.
 	stagedOn     core.NodeID
 	operationKey string
+	callID       uint64
 }
 
 func newClaim() *claim { return &claim{holders: map[string]*holder{}, changed: make(chan struct{})} }
@@ -79,10 +80,11 @@ func (c *claim) wakeWaiters() {
 }
 
 // yieldsTo reports whether request, which has the holder's name, continues its work: it brings the body for an
-// unused claim, or repeats a request whose body no node has.
+// unused claim, retries a save whose body no node has, or repeats the query whose grant was lost.
 func (h *holder) yieldsTo(request *claimRequest) bool {
 	isRetry := request.OperationKey != "" && request.OperationKey == h.operationKey
-	return request.HasBody && !h.hasStarted || isRetry && h.stagedOn == 0
+	isRepeat := request.CallID != 0 && request.CallID == h.callID
+	return request.HasBody && !h.hasStarted || isRetry && h.stagedOn == 0 || isRepeat
 }
 
 // admitClaimant reports whether the claimant of request should upload. Successive rounds admit 1, 1, 2,
@@ -108,7 +110,7 @@ func (c *claim) admitClaimant(now time.Time, request *claimRequest) bool {
 	}
 	c.holders[request.Claimant] = &holder{
 		deadline: now.Add(claimTimeout), hasStarted: request.HasBody,
-		stagedOn: request.StagedOn, operationKey: request.OperationKey,
+		stagedOn: request.StagedOn, operationKey: request.OperationKey, callID: request.CallID,
 	}
 	return true
 }

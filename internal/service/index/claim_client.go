@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -35,7 +36,7 @@ func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
 	header := shard.Header{Key: EncodeKey(claim.Fingerprint)}
 	request := &claimRequest{
 		Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant,
-		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey,
+		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey, CallID: rand.Uint64() | 1,
 	}
 	if claim.IsStaged {
 		request.StagedOn = c.router.Endpoint().Self()

@@ -86,3 +86,11 @@ func TestRetryTakesOverItsClaimUnlessTheBodyIsStaged(t *testing.T) {
 	require.True(t, tested.admitClaimant(claimStart, attempt))
 	require.False(t, tested.admitClaimant(claimStart, attempt), "a needless hedge must not seal more blobs")
 }
+
+func TestRepeatedQueryGetsItsGrantAgain(t *testing.T) {
+	tested, query := newClaim(), &claimRequest{Claimant: "a", HasBody: true, StagedOn: 1, CallID: 1}
+	require.True(t, tested.admitClaimant(claimStart, query))
+	require.True(t, tested.admitClaimant(claimStart, query))
+	query.CallID++
+	require.False(t, tested.admitClaimant(claimStart, query))
+}

@@ -556,8 +556,8 @@ func (z *addRefRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *claimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Claimant)
 	o = msgp.AppendBool(o, z.HasBody)
 	o = msgp.AppendBool(o, z.IsReentrant)
@@ -569,6 +569,7 @@ func (z *claimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.OperationKey)
+	o = msgp.AppendUint64(o, z.CallID)
 	return
 }
 
@@ -637,6 +638,14 @@ func (z *claimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CallID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -651,7 +660,7 @@ func (z *claimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.StagedOn.Msgsize() + msgp.StringPrefixSize + len(z.OperationKey)
+	s = 1 + msgp.StringPrefixSize + len(z.Claimant) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.StagedOn.Msgsize() + msgp.StringPrefixSize + len(z.OperationKey) + msgp.Uint64Size
 	return
 }
 

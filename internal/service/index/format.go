@@ -186,6 +186,8 @@ type claimRequest struct {
 	IsSmall      bool
 	StagedOn     core.NodeID
 	OperationKey string
+	// CallID is random, and the same in all queries of one FindOrClaim.
+	CallID uint64
 }
 
 // claimResponse has neither field set while another claimant holds the claim.
