@@ -142,7 +142,7 @@ func (r *readBenchmark) loadPageCache() {
 
 // killHosts kills count hosts other than the first, and at most two voters of any shard.
 func killHosts(b *testing.B, cluster *testcluster.Cluster, count int) {
-	status := cluster.WaitUntilHealthy()
+	status := cluster.WaitForStatus(hasVoterCount(5))
 	deadVoterCounts := make([]int, len(status.Shards))
 	for _, node := range cluster.Nodes[1:] {
 		counts, id := slices.Clone(deadVoterCounts), node.GetReport().Node.String()

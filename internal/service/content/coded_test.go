@@ -133,6 +133,15 @@ func TestDegradedReadMovesEachByteOnce(t *testing.T) {
 	})
 }
 
+func TestCodedReadDecodesAroundASlowMember(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+		c.updateMembers(func(index int, member *core.Member) { member.IsSlow = index == 2 })
+		c.nodes[2].readCount.Store(0)
+		require.NoError(t, c.nodes[0].verifyRead(content))
+		require.Zero(t, c.nodes[2].readCount.Load())
+	})
+}
+
 func TestCodedReadReusesItsStreams(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(160*testBlockSize)), testScheme)

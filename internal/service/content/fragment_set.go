@@ -50,7 +50,8 @@ func (s *fragmentSet) countPenalties(fragment int) int {
 	node := s.locations[fragment].Node
 	member := s.placement.getMember(node)
 	isDown := node != s.self && (member.Liveness != core.Alive || member.Role == core.Removed)
-	return countTrue(s.peers.getState(node).isSlow()) + 2*countTrue(isDown, s.hasFailed[fragment].Load())
+	isSlow := s.peers.getState(node).isSlow() || node != s.self && s.endpoint.IsImpaired(node)
+	return countTrue(isSlow) + 2*countTrue(isDown, s.hasFailed[fragment].Load())
 }
 
 // listFragments returns all fragment indexes, those of the data first.
