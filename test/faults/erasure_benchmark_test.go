@@ -212,6 +212,10 @@ func BenchmarkCodedRepair(b *testing.B) {
 
 func measureRepair(b *testing.B, nodeCount, dataCount int, hasSaves bool) {
 	const fileMiB = 32
+	cluster := testcluster.Start(b, testcluster.Config{
+		NodeCount: nodeCount, HasDefaultIntervals: true, Faults: &faultinject.Config{},
+		ServeFlags: []string{"--dead-timeout=8s", "--reclaim-delay=0s"},
+	})
 	runPhase := func(name string, wait func()) {
 		if hasSaves {
 			b.ReportMetric(measureSaveP99(b, cluster, wait), "p99-"+name+"-ms")
@@ -219,10 +223,6 @@ func measureRepair(b *testing.B, nodeCount, dataCount int, hasSaves bool) {
 			wait()
 		}
 	}
-	cluster := testcluster.Start(b, testcluster.Config{
-		NodeCount: nodeCount, HasDefaultIntervals: true, Faults: &faultinject.Config{},
-		ServeFlags: []string{"--dead-timeout=8s", "--reclaim-delay=0s"},
-	})
 	runPhase("before", func() { time.Sleep(5 * time.Second) })
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
 		path := fmt.Sprint(index)
