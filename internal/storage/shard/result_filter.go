@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// maxFilteredPartitions covers the epochs that new commands carry, and the expiries that they have.
-const maxFilteredPartitions = 16
+const (
+	// maxFilteredPartitions covers the epochs that new commands carry, and the expiries that they have.
+	maxFilteredPartitions = 16
+	// maxLoadedResults bounds the scan at the first use of a partition to about a millisecond.
+	maxLoadedResults = 4096
+)
 
 // resultFilter proves from memory that a command has no recorded result, which is true of all but
 // repeats. It belongs to the replica's goroutine, and never changes the effect of a command.
@@ -18,7 +22,7 @@ type resultFilter struct {
 type filteredPartition struct {
 	table     Table
 	partition uint64
-	// hashes covers all rows of the partition. It is nil if there were any before its first use.
+	// hashes covers all rows of the partition. It is nil if they exceeded maxLoadedResults at its first use.
 	hashes map[uint32]struct{}
 }
 
@@ -28,8 +32,7 @@ func (f *resultFilter) addRow(reader *Reader, row Row) (mayExist bool) {
 	if hashes == nil {
 		return true
 	}
-	// Command IDs are random, or differ from another one in their last byte.
-	hash := binary.LittleEndian.Uint32(row.ID[:]) ^ binary.LittleEndian.Uint32(row.ID[len(row.ID)-4:])
+	hash := hashCommandID(row.ID)
 	_, mayExist = hashes[hash]
 	hashes[hash] = struct{}{}
 	return mayExist
@@ -41,13 +44,27 @@ func (f *resultFilter) findHashes(reader *Reader, row Row) map[uint32]struct{} {
 			return known.hashes
 		}
 	}
-	added := filteredPartition{table: row.Table, partition: row.Partition, hashes: map[uint32]struct{}{}}
-	for range reader.scanSpans(reader.descriptor.getSpan(row.Table, row.Partition)) {
-		added.hashes = nil
-	}
+	added := filteredPartition{table: row.Table, partition: row.Partition, hashes: loadHashes(reader, row)}
 	if len(f.partitions) == maxFilteredPartitions {
 		f.partitions = slices.Delete(f.partitions, 0, 1)
 	}
 	f.partitions = append(f.partitions, added)
 	return added.hashes
+}
+
+// loadHashes returns the value of filteredPartition.hashes for the partition of row.
+func loadHashes(reader *Reader, row Row) map[uint32]struct{} {
+	hashes := map[uint32]struct{}{}
+	for key := range reader.scanRaw(reader.descriptor.getSpan(row.Table, row.Partition)) {
+		if len(hashes) == maxLoadedResults {
+			return nil
+		}
+		hashes[hashCommandID(parseRow(key).ID)] = struct{}{}
+	}
+	return hashes
+}
+
+// hashCommandID relies on IDs that are random, or differ from another one in their last byte.
+func hashCommandID(id [16]byte) uint32 {
+	return binary.LittleEndian.Uint32(id[:]) ^ binary.LittleEndian.Uint32(id[len(id)-4:])
 }
