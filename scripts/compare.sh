@@ -8,6 +8,7 @@
 # SYSTEMS    "native" and "s3" (dedupvol's two APIs) and the names of peers.sh. After an API,
 #            "-https" selects TLS, and "@PATH" another server binary under the same load generator.
 # ROUNDS     runs per system, each on an empty store; round N uses seed N
+# COSTS      a pattern for the workloads whose CPU time and writes are measured, which takes up to 20 s each
 # DATA_ROOT  a directory on the disk to measure
 # RESULTS    the file that receives one JSON line per run
 # BASE_PORT  the first port of dedupvol
@@ -116,11 +117,12 @@ trap stop_system EXIT
 for round in $(seq "${ROUNDS:-3}"); do
   for system in "${systems[@]}"; do
     start_system
-    options=(--json --keep --seed "$round" "${server_pids[@]/#/--server-pids=}")
+    options=(--json --keep --seed "$round")
     [[ $system == native* ]] || options+=(--s3)
     for arguments in "$@"; do
       echo "round $round: $system: $arguments" >&2
       read -ra words <<<"$arguments"
+      [[ ! $arguments =~ ${COSTS:-.} ]] || words+=("${server_pids[@]/#/--server-pids=}")
       report=$("$dedupvol" bench "${options[@]}" "${words[@]}") || exit_status=1
       [[ -n $report ]] || report='{"rows": [{"class": "ABORTED", "failures": 1}]}'
       jq --compact-output --arg system "$system" --arg arguments "$arguments" \
