@@ -5,7 +5,6 @@ import (
 	"context"
 	"iter"
 	"sync/atomic"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -13,14 +12,6 @@ import (
 
 // maxOutboxWait keeps commands available while the receivers of an outbox are slow.
 const maxOutboxWait = attemptTimeout / 2
-
-// A pass waits for burstDelay if its backlog has minBurstRows, and burstFactor times that of the previous
-// pass. Delivery is a sixth of the work of a save, and would otherwise delay the rest of the burst.
-const (
-	minBurstRows = 256
-	burstFactor  = 4
-	burstDelay   = 500 * time.Millisecond
-)
 
 // OutboxTable is the table of a machine's first Outbox.
 const OutboxTable = 48 | WithID
@@ -71,7 +62,7 @@ func (o Outbox[Payload]) SelectRows(isReady func(*Reader, Row) bool) Outbox[Payl
 func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 	return func(ctx context.Context, leader *Leader) {
 		var undeliveredCount atomic.Int64
-		var stalledCount, previousRowCount int64
+		var stalledCount int64
 		setStalledCount := func(count int64) {
 			leader.replica.backlog.stalledCount.Add(count - stalledCount)
 			stalledCount = count
@@ -89,12 +80,6 @@ func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 			Process: func(ctx context.Context, rows []Record[Payload]) {
 				deliveredCount := o.acknowledgeRows(ctx, leader.Router(), rows, deliver(ctx, rows))
 				undeliveredCount.Add(int64(len(rows) - deliveredCount))
-			},
-			PreparePass: func() {
-				if leader.replica.hasOutboxBurst(previousRowCount) {
-					core.Sleep(ctx, burstDelay)
-				}
-				previousRowCount = leader.replica.backlog.rowCount.Load()
 			},
 			FinishPass: func() { setStalledCount(undeliveredCount.Swap(0)) },
 		}.Run(ctx, leader)
@@ -142,12 +127,6 @@ type outboxBacklog struct {
 }
 
 func (b *outboxBacklog) addRows(delta int64) { b.rowCount.Store(max(b.rowCount.Load()+delta, 0)) }
-
-// hasOutboxBurst is false if the outboxes might fill up during burstDelay.
-func (r *replica) hasOutboxBurst(previousRowCount int64) bool {
-	rowCount := r.backlog.rowCount.Load()
-	return rowCount >= max(minBurstRows, burstFactor*previousRowCount) && rowCount < r.store.config.MaxOutboxRows/3
-}
 
 func (r *replica) waitForOutboxCapacity(ctx context.Context) {
 	const pollInterval = maxOutboxWait / 100

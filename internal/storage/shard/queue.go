@@ -34,8 +34,8 @@ type Queue[Item any] struct {
 	IsSerial bool
 	// IsHighRate is for a queue that gets a row for each request: it has frequent passes and large batches.
 	IsHighRate bool
-	// PreparePass and FinishPass, if not nil, are called by Run before and after each pass.
-	PreparePass, FinishPass func()
+	// FinishPass, if not nil, is called by Run after each pass.
+	FinishPass func()
 }
 
 // Run is a Task. It passes over the due rows at intervals, and sleeps while the table is empty.
@@ -45,9 +45,6 @@ func (q Queue[Item]) Run(ctx context.Context, leader *Leader) {
 		interval = min(interval, maxQueueInterval/highRateFactor)
 	}
 	for core.Sleep(ctx, interval) {
-		if q.PreparePass != nil {
-			q.PreparePass()
-		}
 		changed := leader.Changed()
 		isEmpty := q.RunPass(ctx, leader)
 		if q.FinishPass != nil {

@@ -203,37 +203,6 @@ func TestCommandWaitsWhileTheOutboxIsFull(t *testing.T) {
 	})
 }
 
-func TestOutboxDelaysOnlyTheFirstPassOfBurst(t *testing.T) {
-	runCluster(t, 2, 2, func(c *testCluster) {
-		// enqueueRows returns a function that reports whether the delivery of its rows has begun.
-		enqueueRows := func(count int) func() bool {
-			calls := make([]Call[core.RefID, codec.Empty], count)
-			for index := range calls {
-				calls[index].Key, calls[index].Request = "a", core.NewID[core.RefID]()
-			}
-			enqueueCommand.CallBatch(c.Context(), c.router, calls)
-			require.NoError(c, calls[0].Err)
-			return func() bool {
-				c.mu.Lock()
-				defer c.mu.Unlock()
-				return c.delivered[calls[0].Request] > 0
-			}
-		}
-		measureDelay := func(rowCount int) time.Duration {
-			start := time.Now()
-			for hasBegun := enqueueRows(rowCount); !hasBegun(); {
-				time.Sleep(10 * time.Millisecond)
-			}
-			return time.Since(start)
-		}
-		time.Sleep(5 * maxQueueInterval)
-		require.Less(c, measureDelay(minBurstRows-1), burstDelay)
-		time.Sleep(5 * maxQueueInterval)
-		require.Greater(c, measureDelay(minBurstRows), burstDelay)
-		require.Less(c, measureDelay(minBurstRows), burstDelay, "the load is sustained")
-	})
-}
-
 func TestResultsAreFoundAfterTheFilterIsCleared(t *testing.T) {
 	for _, resultCount := range []int{10, maxLoadedResults + 10} {
 		runCluster(t, 2, 2, func(c *testCluster) {
