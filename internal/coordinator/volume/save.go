@@ -92,7 +92,6 @@ func (s *save) runSteps(ctx context.Context) (_ step, err error) {
 			err = fmt.Errorf("%w: the path is linked, but its content is not confirmed (%s)", core.ErrOutcomeUnknown, err.Error())
 		}
 	}()
-	defer s.window.acquireSlot(ctx)()
 	for hasPriority := false; s.next < stepCount; {
 		if !hasPriority && s.next != stepLookUp { // a lookup may wait for a large upload
 			hasPriority = true

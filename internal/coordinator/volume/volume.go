@@ -42,7 +42,6 @@ type Volume struct {
 	epochs    *core.EpochClock
 	namespace namespace.Client
 	index     *index.Client
-	window    saveWindow
 	// newUploads predicts whether a large body without a lookup is new. If so, it is written while it
 	// arrives. A duplicate is cheaper to discard in the page cache.
 	newUploads streakPredictor
@@ -60,7 +59,7 @@ func New(config Config) *Volume {
 	return &Volume{
 		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
-		queuedReads: make(chan core.Path, maxQueuedReads), window: newSaveWindow(),
+		queuedReads: make(chan core.Path, maxQueuedReads),
 	}
 }
 
