@@ -309,7 +309,7 @@ func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
 				runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 					c.preferSecondNode()
 					content := c.saveData(c.generateData(largeSize))
-					c.getEncoder(content).server.receiver.repairLimiter.SetLimit(largeSize)
+					c.getEncoder(content).pacers.encodings.policy = newFixedPolicy(4 * largeSize)
 					time.AfterFunc(delay, func() { injectFault(c, c.nodes[4]) })
 					synctest.Wait()
 					_, _, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))

@@ -130,6 +130,10 @@ func (r *jobRunner) executeJob(ctx context.Context, job *codingJob) (*codingResu
 		defer r.longJobs.Release(1)
 	}
 	cost := min(r.estimateMemory(job), maxJobMemoryBytes)
+	if !r.isSmall(job.Content.Size) {
+		// Two jobs sustain the lowest rate. More would share it, and then all seal their fragments at once.
+		cost = max(cost, int64((1-r.pacers.congestion.getLevel())*maxJobMemoryBytes/2))
+	}
 	if err := r.memory.Acquire(ctx, cost); err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func (c *coder) estimateEncodeMemory(job *codingJob) int64 {
 
 func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResult, error) {
 	// One block stands for the fixed cost of a job: its streams, files and fsyncs.
-	if err := c.pacer.waitForBytes(ctx, c.store.BlockSize()); err != nil {
+	if err := c.paceEncoding(ctx, c.store.BlockSize()); err != nil {
 		return nil, err
 	}
 	writer, err := c.uploader.openFragmentWriter(ctx, job, job.estimateFragmentSize())
@@ -71,7 +71,14 @@ func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResul
 	}
 	defer writer.close()
 	encoding := core.Encoding{ID: core.NewID[core.EncodingID](), Scheme: job.Scheme, StoredSize: job.Content.Size}
-	writeStripe := func(cells [][]byte) error { return writer.appendCells(ctx, cells) }
+	writeStripe := func(cells [][]byte) error {
+		batch := transferBatch{count: len(cells), size: len(cells[0]), nodes: job.Targets}
+		schedule, err := c.pacers.encodings.scheduleBatch(ctx, batch)
+		if err != nil {
+			return err
+		}
+		return writer.appendCells(ctx, cells, schedule)
+	}
 	encoder, err := erasure.NewEncoder(erasure.NewLayout(&encoding, c.store.BlockSize()), writeStripe)
 	if err != nil {
 		return nil, err
@@ -100,6 +107,12 @@ func (c *coder) encodeContent(ctx context.Context, job *codingJob) (*codingResul
 	return &codingResult{Encoding: encoding, Epoch: epoch}, err
 }
 
+// paceEncoding returns when an encoding may process size bytes on this node.
+func (c *coder) paceEncoding(ctx context.Context, size int) error {
+	_, err := c.pacers.encodings.scheduleBatch(ctx, transferBatch{count: 1, size: size})
+	return err
+}
+
 // appendContent passes each verified block of content to encoder. It compresses the raw ones, which a replica
 // may not have done yet, because a fragment never changes.
 func (c *coder) appendContent(ctx context.Context, content core.Content, encoder *erasure.Encoder) error {
@@ -108,7 +121,7 @@ func (c *coder) appendContent(ctx context.Context, content core.Content, encoder
 	defer scratch.release()
 	source := pullSource{Content: content, IsPaced: true}
 	return c.receiver.pullEncodedBlocks(ctx, source, func(index int64, encoded []byte) error {
-		if err := c.pacer.waitForBytes(ctx, layout.GetDataSize(index)); err != nil {
+		if err := c.paceEncoding(ctx, layout.GetDataSize(index)); err != nil {
 			return err
 		}
 		if !layout.IsCompressed(index, encoded) {
@@ -126,6 +139,7 @@ func (c *coder) verifyEncoding(
 ) error {
 	fragments := c.newFragmentSet(content, encoding)
 	fragments.isBackground = true
+	reader := &cellReader{fragments: fragments, pacer: c.pacers.encodings}
 	pinCtx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	pinned, err := fragments.pinFragments(pinCtx, len(encoding.Fragments))
@@ -137,30 +151,39 @@ func (c *coder) verifyEncoding(
 	defer func() { releaseBuffers(cells) }()
 	readStripe := func(stripe int64) (_ [][]byte, err error) {
 		releaseBuffers(cells)
-		cells, err = c.readCells(ctx, fragments, stripe, fragments.listFragments(), len(encoding.Fragments))
+		cells, err = reader.readCells(ctx, stripe, fragments.listFragments(), len(encoding.Fragments))
 		return listBufferData(cells), err
 	}
 	verifier := blob.ContentVerifier{Layout: c.store.GetLayout(content.Fingerprint, content.Size)}
-	return encoder.VerifyStored(readStripe, func(index int64, encoded []byte) error {
-		if err := c.pacer.waitForBytes(ctx, verifier.Layout.GetDataSize(index)); err != nil {
-			return err
-		}
-		return verifier.VerifyBlock(index, encoded)
-	})
+	return encoder.VerifyStored(readStripe, verifier.VerifyBlock)
+}
+
+// cellReader reads the stripes of a job.
+type cellReader struct {
+	fragments *fragmentSet
+	pacer     *pacer
+	// isCritical is the value of transferBatch.isCritical.
+	isCritical bool
 }
 
 // readCells returns the verified cells of stripe from any count of candidates, by fragment index.
-func (c *coder) readCells(
-	ctx context.Context, fragments *fragmentSet, stripe int64, candidates []int, count int,
-) ([]*buffer, error) {
+func (r *cellReader) readCells(ctx context.Context, stripe int64, candidates []int, count int) ([]*buffer, error) {
+	fragments := r.fragments
+	schedule, err := r.pacer.scheduleBatch(ctx, transferBatch{
+		count: count, size: fragments.layout.GetCellSize(stripe),
+		nodes: listNodes(fragments.locations), isCritical: r.isCritical,
+	})
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	return fragmentOperation[*buffer]{
 		requiredCount: count,
 		candidates:    candidates,
-		hedgeDelay:    fragments.getJobHedgeDelay(),
+		hedgeDelay:    schedule.duration + fragments.getJobHedgeDelay(),
 		attempt: func(ctx context.Context, fragment int) (*buffer, error) {
-			c.uploader.bulk.waitForPermit(ctx)
+			schedule.waitForStart(ctx)
 			return fragments.readCell(ctx, stripe, fragment)
 		},
 		discard: (*buffer).release,

@@ -68,8 +68,9 @@ func (w *fragmentWriter) forEachUpload(run func(*fragmentUpload) error) error {
 }
 
 // appendCells appends cells[fragment] to each fragment. After a success it no longer uses cells.
-func (w *fragmentWriter) appendCells(ctx context.Context, cells [][]byte) error {
+func (w *fragmentWriter) appendCells(ctx context.Context, cells [][]byte, schedule *transferSchedule) error {
 	return w.forEachUpload(func(upload *fragmentUpload) error {
+		schedule.waitForStart(ctx)
 		cell := cells[upload.fragment]
 		upload.digest.Write(cell)
 		command := uploadCommand{

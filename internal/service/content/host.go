@@ -20,7 +20,7 @@ type host struct {
 	endpoint  *rpc.Endpoint
 	peers     *peerTable
 	placement *placement
-	pacer     *encodePacer
+	pacers    pacers
 	logger    *slog.Logger
 
 	cellStreams cellStreamPool
@@ -28,7 +28,7 @@ type host struct {
 
 func newHost(config Config) *host {
 	self, peers := config.Endpoint.Self(), &peerTable{states: map[core.NodeID]peerState{}}
-	return &host{
+	h := &host{
 		self:      self,
 		name:      config.Host,
 		store:     config.Store,
@@ -36,11 +36,12 @@ func newHost(config Config) *host {
 		endpoint:  config.Endpoint,
 		peers:     peers,
 		placement: &placement{self: self, members: config.Members, peers: peers, isSilent: config.Endpoint.Silence().IsSilent},
-		pacer:     newEncodePacer(config.Store.BlockSize()),
 		logger:    config.Logger,
 
 		cellStreams: cellStreamPool{idle: map[core.NodeID][]*cellStream{}},
 	}
+	h.pacers = newPacers(newCongestionControl(self, h.group, h.syncNode), config.Store.BlockSize())
+	return h
 }
 
 // checkName refuses a write whose sender has placed it by an outdated membership. If this node's disk

@@ -13,6 +13,8 @@ const (
 	readaheadBudget   = 48
 	minReadaheadDepth = 4
 	maxReadaheadDepth = 16
+	// pacedReadaheadDepth keeps a background read from starting with a burst.
+	pacedReadaheadDepth = 2
 )
 
 // blockSource supplies the blocks of one content. It is safe for concurrent use.
@@ -55,9 +57,9 @@ type blockIterator struct {
 	release             func() // nil for a single block, which needs no pin and no readahead
 	// reservation covers depth blocks of blockCost bytes. Cached blocks count too, because the
 	// iterator keeps them in memory after their eviction.
-	reservation admission.Reservation
-	depth       int
-	blockCost   int64
+	reservation     admission.Reservation
+	depth, maxDepth int
+	blockCost       int64
 }
 
 func (d *downloader) openBlockIterator(
@@ -65,7 +67,7 @@ func (d *downloader) openBlockIterator(
 ) (*blockIterator, error) {
 	iterator := &blockIterator{
 		ctx: ctx, source: source, form: form, downloader: d, nextIndex: firstIndex, endIndex: endIndex,
-		reservation: admission.NewReservation(ctx), depth: 1,
+		reservation: admission.NewReservation(ctx), depth: 1, maxDepth: maxReadaheadDepth,
 		blockCost: getBufferCost(source.getLayout().GetDataSize(0)),
 	}
 	if endIndex-firstIndex == 1 {
@@ -132,7 +134,7 @@ func (i *blockIterator) readBlock() ([]byte, error) {
 func (i *blockIterator) adjustDepth() {
 	share := min(max(readaheadBudget/int(i.downloader.readaheadCount.Load()), minReadaheadDepth), maxReadaheadDepth)
 	remainingCount := len(i.inFlight) + int(i.endIndex-i.nextIndex)
-	target := max(min(share, remainingCount), len(i.inFlight))
+	target := max(min(share, remainingCount, i.maxDepth), len(i.inFlight))
 	for ; i.depth > target; i.depth-- {
 		i.reservation.Shrink(i.blockCost)
 	}

@@ -34,7 +34,7 @@ func (u *uploader) PrioritizeSave(upload *Upload) (finish func()) {
 	if upload != nil && upload.memory == nil {
 		return func() {}
 	}
-	u.pacer.recordSave()
+	u.pacers.congestion.recordRequest()
 	u.bulk.addSaves(1)
 	return func() { u.bulk.addSaves(-1) }
 }

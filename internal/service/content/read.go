@@ -57,6 +57,9 @@ type FrameReader interface {
 
 // newReadSource returns the source of a client's read.
 func (d *downloader) newReadSource(content core.Content, refresh func(context.Context) (core.Content, error)) blockSource {
+	if d.isSmall(content.Size) {
+		d.pacers.congestion.recordRequest()
+	}
 	fetcher := d.newFetcher(content, refresh, false)
 	if d.cache.capacity > 0 {
 		fetcher.cacher = d.self

@@ -45,7 +45,8 @@ func (c *coder) estimateRebuildMemory(job *codingJob) int64 {
 
 // rebuildFragments returns an encoding that lists only the new fragments.
 func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingResult, error) {
-	r := &rebuild{coder: c, fragments: c.newFragmentSet(job.Content, job.Content.Encoding)}
+	r := &rebuild{}
+	r.fragments, r.pacer = c.newFragmentSet(job.Content, job.Content.Encoding), c.pacers.repairs
 	r.fragments.isBackground = true
 	layout := r.fragments.layout
 	writer, err := c.uploader.openFragmentWriter(ctx, job, layout.GetFragmentSize())
@@ -58,6 +59,7 @@ func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingRe
 	}
 	r.sources = rand.Perm(len(job.Targets))
 	r.isCopying = !slices.ContainsFunc(r.required, r.fragments.isAvoided)
+	r.isCritical = !r.isCopying && len(r.required) > 1
 	for stripe := range layout.CountStripes() {
 		if err := r.writeStripe(ctx, stripe, writer); err != nil {
 			return nil, err
@@ -69,9 +71,8 @@ func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingRe
 
 // rebuild is the state of one job.
 type rebuild struct {
-	*coder
-	fragments *fragmentSet
-	required  []int
+	cellReader
+	required []int
 	// sources is in random order, so that the hosts of parity share the reads of a repair.
 	sources []int
 	// isCopying holds until a required fragment turns out to be unreadable.
@@ -88,15 +89,10 @@ func (r *rebuild) writeStripe(ctx context.Context, stripe int64, writer *fragmen
 		return err
 	}
 	cells := listBufferData(buffers)
-	for _, cell := range cells {
-		if err := r.receiver.repairLimiter.WaitN(ctx, len(cell)); err != nil {
-			return err
-		}
-	}
 	if err := code.RebuildCells(stripe, cells, r.required); err != nil {
 		return newUnavailableError(err) // its sources were verified, so the content is not lost
 	}
-	if err := writer.appendCells(ctx, cells); err != nil {
+	if err := writer.appendCells(ctx, cells, &transferSchedule{}); err != nil {
 		return err
 	}
 	releaseBuffers(buffers)
@@ -106,11 +102,11 @@ func (r *rebuild) writeStripe(ctx context.Context, stripe int64, writer *fragmen
 // readStripe returns the required cells, or enough others to compute them.
 func (r *rebuild) readStripe(ctx context.Context, stripe int64) ([]*buffer, error) {
 	if r.isCopying {
-		cells, err := r.readCells(ctx, r.fragments, stripe, r.required, len(r.required))
+		cells, err := r.readCells(ctx, stripe, r.required, len(r.required))
 		if err == nil {
 			return cells, nil
 		}
 		r.isCopying = false
 	}
-	return r.readCells(ctx, r.fragments, stripe, r.sources, r.fragments.layout.DataCount)
+	return r.readCells(ctx, stripe, r.sources, r.fragments.layout.DataCount)
 }

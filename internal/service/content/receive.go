@@ -3,22 +3,20 @@ package content
 import (
 	"context"
 	"fmt"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-// repairBytesPerSecond limits the background copies that one node receives.
-const repairBytesPerSecond = 125e6
+// maxCopyDelay bounds the pacing of one block of a copy, whose session would end after progressTimeout.
+const maxCopyDelay = 4 * time.Second
 
 // receiver writes new blobs to the local disk, for this node's sessions and for those of its peers.
 type receiver struct {
 	*host
-	downloader    *downloader
-	repairLimiter *rate.Limiter
+	downloader *downloader
 }
 
 func (r *receiver) executeOperation(
@@ -48,6 +46,9 @@ func (r *receiver) executeOperation(
 			writer.RedirectToDisk(disk.Background)
 		}
 		return 0, r.pullBlocks(ctx, command.Source, func(block blob.StoredBlock, end blob.Checkpoint) error {
+			if command.Source.IsPaced {
+				r.paceCopy(ctx, command.Source.Content, len(block.Data))
+			}
 			if err := writer.AppendStoredBlock(block, end); err != nil {
 				return err
 			}
@@ -56,6 +57,12 @@ func (r *receiver) executeOperation(
 	default:
 		return 0, fmt.Errorf("%w: unknown upload command %d", core.ErrInvalid, command.Kind)
 	}
+}
+
+func (r *receiver) paceCopy(ctx context.Context, content core.Content, size int) {
+	ctx, cancel := context.WithTimeout(ctx, maxCopyDelay)
+	defer cancel()
+	_, _ = r.pacers.repairs.scheduleBatch(ctx, r.describeCopy(content, size)) // after a timeout, the copy continues
 }
 
 // pullBlocks calls consume with each verified block of source, in order and final. It bypasses the cache.
@@ -86,15 +93,13 @@ func (r *receiver) pullEncodedBlocks(
 		return err
 	}
 	defer blocks.close()
+	if source.IsPaced {
+		blocks.maxDepth = pacedReadaheadDepth
+	}
 	for index := range layout.CountBlocks() {
 		encoded, err := blocks.readBlock()
 		if err != nil {
 			return err
-		}
-		if source.IsPaced {
-			if err := r.repairLimiter.WaitN(ctx, len(encoded)-layout.GetProofSize(index)); err != nil {
-				return err
-			}
 		}
 		if err := consume(index, encoded); err != nil {
 			return err

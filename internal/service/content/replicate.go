@@ -3,8 +3,10 @@ package content
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -28,7 +30,27 @@ func (r *replicator) Replicate(
 func (r *replicator) ReplicateInBackground(
 	ctx context.Context, content core.Content, keep []core.Location, excluded ...core.NodeID,
 ) (core.Location, core.Epoch, error) {
+	if r.isSmall(content.Size) { // on the target, the wait would look like a slow host
+		if _, err := r.pacers.smallCopies.scheduleBatch(ctx, r.describeCopy(content, int(content.Size))); err != nil {
+			return core.Location{}, 0, err
+		}
+	}
 	return r.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep, excluded)
+}
+
+// describeCopy returns the transfer of size bytes of content to a new replica.
+func (h *host) describeCopy(content core.Content, size int) transferBatch {
+	nodes := slices.DeleteFunc(listNodes(content.Replicas), func(node core.NodeID) bool {
+		return h.placement.getMember(node).Liveness != core.Alive
+	})
+	return transferBatch{count: 1, size: size, nodes: nodes, isCritical: len(nodes) < redundancy.MinReplicaCount}
+}
+
+func listNodes(locations []core.Location) (nodes []core.NodeID) {
+	for _, location := range locations {
+		nodes = append(nodes, location.Node)
+	}
+	return nodes
 }
 
 func (r *replicator) replicateContent(

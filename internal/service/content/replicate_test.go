@@ -66,6 +66,6 @@ func TestBackgroundReplicationIsPaced(t *testing.T) {
 		start := time.Now()
 		_, _, err := c.nodes[0].ReplicateInBackground(t.Context(), content, content.Replicas)
 		require.NoError(t, err)
-		require.InEpsilon(t, repairBytesPerSecond, float64(content.Size)/time.Since(start).Seconds(), 0.05)
+		require.InEpsilon(t, repairPolicy.fullRate, float64(content.Size)/time.Since(start).Seconds(), 0.05)
 	})
 }

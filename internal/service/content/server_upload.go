@@ -19,7 +19,7 @@ func (s *peerServer) servePut(ctx context.Context, request *putRequest) (*putRes
 		return err
 	}
 	if len(request.Data) > 0 {
-		s.pacer.recordSave()
+		s.pacers.congestion.recordRequest()
 		block := blob.StoredBlock{Data: request.Data, RawSize: request.RawSize, IsFinal: true}
 		return &response, putBlob(block, blob.Checkpoint{})
 	}

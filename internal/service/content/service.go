@@ -13,8 +13,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
@@ -68,8 +66,7 @@ func New(config Config) *Service {
 		host: local, cache: cache, bulk: bulk, reconstructor: newReconstructor(),
 		decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
-	repairLimiter := rate.NewLimiter(repairBytesPerSecond, config.Store.BlockSize())
-	writes := &receiver{host: local, downloader: downloads, repairLimiter: repairLimiter}
+	writes := &receiver{host: local, downloader: downloads}
 	uploads := &uploader{host: local, receiver: writes, bulk: bulk, compressor: newCompressor(config.DefersCompression)}
 	server := &peerServer{
 		host: local, receiver: writes, cache: cache, redirector: newRedirector(),
