@@ -17,15 +17,15 @@
 # OUTPUT_DIRECTORY  gets a subdirectory for each round (.)
 # DEDUPVOL          the binary that generates the load
 # RATE              saves per second of each of the two load generators (50)
-# FILES_PER_HOST    the number of 32 MiB files that each host uploads (12)
-# ENCODING_SECONDS, REBUILD_SECONDS   the time allowed for these phases (70, 40)
+# FILES_PER_HOST    the number of 32 MiB files that each host uploads (4)
+# ENCODING_SECONDS, REBUILD_SECONDS   the time allowed for these phases of the current build (60, 65)
 #
 # Requires ip, jq and vmstat.
 set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
 readonly dedupvol=${DEDUPVOL:-$repository/bin/dedupvol} client_port=7400 peer_port=7401
-readonly setup_seconds=20 baseline_seconds=25 upload_seconds=20 outage_seconds=10 verification_seconds=12
+readonly setup_seconds=20 baseline_seconds=25 upload_seconds=15 outage_seconds=10 verification_seconds=12
 export AWS_EC2_METADATA_DISABLED=true
 
 sleep_until() { sleep "$(awk -v end="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (end > now ? end - now : 0) }')"; }
@@ -34,13 +34,17 @@ is_minio() { [[ $(basename "$system") == minio* ]]; }
 
 # plan_round START_TIME sets the time of each event.
 plan_round() {
-  local conversion_seconds=${ENCODING_SECONDS:-70}
-  if is_minio || [[ $(basename "$system") == released* ]]; then conversion_seconds=$upload_seconds; fi
+  local conversion_seconds=$upload_seconds rebuild_seconds
+  case $(basename "$system") in
+    minio*) rebuild_seconds=40 ;;
+    released*) rebuild_seconds=15 ;;
+    *) conversion_seconds=${ENCODING_SECONDS:-60} rebuild_seconds=${REBUILD_SECONDS:-65} ;;
+  esac
   load_time=$(($1 + setup_seconds))
   upload_time=$((load_time + baseline_seconds))
   destruction_time=$((upload_time + conversion_seconds))
   replacement_time=$((destruction_time + outage_seconds))
-  load_end_time=$((replacement_time + ${REBUILD_SECONDS:-40}))
+  load_end_time=$((replacement_time + rebuild_seconds))
   end_time=$((load_end_time + verification_seconds))
 }
 
@@ -119,7 +123,7 @@ run_host_round() {
   destroyed_index=$(select_destroyed_host)
   sleep_until $upload_time
   "$dedupvol" --endpoints "http://${addresses[host_index]}:$client_port" bench --s3 --bucket large --heap 0 \
-    --clients 2 --count "${FILES_PER_HOST:-12}" --keep large-new >upload.log 2>&1 &
+    --clients 2 --count "${FILES_PER_HOST:-4}" --keep large-new >upload.log 2>&1 &
   if [[ $host_index == "$destroyed_index" ]]; then
     sleep_until $destruction_time
     trap 'change_blackhole_routes del' EXIT
@@ -224,6 +228,7 @@ report_round() {
   echo "  $blob_count of $lost_count large blobs were rebuilt in $((last_time - replacement_time)) s"
   summarize_phase rebuild "$replacement_time" "$last_time" ''
   summarize_phase outage+rebuild $((destruction_time - 1)) "$last_time" "${clients[@]}"
+  summarize_phase after "$last_time" "$load_end_time" ''
   { read_outputs 's3-*.log' && read_outputs native.log && read_outputs upload.log; } | grep -E '^(dedupvol|exit code)' |
     cut -c 1-150
 }
