@@ -18,7 +18,7 @@
 # DEDUPVOL          the binary that generates the load
 # RATE              saves per second of each of the two load generators (50)
 # FILES_PER_HOST    the number of 32 MiB files that each host uploads (4)
-# ENCODING_SECONDS, REBUILD_SECONDS   the time allowed for these phases of the current build (60, 65)
+# ENCODING_SECONDS, REBUILD_SECONDS   the time allowed for these phases of the current build (65, 50)
 #
 # Requires ip, jq and vmstat.
 set -euo pipefail
@@ -38,7 +38,7 @@ plan_round() {
   case $(basename "$system") in
     minio*) rebuild_seconds=40 ;;
     released*) rebuild_seconds=15 ;;
-    *) conversion_seconds=${ENCODING_SECONDS:-60} rebuild_seconds=${REBUILD_SECONDS:-65} ;;
+    *) conversion_seconds=${ENCODING_SECONDS:-65} rebuild_seconds=${REBUILD_SECONDS:-50} ;;
   esac
   load_time=$(($1 + setup_seconds))
   upload_time=$((load_time + baseline_seconds))

@@ -13,8 +13,8 @@ import (
 const (
 	// foregroundWindow is the duration for which one small request makes background work yield.
 	foregroundWindow = 30 * time.Second
-	// The level changes by one of these after each sample, so it is stable when 5% of the samples are delayed.
-	levelIncrease, levelDecrease = 0.00625, 19 * levelIncrease
+	// The level changes by one of these after each sample, so it is stable when one sample in 40 is delayed.
+	levelIncrease, levelDecrease = 0.004, 39 * levelIncrease
 	// A sample is delayed if it exceeds its baseline by half, and by minQueueDelay.
 	minQueueDelay = 3 * time.Millisecond
 	// A baseline rises by this fraction of itself with each sample, and so follows a lasting change of the path.
@@ -74,7 +74,9 @@ func (c *congestionControl) watchNodes(nodes []core.NodeID, endTime time.Time) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.nodes = nodes
+	if len(nodes) > 0 {
+		c.nodes = nodes
+	}
 	if endTime.After(c.watchEndTime) {
 		c.watchEndTime = endTime
 	}

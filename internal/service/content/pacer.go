@@ -21,7 +21,7 @@ var (
 	// repairPolicy counts the bytes that rebuilds and large copies read.
 	repairPolicy = ratePolicy{minRate: 20e6, criticalRate: 125e6, fullRate: 250e6, agingDelay: 30 * time.Minute}
 	// encodingPolicy counts the content, and its fragments when they are written and when they are read back.
-	encodingPolicy = ratePolicy{minRate: 25e6, fullRate: 500e6, agingDelay: time.Minute}
+	encodingPolicy = ratePolicy{minRate: 16e6, fullRate: 500e6, agingDelay: time.Minute}
 	// smallCopyPolicy counts the copies of small blobs that the node directs.
 	smallCopyPolicy = ratePolicy{minRate: 4e6, criticalRate: 8e6, fullRate: 500e6, agingDelay: time.Minute}
 )
