@@ -130,7 +130,7 @@ func (c *congestionControl) recordSample(node core.NodeID, latency time.Duration
 
 // syncNode makes a healthy node sync its metadata log.
 func (h *host) syncNode(ctx context.Context, node core.NodeID) error {
-	if h.placement.getMember(node).Liveness != core.Alive || h.peers.getState(node).isSlow() {
+	if h.endpoint.IsImpaired(node) || h.peers.getState(node).isSlow() {
 		return core.ErrUnavailable
 	}
 	_, err := deleteMethod.Call(ctx, h.endpoint, node, &keysRequest{})
