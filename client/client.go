@@ -15,8 +15,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // Config describes a cluster and the credentials for it.
@@ -49,7 +47,8 @@ type Client struct {
 	nextDiscovery atomic.Pointer[discovery]
 	// meanLatency is a moving average over small requests, in nanoseconds.
 	meanLatency atomic.Int64
-	hedgeBudget *rate.Limiter
+	// checkBudget limits the checks for a stall, and hedgeBudget the hedges without one.
+	checkBudget, hedgeBudget *budget
 	// clockOffset is the cluster's time minus the local time, in nanoseconds.
 	clockOffset atomic.Int64
 	// lacksLinkGrant records that the token may upload but not save by digest.
@@ -71,7 +70,8 @@ func New(config Config) (*Client, error) {
 		retryTimeout:   cmp.Or(config.RetryTimeout, time.Minute),
 		minOverlapSize: defaultMinOverlapSize,
 		seeds:          seeds,
-		hedgeBudget:    rate.NewLimiter(hedgesPerSecond, maxHedgeBurst),
+		hedgeBudget:    newBudget(hedgeRefillInterval),
+		checkBudget:    newBudget(checkRefillInterval),
 		// HTTP/1.1 only: on HTTP/2, small saves would queue behind large ones in one connection.
 		transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,

@@ -52,7 +52,7 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	defer c.activeCount.Add(-1)
 	e := exchange{client: c, call: call, finished: make(chan *attempt, maxPendingAttempts), lastProgress: time.Now(), lastError: errNoResponse}
 	defer e.cancelAttempts()
-	e.suspicion = time.NewTimer(c.getSuspicionDelay())
+	e.suspicion = time.NewTimer(minSuspicionDelay)
 	defer e.suspicion.Stop()
 	e.startAttempt(ctx)
 	timer := time.NewTimer(c.getHedgeDelay())
@@ -70,10 +70,12 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			timer.Reset(e.computeRetryDelay())
 			continue
 		case <-e.suspicion.C:
-			stallCheck = e.startStallCheck()
-			continue
+			if !e.hedgeIfStalled(ctx) {
+				stallCheck = e.startStallCheck()
+				continue
+			}
 		case <-stallCheck:
-			if !e.finishStallCheck(ctx) {
+			if !e.hedgeIfStalled(ctx) {
 				continue
 			}
 		case result := <-hedgeRequest:
@@ -111,25 +113,29 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 
 func (e *exchange) getLastAttempt() *attempt { return e.attempts[len(e.attempts)-1] }
 
-// startStallCheck returns nil unless the request could be hedged at once.
-func (e *exchange) startStallCheck() <-chan singleflight.Result {
-	last := e.getLastAttempt()
-	if !last.isPending || e.call.isLong || !e.call.isRepeatable() || e.client.countEndpoints() == 1 {
-		return nil
-	}
-	return e.client.checkEndpoint(last.endpoint)
+func (e *exchange) canHedgeEarly() bool {
+	return e.getLastAttempt().isPending && !e.call.isLong && e.call.isRepeatable() && e.client.countEndpoints() > 1
 }
 
-// finishStallCheck hedges the last attempt if its endpoint is stalled. Otherwise it schedules the next check
-// for twice the attempt's age.
-func (e *exchange) finishStallCheck(ctx context.Context) (isHedged bool) {
-	last := e.getLastAttempt()
-	if !last.isPending || !last.endpoint.isStalled.Load() {
-		e.suspicion.Reset(max(time.Since(last.start), minSuspicionDelay))
+func (e *exchange) hedgeIfStalled(ctx context.Context) (isHedged bool) {
+	if !e.canHedgeEarly() || !e.getLastAttempt().endpoint.isStalled.Load() {
 		return false
 	}
 	e.startAttempt(ctx)
 	return true
+}
+
+// startStallCheck returns nil if no check is due. It schedules the next one for twice the age of the last attempt.
+func (e *exchange) startStallCheck() <-chan singleflight.Result {
+	if !e.canHedgeEarly() {
+		return nil
+	}
+	age := time.Since(e.getLastAttempt().start)
+	e.suspicion.Reset(age)
+	if age < e.client.getSuspicionDelay() {
+		return nil
+	}
+	return e.client.checkEndpoint(e.getLastAttempt().endpoint)
 }
 
 func (e *exchange) startAttempt(ctx context.Context) {
@@ -146,7 +152,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	a := &attempt{endpoint: target, start: time.Now(), cancel: cancel, isPending: true, upload: uploadBody{section: e.call.section, onProgress: e.call.onProgress}}
 	e.attempts, e.lastActivity = append(e.attempts, a), a.start
-	e.suspicion.Reset(e.client.getSuspicionDelay())
+	e.suspicion.Reset(minSuspicionDelay)
 	e.pendingCount++
 	e.call.attemptCount++
 	go func() {
@@ -235,8 +241,8 @@ func (e *exchange) recordAnswer(a *attempt) {
 	if a.err == nil {
 		a.endpoint.lastReady.Store(new(time.Now())) // A busy node that answers needs no probe.
 	}
-	if mean := e.client.meanLatency.Load(); !e.call.isLong {
-		e.client.meanLatency.Store(mean + (int64(time.Since(a.start))-mean)/16) // A lost update is harmless.
+	if !e.call.isLong {
+		e.client.recordLatency(time.Since(a.start))
 	}
 }
 

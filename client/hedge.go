@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -22,31 +23,37 @@ const (
 	// referenceFactor is how many times as long as another endpoint a suspected one may take to answer a probe.
 	referenceFactor = 4
 
-	// The delay and the budget of the hedges without evidence.
-	minHedgeDelay   = 500 * time.Millisecond
-	hedgesPerSecond = 1
-	maxHedgeBurst   = 4
+	// minHedgeDelay is how long a request waits before a hedge without evidence.
+	minHedgeDelay = 500 * time.Millisecond
 	// maxIdleProbeLatency is the latency of a probe above which its endpoint counts as busy.
 	maxIdleProbeLatency = 100 * time.Millisecond
 )
 
 var errBusy = errors.New("the endpoint is busy")
 
+// getSuspicionDelay grows with the usual latency, as on a slow link or an overloaded cluster.
 func (c *Client) getSuspicionDelay() time.Duration {
-	return minSuspicionDelay + time.Duration(c.meanLatency.Load())
+	return max(minSuspicionDelay, 2*time.Duration(c.meanLatency.Load()))
 }
 
-// getHedgeDelay grows with the usual latency, as on a slow link or an overloaded cluster.
-func (c *Client) getHedgeDelay() time.Duration {
-	return max(minHedgeDelay, 2*time.Duration(c.meanLatency.Load()))
+func (c *Client) getHedgeDelay() time.Duration { return max(minHedgeDelay, c.getSuspicionDelay()) }
+
+// recordLatency accounts for the answer to a small request.
+func (c *Client) recordLatency(latency time.Duration) {
+	mean := cmp.Or(c.meanLatency.Load(), int64(latency))
+	c.meanLatency.Store(mean + (int64(latency)-mean)/16) // A lost update is harmless.
+	if latency < minSuspicionDelay {
+		c.checkBudget.addTokens(1.0 / fastAnswersPerToken)
+		c.hedgeBudget.addTokens(1.0 / fastAnswersPerToken)
+	}
 }
 
-// requestHedge asks whether a hedge may join attempts although no endpoint is stalled. That needs a share of the
-// budget, and another endpoint that answers a probe in time and is not busy. It returns nil if the answer is no
+// requestHedge asks whether a hedge may join attempts although no endpoint is stalled. That needs a token,
+// and another endpoint that answers a probe in time and is not busy. It returns nil if the answer is no
 // at once, and otherwise a channel that yields a result without an error for yes.
 func (c *Client) requestHedge(attempts []*attempt) <-chan singleflight.Result {
 	target := c.selectEndpoint(attempts)
-	if target == nil || !c.hedgeBudget.Allow() {
+	if target == nil || !c.hedgeBudget.takeToken() {
 		return nil
 	}
 	return target.probes.DoChan("capacity", func() (any, error) {
@@ -66,6 +73,7 @@ func (c *Client) checkEndpoint(suspect *endpoint) <-chan singleflight.Result {
 	return suspect.probes.DoChan("stall", func() (any, error) {
 		if !suspect.isStalled.Load() && c.detectStall(suspect) {
 			suspect.markStalled()
+			c.checkBudget.addTokens(1) // only a false suspicion has a cost
 		}
 		return nil, nil
 	})
@@ -75,7 +83,7 @@ func (c *Client) checkEndpoint(suspect *endpoint) <-chan singleflight.Result {
 // endpoint needs for a probe. That comparison rules out a slow link, a paused client and a general overload.
 func (c *Client) detectStall(suspect *endpoint) bool {
 	lastResponse := suspect.lastResponse.Load()
-	if lastResponse != nil && time.Since(*lastResponse) < minSuspicionDelay/2 {
+	if lastResponse != nil && time.Since(*lastResponse) < minSuspicionDelay/2 || !c.checkBudget.takeToken() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)

@@ -101,14 +101,15 @@ func TestHedgesDoNotAmplifyAnOverload(t *testing.T) {
 		isBusy        bool
 		maxHedgeCount int64
 	}{
-		"no sign of load": {maxHedgeCount: maxHedgeBurst + seconds*hedgesPerSecond},
+		"no sign of load": {maxHedgeCount: 1},
 		"busy nodes":      {isBusy: true},
 		"late probes":     {probeDelay: 200 * time.Millisecond},
 		"expired probes":  {probeDelay: 3 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var requestCount atomic.Int64
+			var requestCount, totalCount atomic.Int64
 			overloaded := func(w http.ResponseWriter, r *http.Request) {
+				totalCount.Add(1)
 				if test.isBusy {
 					w.Header().Set(wire.BusyHeader, "true")
 				}
@@ -116,6 +117,7 @@ func TestHedgesDoNotAmplifyAnOverload(t *testing.T) {
 			}
 			measureDeletes(t, newSimulatedClient(t, overloaded, overloaded, overloaded), count)
 			require.LessOrEqual(t, requestCount.Load(), count+test.maxHedgeCount, name)
+			require.LessOrEqual(t, totalCount.Load()-requestCount.Load(), int64(3), "%s: probes", name)
 		})
 	}
 }
