@@ -61,19 +61,21 @@ func (t *task) applyDueRules(ctx context.Context) error {
 	if rules := t.mirror.ListPolicies(); !slices.Equal(rules, t.rules) || descriptor.End != t.end {
 		t.rules, t.end, t.dueTimes = rules, descriptor.End, make([]core.Timestamp, len(rules))
 	}
+	var failures []error // a rule that fails must not delay the others
 	for index, rule := range t.rules {
 		if !rule.HasRetention() {
 			continue
 		}
 		now, err := t.leader.ReadQuorumTime(ctx)
-		if err == nil && now >= t.dueTimes[index] {
-			t.dueTimes[index], err = t.applyRule(ctx, &descriptor, rule, now)
-		}
 		if err != nil {
 			return err
 		}
+		if now >= t.dueTimes[index] {
+			t.dueTimes[index], err = t.applyRule(ctx, &descriptor, rule, now)
+			failures = append(failures, err)
+		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 // applyRule deletes the files that have expired by now, and returns when the next scan is due. A
