@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -44,8 +45,18 @@ func extractUserMetadata(attributes core.Attributes) map[string]string {
 	metadata := map[string]string{}
 	for key, value := range attributes.Metadata {
 		if name, ok := strings.CutPrefix(key, storedMetadataPrefix); ok {
-			metadata[name] = value
+			metadata[name] = decodeHeaderValue(value)
 		}
 	}
 	return metadata
+}
+
+// decodeHeaderValue returns a stored value as UTF-8. S3 also accepts other bytes, which HTTP libraries send
+// for ISO 8859-1, and which JSON would replace with U+FFFD.
+func decodeHeaderValue(value string) string {
+	if utf8.ValidString(value) {
+		return value
+	}
+	decoded, _ := charmap.ISO8859_1.NewDecoder().String(value) // every byte is a character
+	return decoded
 }

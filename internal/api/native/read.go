@@ -25,7 +25,7 @@ type fileBody struct {
 func newFileBody(file core.File) fileBody {
 	return fileBody{
 		Path: file.Path, Size: file.Size, SHA256: file.Fingerprint.String(), Modified: file.Modified.Time(),
-		ContentType: file.Attributes.ContentType, Metadata: extractUserMetadata(file.Attributes),
+		ContentType: decodeHeaderValue(file.Attributes.ContentType), Metadata: extractUserMetadata(file.Attributes),
 		Headers: extractStoredHeaders(file.Attributes),
 	}
 }

@@ -2,7 +2,6 @@ package native
 
 import (
 	"fmt"
-	"maps"
 	"net/url"
 	"strings"
 	"time"
@@ -50,7 +49,11 @@ func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token
 
 // extractStoredHeaders returns the metadata that extractUserMetadata omits.
 func extractStoredHeaders(attributes core.Attributes) map[string]string {
-	headers := maps.Clone(attributes.Metadata)
-	maps.DeleteFunc(headers, func(key, _ string) bool { return strings.HasPrefix(key, storedMetadataPrefix) })
+	headers := map[string]string{}
+	for key, value := range attributes.Metadata {
+		if !strings.HasPrefix(key, storedMetadataPrefix) {
+			headers[key] = decodeHeaderValue(value)
+		}
+	}
 	return headers
 }
