@@ -84,6 +84,7 @@ func TestFrontEndsShareOneBudget(t *testing.T) {
 		// Each refusal takes a queue timeout, and six of them would outlast the stalled uploads.
 		finishLarge()
 		finishLarge = stallRequests(root, "PUT /v1/files/large", 480, 1<<20, 1)
+		time.Sleep(admission.QueueTimeout) // Queued large uploads would keep the small ones from the remainder.
 		finishSmall := stallRequests(root, "PUT /v1/files/small", 1200, 32<<10, 32<<10-1)
 		require.Equal(t, refusedCodes, sendBodies(root, 60<<10))
 		finishLarge()
