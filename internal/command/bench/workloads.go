@@ -34,6 +34,11 @@ type Workload struct {
 var Workloads = []Workload{
 	{"small-new", "new 16 KiB files, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: smallSize}, runNewSaves},
 	{"small-duplicate", "16 KiB files, 70% duplicates, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: smallSize}, runDuplicateSaves},
+	{
+		"sustained", "small-duplicate for a minute",
+		Parameters{Clients: 64, Count: 20_000, Duration: time.Minute, Size: smallSize},
+		runSustainedSaves,
+	},
 	{"large-new", "new 32 MiB files, 8 clients", Parameters{Clients: 8, Count: 96, Size: largeSize}, runNewSaves},
 	{"large-duplicate", "32 MiB files, 70% duplicates, 8 clients", Parameters{Clients: 8, Count: 96, Size: largeSize}, runDuplicateSaves},
 	{"serial", "new and duplicate 16 KiB files, one client", Parameters{Clients: 1, Count: 1000, Size: smallSize}, runDuplicateSaves},
@@ -103,6 +108,18 @@ func runDuplicateSaves(ctx context.Context, r *run) error {
 		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
 			return r.chooseSave(drawFile, r.getFixedSize, enqueueAfter(saveFile, &r.stored))
 		}))
+	})
+}
+
+// runSustainedSaves ends at the same time on all hosts of a cluster. Count sets only the size of the pool.
+func runSustainedSaves(ctx context.Context, r *run) error {
+	return r.withPool(ctx, r.Count, r.getFixedSize, func(drawFile func() file) error {
+		return r.runClosedLoop(ctx, r.Clients, func(yield func(operation) bool) {
+			deadline, save := time.Now().Add(r.Duration), enqueueAfter(saveFile, &r.stored)
+			for isRunning := true; isRunning; {
+				isRunning = yield(r.chooseSave(drawFile, r.getFixedSize, save)) && time.Now().Before(deadline)
+			}
+		})
 	})
 }
 
