@@ -48,7 +48,6 @@ func (l *Leader) TransferLeadership(node core.NodeID) {
 	r.postFunction(func() {
 		if member, ok := r.state.Descriptor.FindReplica(node); ok && r.leadership != nil {
 			r.markActive()
-			r.releaseAppends()
 			r.raft.TransferLeader(uint64(member.ID))
 		}
 	})

@@ -107,9 +107,6 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		if r.needsSnapshot {
 			r.store.requestSnapshot(from.Node, received)
 		}
-		if r.leadership != nil && received.getType() == raftpb.MsgAppResp {
-			r.trackAcknowledgement(received)
-		}
 		r.stepAll([]*raftpb.Message{received.toRaft()})
 		if r.leadership != nil {
 			r.inspectResponse(received)
@@ -139,8 +136,6 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 		r.startSnapshot(ReplicaID(raftMessage.GetTo()))
 	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && !r.canLead():
 	case messageType == raftpb.MsgApp && !r.trackAppend(raftMessage):
-	case messageType == raftpb.MsgApp && r.leadership != nil:
-		r.sendAppend(r.encodeMessage(raftMessage))
 	case messageType == raftpb.MsgVote:
 		// The recovery handshake relies on a candidate remembering the term of every vote it got.
 		write.remote = append(write.remote, r.encodeMessage(raftMessage))

@@ -44,7 +44,6 @@ type leadership struct {
 	changeIndex uint64
 	// resizeIndex is the index of the last split or merge proposed.
 	resizeIndex uint64
-	replication
 
 	queuedReads  []*submission
 	readRounds   []readRound

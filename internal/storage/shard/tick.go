@@ -76,7 +76,6 @@ func (r *replica) handleTick() {
 	}
 	switch {
 	case r.leadership != nil:
-		r.releaseAppends()
 		r.inspectFollowers()
 	case r.leaderID != 0 && r.isIdle.Load():
 		// The election timeout of an idle shard is far longer than control takes to suspect a node.
