@@ -230,7 +230,6 @@ func (r *replica) processReady() error {
 		if r.leadership != nil {
 			r.startTasks()
 			r.releaseReads(ready.ReadStates)
-			r.proposeQueued()
 		}
 		r.advanceRecovery()
 	}

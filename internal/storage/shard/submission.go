@@ -14,8 +14,6 @@ import (
 const (
 	// maxProposalBytes ends an entry once its commands reach this size.
 	maxProposalBytes = 512 << 10
-	// maxPendingEntries limits the entries in flight. Later commands queue and share an entry.
-	maxPendingEntries = 2
 	// maxReadRounds limits the ReadIndex rounds in flight. Later reads queue and share a round.
 	maxReadRounds = 2
 )
@@ -46,8 +44,6 @@ type leadership struct {
 	changeIndex uint64
 	// resizeIndex is the index of the last split or merge proposed.
 	resizeIndex uint64
-	// queuedCommands wait while maxPendingEntries are proposed and not applied.
-	queuedCommands []*submission
 
 	queuedReads  []*submission
 	readRounds   []readRound
@@ -77,11 +73,14 @@ func finishSubmissions(submissions []*submission, ok bool) {
 	}
 }
 
+// acceptSubmissions proposes the queued commands in as few entries as possible.
 func (r *replica) acceptSubmissions(submissions []*submission) {
 	if r.leadership == nil {
 		finishSubmissions(submissions, false)
 		return
 	}
+	var batch []*submission
+	batchBytes := 0
 	for _, submitted := range submissions {
 		r.markRequested()
 		switch {
@@ -92,31 +91,20 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 			r.leadership.resizeIndex = r.leadership.lastIndex
 			r.descriptorIndex.Store(r.leadership.lastIndex)
 		default:
-			r.leadership.queuedCommands = append(r.leadership.queuedCommands, submitted)
+			batch = append(batch, submitted)
+			for index := range submitted.operations {
+				batchBytes += submitted.operations[index].Msgsize()
+			}
+		}
+		if batchBytes >= maxProposalBytes {
+			r.proposeBatch(batch)
+			batch, batchBytes = nil, 0
 		}
 	}
-	r.proposeQueued()
+	if len(batch) > 0 {
+		r.proposeBatch(batch)
+	}
 	r.startReadRound()
-}
-
-// proposeQueued proposes the queued commands in as few entries as possible.
-func (r *replica) proposeQueued() {
-	l := r.leadership
-	for len(l.queuedCommands) > 0 && len(l.proposed) < maxPendingEntries {
-		count := 0
-		for byteCount := 0; count < len(l.queuedCommands) && byteCount < maxProposalBytes; count++ {
-			byteCount += l.queuedCommands[count].countBytes()
-		}
-		r.proposeBatch(slices.Clone(l.queuedCommands[:count]))
-		l.queuedCommands = slices.Delete(l.queuedCommands, 0, count)
-	}
-}
-
-func (s *submission) countBytes() (byteCount int) {
-	for index := range s.operations {
-		byteCount += s.operations[index].Msgsize()
-	}
-	return byteCount
 }
 
 func (r *replica) proposeBatch(batch []*submission) {
@@ -206,7 +194,6 @@ func (r *replica) endLeadership() {
 	for _, batch := range l.proposed {
 		finishSubmissions(batch, false)
 	}
-	finishSubmissions(l.queuedCommands, false)
 	l.failReadRounds()
 	finishSubmissions(l.queuedReads, false)
 	if l.cancelTasks != nil {
