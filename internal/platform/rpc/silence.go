@@ -12,7 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
-// SuspicionDelay is how long a caller should wait for a reply before it has the peer checked for silence.
+// SuspicionDelay is the shortest wait for a reply before a caller has the peer checked for silence.
 const SuspicionDelay = 20 * time.Millisecond
 
 const (
@@ -44,6 +44,7 @@ var pingMethod = NewMethod[codec.Empty, codec.Empty]("rpc.ping")
 //
 // A verdict may be wrong, so it may only end a wait. It is safe for concurrent use.
 type SilenceDetector struct {
+	suspicionEstimator
 	endpoint *Endpoint
 	// peers maps each core.NodeID that was ever checked to its *peerSilence.
 	peers sync.Map

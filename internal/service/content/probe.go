@@ -90,8 +90,10 @@ func (p *prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 		case <-ticker.C:
 			// Counting ticks keeps a pause of this node from being attributed to its peers.
 			waited += rpc.SuspicionDelay
-			for _, index := range silent {
-				p.endpoint.Silence().StartCheck(locations[index].Node)
+			if waited >= p.endpoint.Silence().GetSuspicionDelay() {
+				for _, index := range silent {
+					p.endpoint.Silence().StartCheck(locations[index].Node)
+				}
 			}
 			isAwaited := func(index int) bool { return waited < p.computeWaitLimit(locations[index].Node, content.Size) }
 			if hostCount > 0 && !slices.ContainsFunc(silent, isAwaited) {

@@ -131,7 +131,8 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 	sent.Suspect, calls[0].unreachable = calls[0].unreachable, 0
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(rpc.SuspicionDelay, func() {
+	start := time.Now()
+	watchdog := time.AfterFunc(r.endpoint.Silence().GetSuspicionDelay(), func() {
 		defer cancel()
 		r.waitForLeaderChange(ctx, min(attemptTimeout, time.Until(deadline)), watchedLeader{target, leader})
 	})
@@ -154,6 +155,7 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 		}
 		return calls, err
 	}
+	r.endpoint.Silence().RecordCallLatency(time.Since(start))
 	if received.Leader == 0 {
 		target.rotateLeader(leader)
 	}

@@ -1,0 +1,49 @@
+package rpc
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A call is late after lateFactor times the average latency, but at most after maxSuspicionDelay.
+	lateFactor        = 4
+	maxSuspicionDelay = 150 * time.Millisecond
+	// latencySampleCount is about the number of attempts that the average covers.
+	latencySampleCount = 1024
+	// latencyLifetime is the time without an answered call after which the average is discarded.
+	latencyLifetime = 250 * time.Millisecond
+)
+
+// suspicionEstimator decides when a caller suspects a peer that has not answered. In an overloaded cluster, a fixed
+// delay would add a ping to most calls, and one from each follower if the peer leads a shard.
+//
+// It is safe for concurrent use.
+type suspicionEstimator struct {
+	mu             sync.Mutex
+	averageLatency time.Duration
+	recordedAt     time.Time
+}
+
+// GetSuspicionDelay returns SuspicionDelay, or more while most calls are slow.
+func (e *suspicionEstimator) GetSuspicionDelay() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if time.Since(e.recordedAt) > latencyLifetime {
+		e.averageLatency = 0
+	}
+	return computeSuspicionDelay(e.averageLatency)
+}
+
+// RecordCallLatency caps the sample, so that long polls and short bursts do not slow the detection of a failure.
+func (e *suspicionEstimator) RecordCallLatency(latency time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	sample := min(latency, computeSuspicionDelay(e.averageLatency))
+	e.averageLatency += (sample - e.averageLatency) / latencySampleCount
+	e.recordedAt = time.Now()
+}
+
+func computeSuspicionDelay(averageLatency time.Duration) time.Duration {
+	return min(max(lateFactor*averageLatency, SuspicionDelay), maxSuspicionDelay)
+}
