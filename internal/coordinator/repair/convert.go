@@ -119,11 +119,11 @@ func (c *converter) convertContent(ctx context.Context, stored core.Content) {
 	defer c.slots.Release(c.countSlots(stored))
 	start, fingerprint := time.Now(), stored.Fingerprint
 	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint, isConversion: true})
-	if failed := c.failedConversion.Load(); err == nil && failed != nil && *failed == fingerprint {
-		c.failedConversion.CompareAndSwap(failed, nil)
+	if err == nil {
+		c.conversionFailures.recordSuccess(fingerprint)
 	}
 	if c.countFailure(ctx, err) {
-		c.failedConversion.Store(&fingerprint)
+		c.conversionFailures.recordFailure(fingerprint)
 		c.warning.Do(func() { c.config.Logger.Warn("repair failed", "error", err) })
 		core.Sleep(ctx, failureDelay)
 	}

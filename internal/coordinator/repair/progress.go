@@ -36,7 +36,7 @@ func (r *Repairer) HasLostContent() bool {
 // HasFailingRepairs reports whether queued repairs or conversions keep failing for another reason.
 func (r *Repairer) HasFailingRepairs() bool {
 	// While saves arrive, some conversion is always queued.
-	hasFailedConversion := r.failedConversion.Load() != nil && r.GetHealth().QueuedCount > 0
+	hasFailedConversion := r.conversionFailures.isUnresolved() && r.GetHealth().QueuedCount > 0
 	return r.Progress.failureStreak.IsPersistent(reportThreshold) && (r.Progress.QueuedCount.Load() > 0 || hasFailedConversion)
 }
 

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -53,9 +52,8 @@ type Repairer struct {
 	backgroundSlots, encodingSlots, recodingSlots *semaphore.Weighted
 
 	// active has the core.Fingerprint of each background repair in progress.
-	active sync.Map
-	// failedConversion names the last conversion that failed, until it succeeds.
-	failedConversion atomic.Pointer[core.Fingerprint]
+	active             sync.Map
+	conversionFailures *conversionFailures
 	// measurements maps the *shard.Leader of each led index shard to its last measurement.
 	measurements sync.Map
 	// urgentJobs passes on-demand repairs to a leader's task, which owns their goroutines.
@@ -69,12 +67,13 @@ type Repairer struct {
 func New(config Config) *Repairer {
 	return &Repairer{
 		config: config, index: index.NewClient(config.Router), epochs: config.Router.Endpoint().Epochs(),
-		TopologyCache:   redundancy.NewTopologyCache(config.Members, config.BlockSize),
-		backgroundSlots: semaphore.NewWeighted(maxBackgroundRepairs),
-		encodingSlots:   semaphore.NewWeighted(maxEncodings),
-		recodingSlots:   semaphore.NewWeighted(maxRecodings),
-		urgentJobs:      make(chan *job),
-		jobs:            map[core.Fingerprint]*job{},
+		TopologyCache:      redundancy.NewTopologyCache(config.Members, config.BlockSize),
+		backgroundSlots:    semaphore.NewWeighted(maxBackgroundRepairs),
+		encodingSlots:      semaphore.NewWeighted(maxEncodings),
+		recodingSlots:      semaphore.NewWeighted(maxRecodings),
+		conversionFailures: newConversionFailures(),
+		urgentJobs:         make(chan *job),
+		jobs:               map[core.Fingerprint]*job{},
 	}
 }
 
