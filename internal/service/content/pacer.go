@@ -11,7 +11,7 @@ import (
 
 // ratePolicy holds the rates of one kind of work on one node, in bytes per second.
 type ratePolicy struct {
-	// The level of congestionControl selects a rate from minRate to fullRate. A critical batch gets at least criticalRate.
+	// congestionControl selects a rate from minRate to fullRate. A critical batch gets at least criticalRate.
 	minRate, criticalRate, fullRate float64
 	// After a backlog of agingDelay, the lowest level rises, so that the work converges on a congested node too.
 	agingDelay time.Duration
@@ -39,8 +39,12 @@ func (p ratePolicy) computeRate(level float64, backlogAge time.Duration, isCriti
 	return rate
 }
 
-// A transfer counts as at least 1/minTransferBlockFraction of a block, for its messages and fsyncs.
-const minTransferBlockFraction = 16
+const (
+	// A transfer counts as at least 1/minTransferBlockFraction of a block, for its messages and fsyncs.
+	minTransferBlockFraction = 16
+	// A batch that is up to timerTolerance late keeps its start time. Timers would otherwise cap the rate.
+	timerTolerance = 2 * time.Millisecond
+)
 
 // pacer spaces the background transfers of one kind evenly, so that a small request finds at most one block of
 // them ahead of it in any queue. A limit on the mean rate would still send whole stripes at once.
@@ -95,9 +99,9 @@ func (p *pacer) scheduleBatch(ctx context.Context, batch transferBatch) (*transf
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if idleTime := time.Since(p.nextTime); idleTime >= 0 {
+	if idleTime := time.Since(p.nextTime); idleTime > timerTolerance {
 		p.nextTime, p.backlogAge = time.Now(), max(p.backlogAge-idleTime, 0)
-	} else if !core.Sleep(ctx, -idleTime) {
+	} else if idleTime < 0 && !core.Sleep(ctx, -idleTime) {
 		return nil, ctx.Err()
 	}
 	rate := p.policy.computeRate(p.congestion.getLevel(), p.backlogAge, batch.isCritical)
