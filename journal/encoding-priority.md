@@ -1,5 +1,7 @@
 # Encoding beside small saves
 
+The limit that this entry kept has been replaced by [evenly spaced transfers](background-pacing.md).
+
 ## Problem
 
 The p99 of small saves during encoding was over ten times its usual value, and the goal is 1.5.

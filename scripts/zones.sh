@@ -77,11 +77,11 @@ start_server() {
   server_pid=$!
 }
 
-# destroy_server LIST_FILE writes the modification time and size of each large blob to LIST_FILE.
+# destroy_server LIST_FILE writes the modification time, size and inode of each large blob to LIST_FILE.
 destroy_server() {
   kill -KILL "$server_pid" || echo "the server had exited" >&2
   wait "$server_pid" 2>/dev/null || true
-  find "$data_directory" \( -path '*/files-*' -o -path '*/large/*' \) -size +2M -printf '%T@ %s\n' | sort -u >"$1"
+  find "$data_directory" \( -path '*/files-*' -o -path '*/large/*' \) -size +2M -printf '%T@ %s %i\n' | sort -u >"$1"
   rm -rf "$data_directory"
 }
 
