@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -19,14 +20,16 @@ import (
 )
 
 // callFilter drops the responses to a node, which stalls its mirror, but passes its Raft messages.
+// It also passes its pings, or the followers would find their leader silent and replace it.
 type callFilter struct {
 	rpc.Transport
 	isBlocked func() bool
 }
 
 func (f callFilter) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	isPing := bytes.Contains(request, []byte("rpc.ping"))
 	response, err := f.Transport.Call(ctx, address, request)
-	if f.isBlocked() {
+	if f.isBlocked() && !isPing {
 		return nil, core.ErrUnavailable
 	}
 	return response, err
