@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -91,5 +93,40 @@ func TestSplitVoteIsRepeatedBeforeTheElectionTimeout(t *testing.T) {
 		}
 		require.Less(c, c.measureIncrement(), 200*time.Millisecond)
 		require.Equal(c, term+2, c.findLeader("a").GetStatus().Term)
+	})
+}
+
+// byteCounter counts the bytes of the messages that a node receives.
+type byteCounter struct {
+	rpc.Handler
+	byteCount atomic.Int64
+}
+
+func (b *byteCounter) ServeMessage(message []byte) {
+	b.byteCount.Add(int64(len(message)))
+	b.Handler.ServeMessage(message)
+}
+
+func TestResumedLeaderGetsItsBacklogOnlyAFewTimes(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const requestCount, maxBytesPerRequest = 300, 2 << 10
+		c.maxLogBytes = 64 << 20 // A truncated log would force a snapshot.
+		c.restartNodes()
+		c.moveLeader("a", 1)
+		time.Sleep(publicationDelay)
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
+		received := &byteCounter{Handler: c.stores[1].endpoint}
+		address := core.NodeID(1).String()
+		c.network.Attach(address, received)
+		c.network.Pause(address)
+		c.incrementCounter("a", requestCount)
+		successor := c.findLeader("a").replica
+		for range requestCount {
+			require.True(c, successor.runSubmission(c.Context(), &submission{}))
+		}
+		c.network.Resume(address)
+		time.Sleep(time.Second)
+		require.Equal(c, successor.view.Load().state.Applied, c.stores[1].ListStatuses()[0].Applied)
+		require.Less(c, received.byteCount.Load(), int64(requestCount*maxBytesPerRequest))
 	})
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
@@ -39,6 +41,8 @@ type peer struct {
 	hasSnapshot bool
 	// responsiveUntilTick is one election timeout after the last Raft message from the peer.
 	responsiveUntilTick int
+	// nextProbeTick is the first tick on which a heartbeat response may make the leader probe the peer again.
+	nextProbeTick int
 	// appendEnd and appendCommit are the last entry and the commit index of the last append for the peer.
 	// A zero appendEnd makes trackAppend send the next one.
 	appendEnd    Position
@@ -92,6 +96,7 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 	case received.Signal == signalCheckLeader:
 		r.markActive()
 		r.startLeaderCheck()
+	case r.skipHeartbeatResponse(received):
 	case r.admitMessage(received) && r.arbitratePreVote(received):
 		r.trackActivity(received)
 		sender.responsiveUntilTick = r.tickCount + electionTicks
@@ -112,6 +117,22 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 			r.inspectResponse(received)
 		}
 	}
+}
+
+// skipHeartbeatResponse reports whether a leader should drop received. Raft sends its backlog to a probed follower
+// for each heartbeat response, and a follower that resumes after a pause answers thousands of heartbeats at once.
+func (r *replica) skipHeartbeatResponse(received *message) (isSkipped bool) {
+	if r.leadership == nil || received.getType() != raftpb.MsgHeartbeatResp || received.Term != r.leadership.term {
+		return false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if ReplicaID(id) == received.From && progress.State == tracker.StateProbe {
+			follower := r.getPeer(received.From)
+			isSkipped = r.tickCount < follower.nextProbeTick
+			follower.nextProbeTick = r.tickCount + 1
+		}
+	})
+	return isSkipped
 }
 
 // inspectResponse lets a leader react to what snapshots and recovery do outside Raft.
