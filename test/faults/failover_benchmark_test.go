@@ -5,6 +5,7 @@ package faults_test
 import (
 	"flag"
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -62,7 +63,7 @@ func BenchmarkLeaderFailure(b *testing.B) {
 		for _, moment := range []struct {
 			name   string
 			offset time.Duration
-		}{{"steady", 7500 * time.Millisecond}, {"burst", 9800 * time.Millisecond}} {
+		}{{"steady", 6500 * time.Millisecond}, {"burst", 9800 * time.Millisecond}} {
 			b.Run(failure+"/"+moment.name, func(b *testing.B) {
 				cluster := startBalancedCluster(b, nil)
 				load, start := startMixedLoad(b, cluster, 3*burstPeriod)
@@ -121,6 +122,20 @@ func BenchmarkSlowHost(b *testing.B) {
 	}
 }
 
+// measureKill kills node, and returns the time until the kernel has closed its sockets. No peer can notice it earlier.
+func measureKill(b *testing.B, node *testcluster.Node) time.Duration {
+	conn, err := net.Dial("tcp", node.PeerAddress)
+	require.NoError(b, err)
+	defer conn.Close()
+	start := time.Now()
+	closed := runInBackground(func() time.Duration {
+		_, _ = conn.Read(make([]byte, 1)) // the node sends nothing before a handshake
+		return time.Since(start)
+	})
+	node.Kill()
+	return <-closed
+}
+
 // BenchmarkStormNeighbors times the other saves on the index shard of a storm of 1 s.
 func BenchmarkStormNeighbors(b *testing.B) {
 	for _, killsLeader := range []bool{false, true} {
@@ -136,7 +151,7 @@ func BenchmarkStormNeighbors(b *testing.B) {
 					break
 				}
 				time.Sleep(time.Until(load.waitForRequest("other-during").Add(500 * time.Millisecond)))
-				leader.Kill()
+				b.ReportMetric(measureKill(b, leader).Seconds()*1e3, "socket-close-ms")
 			}
 			requests := load.waitForExit()
 			for _, class := range []string{"duplicate-before", "duplicate-during", "other-before", "other-during", "storm"} {
