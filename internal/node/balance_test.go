@@ -71,3 +71,23 @@ func TestLoadSplitsStopAtTheHostCount(t *testing.T) {
 		require.Len(t, cluster.Nodes[0].Router.Map().List(shard.Namespace), 2)
 	})
 }
+
+func TestShardSplitsAlthoughItsLoadMakesEveryLeaderSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRate = 50 })
+		first := cluster.Nodes[0]
+		saveFiles(t, first, "a")
+		// These rounds are too short for two regular checks.
+		for range 3 {
+			for range 20 {
+				requireFiles(t, first, "a")
+				time.Sleep(70 * time.Millisecond)
+			}
+			leader := first.Mirror.GetDirectoryEntry(shard.Namespace, "").Leader
+			for _, member := range cluster.Nodes {
+				require.NoError(t, member.Control.SetSlow(t.Context(), member.ID() == leader))
+			}
+		}
+		require.Greater(t, len(first.Router.Map().List(shard.Namespace)), 1)
+	})
+}

@@ -62,7 +62,7 @@ type resizePlanner struct {
 // excludes one hot key and a purely sequential writer, which no split helps, but not many
 // concurrent builds with increasing numbers, whose range is split again as it advances.
 func (p *resizePlanner) planResize(m measurement) resize {
-	rate := float64(m.load.OperationCount-p.operationCount) / m.elapsed.Seconds()
+	rate := p.computeRate(m)
 	keys, previous, splitRate := m.load.RecentKeys, p.candidate, p.computeSplitRate(m)
 	p.operationCount, p.isBusy, p.candidate = m.load.OperationCount, rate >= splitRate/4, ""
 	if rate >= splitRate && len(keys) > 0 {
@@ -83,6 +83,15 @@ func (p *resizePlanner) planResize(m measurement) resize {
 		return resize{mergesLeft: true}
 	}
 	return resize{}
+}
+
+// computeRate returns the operations per second since the last call of planResize.
+func (p *resizePlanner) computeRate(m measurement) float64 {
+	return float64(m.load.OperationCount-p.operationCount) / m.elapsed.Seconds()
+}
+
+func (p *resizePlanner) isOverSplitRate(m measurement) bool {
+	return p.computeRate(m) >= p.computeSplitRate(m)
 }
 
 // correctRowCount lowers estimate, the shard's inexact row counter, if a short scan by hasMoreRows

@@ -16,6 +16,8 @@ const (
 	actionTimeout = 10 * time.Second
 	// transferTimeout is how long a handover gets before the leader plans again.
 	transferTimeout = 2 * time.Second
+	// overloadCheckInterval replaces Thresholds.CheckInterval before a slow leader hands over.
+	overloadCheckInterval = 500 * time.Millisecond
 )
 
 // task balances one shard for one leadership term.
@@ -100,6 +102,9 @@ func (t *task) runStep(ctx context.Context) time.Duration {
 		return min(moveDelay, untilCheck)
 	}
 	t.pendingMove = action{}
+	if next.operation == transferLeadership && current.members[current.leader].IsSlow {
+		t.leader.LogFailure(ctx, "split before a handover", t.splitIfOverloaded(ctx))
+	}
 	if err := t.executeAction(ctx, &current.descriptor, next); err != nil {
 		t.leader.LogFailure(ctx, "change replicas", err)
 		return pollDelay
@@ -195,19 +200,41 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 	}
 }
 
-func (t *task) resizeShard(ctx context.Context) error {
-	status, elapsed := t.leader.GetStatus(), time.Since(t.measuredAt)
-	t.startMeasurement()
-	kind := status.Descriptor.Kind
-	if kind == shard.Control || status.IsFrozen {
+// splitIfOverloaded precedes the handover of a slow leader. If the shard's own load makes each of its leaders
+// slow, none of them would last for the two regular checks that a split needs.
+func (t *task) splitIfOverloaded(ctx context.Context) error {
+	if current := t.takeMeasurement(); current.elapsed == 0 || !t.resizer.isOverSplitRate(current) {
 		return nil
 	}
-	summary := t.summaries.getSummary(t.mirror)
-	rowCount := t.resizer.correctRowCount(status.Counters.Rows, t.leader.HasMoreRows)
-	planned := t.resizer.planResize(measurement{
-		descriptor: status.Descriptor, rowCount: rowCount, load: t.leader.GetLoad(), elapsed: elapsed,
-		hasSpareHost: summary.busyCounts[kind] < summary.hostCount, shardCount: summary.shardCounts[kind], hostCount: summary.hostCount,
-	})
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	err := t.resizeShard(ctx)
+	if err != nil || t.resizer.candidate == "" || !core.Sleep(ctx, overloadCheckInterval) {
+		return err
+	}
+	return t.resizeShard(ctx)
+}
+
+// takeMeasurement covers the time since startMeasurement.
+func (t *task) takeMeasurement() measurement {
+	status, summary := t.leader.GetStatus(), t.summaries.getSummary(t.mirror)
+	kind := status.Descriptor.Kind
+	return measurement{
+		descriptor: status.Descriptor, rowCount: status.Counters.Rows,
+		load: t.leader.GetLoad(), elapsed: time.Since(t.measuredAt),
+		shardCount: summary.shardCounts[kind], hostCount: summary.hostCount,
+		hasSpareHost: summary.busyCounts[kind] < summary.hostCount,
+	}
+}
+
+func (t *task) resizeShard(ctx context.Context) error {
+	current := t.takeMeasurement()
+	t.startMeasurement()
+	if current.descriptor.Kind == shard.Control || t.leader.GetStatus().IsFrozen {
+		return nil
+	}
+	current.rowCount = t.resizer.correctRowCount(current.rowCount, t.leader.HasMoreRows)
+	planned := t.resizer.planResize(current)
 	var err error
 	if planned.splitsAtMedian {
 		planned.splitKey, err = t.leader.FindMedianKey()
