@@ -16,7 +16,9 @@ const probeTimeout = 2 * time.Second
 
 // ProbeDurability asks the hosts of stored for their blobs, until the answers make it durable.
 func ProbeDurability(ctx context.Context, service *content.Service, stored core.Content) redundancy.ProbeResult {
-	return probeHosts(ctx, service, stored, redundancy.MinReplicaCount)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return redundancy.ProbeResult{Content: stored, Presence: service.ProbeNearest(ctx, stored)}
 }
 
 func probeHosts(
