@@ -16,9 +16,7 @@ const probeTimeout = 2 * time.Second
 
 // ProbeDurability asks the hosts of stored for their blobs, until the answers make it durable.
 func ProbeDurability(ctx context.Context, service *content.Service, stored core.Content) redundancy.ProbeResult {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return redundancy.ProbeResult{Content: stored, Presence: service.ProbeNearest(ctx, stored)}
+	return probeHosts(ctx, service, stored, redundancy.MinReplicaCount)
 }
 
 func probeHosts(

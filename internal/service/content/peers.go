@@ -23,8 +23,6 @@ type peerState struct {
 	load      int
 	slowUntil time.Time
 	fullUntil time.Time
-	// probeLateUntil ends the period in which ProbeNearest does not rely on the node.
-	probeLateUntil time.Time
 	// isProbeExpired holds from the timeout of a probe until the next answer to one.
 	isProbeExpired bool
 }
@@ -57,10 +55,6 @@ func (t *peerTable) addLoad(node core.NodeID, delta int) {
 
 func (t *peerTable) markSlow(node core.NodeID) {
 	t.updateState(node, func(state *peerState) { state.slowUntil = time.Now().Add(avoidDuration) })
-}
-
-func (t *peerTable) markProbeLate(node core.NodeID) {
-	t.updateState(node, func(state *peerState) { state.probeLateUntil = time.Now().Add(lateProbeDuration) })
 }
 
 func (t *peerTable) markFull(node core.NodeID) {

@@ -26,8 +26,6 @@ const (
 // prober asks hosts whether they hold their blobs, in one batch at a time for each probeQueue.
 type prober struct {
 	*host
-	// latency is that of the nearest hosts in ProbeNearest.
-	latency latencyEstimator
 
 	mu sync.Mutex
 	// queues holds the probes that are not yet sent. A queue is a key while its sender runs.
