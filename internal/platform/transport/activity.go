@@ -48,7 +48,7 @@ func (e *linkEnd) markUsed() (wasDormant bool) {
 
 // runUntilDormant writes the queued frames, and calls checkPeer in every keepaliveInterval. It returns
 // when the link has ended, or when it is unused and checkPeer reports that nothing is outstanding.
-func (e *linkEnd) runUntilDormant(checkPeer func() (hasOutstanding bool)) {
+func (e *linkEnd) runUntilDormant(checkPeer func(isInUse bool) (hasOutstanding bool)) {
 	e.activeMu.Lock()
 	defer e.activeMu.Unlock()
 	if e.expiry == nil {
@@ -61,10 +61,9 @@ func (e *linkEnd) runUntilDormant(checkPeer func() (hasOutstanding bool)) {
 	monitor.Go(func() {
 		defer stopWriter(errDormant)
 		for core.Sleep(ctx, core.ComputeTickDelay(keepaliveInterval)) {
-			if checkPeer() || !e.queue.isEmpty() || e.activity.CompareAndSwap(usedInInterval, unusedInInterval) {
-				continue
-			}
-			if e.activity.CompareAndSwap(unusedInInterval, dormant) {
+			wasUsed := e.activity.CompareAndSwap(usedInInterval, unusedInInterval)
+			isInUse := wasUsed || !e.queue.isEmpty() || e.conn.socket.isWriting.Load()
+			if !checkPeer(isInUse) && !isInUse && e.activity.CompareAndSwap(unusedInInterval, dormant) {
 				return
 			}
 		}

@@ -135,6 +135,27 @@ func TestDormantLinkIsSilentAndNeedsNoHandshake(t *testing.T) {
 	})
 }
 
+func TestOnlyFrequentMessagesCausePings(t *testing.T) {
+	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, _ *testServer) {
+		sendMessages := func(count int, interval time.Duration) {
+			for range count {
+				client.Send("server", nil)
+				time.Sleep(interval)
+			}
+		}
+		sendMessages(1, 3*keepaliveInterval)
+		writeCount := network.writeCount.Load()
+		sendMessages(10, 3*keepaliveInterval)
+		require.Equal(t, writeCount+10, network.writeCount.Load())
+
+		sendMessages(40, keepaliveInterval/2)
+		require.EqualValues(t, 1, network.dialCount.Load())
+		network.silentBelow.Store(1)
+		sendMessages(2*silentIntervalLimit+4, keepaliveInterval/2)
+		require.EqualValues(t, 2, network.dialCount.Load())
+	})
+}
+
 func TestCallReplacesStaleLink(t *testing.T) {
 	runOnPipes(t, func(t *testing.T, network *pipeNetwork, client *Transport, _ *testServer) {
 		requireCallAndStream(t, client)

@@ -13,16 +13,17 @@ import (
 )
 
 const (
-	// A server sends at least one frame per keepaliveInterval while its client expects any. After
-	// silentIntervalLimit intervals without a byte, the client closes the link. It counts intervals
-	// and not elapsed time, so that its own pause is not blamed on the peer.
-	keepaliveInterval   = time.Second
-	silentIntervalLimit = 4
+	// A client whose link is in use pings the server after silentIntervalsToPing intervals without a byte,
+	// and closes the link after silentIntervalLimit. It counts intervals and not elapsed time, so that its
+	// own pause is not blamed on the peer. A single message, such as an idle heartbeat, causes no ping.
+	keepaliveInterval     = time.Second
+	silentIntervalsToPing = 2
+	silentIntervalLimit   = 5
 
 	// A firewall or a reboot of the peer's host can end a connection without notice. If a link has
 	// received nothing for staleLinkAge, its next use is followed by a ping after pingDelay of silence.
 	// Without an answer within pingTimeout, the link is replaced.
-	staleLinkAge = 30 * time.Second
+	staleLinkAge = time.Minute
 	pingDelay    = 50 * time.Millisecond
 	pingTimeout  = 150 * time.Millisecond
 
@@ -44,8 +45,8 @@ type link struct {
 	linkEnd
 	// connected is closed after a successful handshake.
 	connected chan struct{}
-	// lastActivity is nil until the link first becomes dormant.
-	lastActivity atomic.Pointer[activitySample]
+	// lastRead is updated when the link becomes dormant, and nil before.
+	lastRead atomic.Pointer[readSample]
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -53,7 +54,7 @@ type link struct {
 	pending map[uint64]chan []byte
 }
 
-type activitySample struct {
+type readSample struct {
 	time      time.Time
 	readCount uint64
 }
@@ -171,24 +172,32 @@ func (l *link) runActivePeriod() {
 	}
 	s := &l.conn.socket
 	silentIntervals, lastReadCount := 0, s.readCount.Load()
-	l.runUntilDormant(func() bool {
+	l.runUntilDormant(func(isInUse bool) bool {
 		l.mu.Lock()
-		hasOutstanding := len(l.pending) > 0 || s.wroteLast.Load()
+		hasPending := len(l.pending) > 0
 		l.mu.Unlock()
-		if readCount := s.readCount.Load(); readCount != lastReadCount || !hasOutstanding {
+		isAwaited := isInUse || hasPending || silentIntervals >= silentIntervalsToPing
+		if readCount := s.readCount.Load(); readCount != lastReadCount || !isAwaited {
 			silentIntervals, lastReadCount = 0, readCount
-		} else if silentIntervals++; silentIntervals == silentIntervalLimit {
+			return hasPending
+		}
+		switch silentIntervals++; silentIntervals {
+		case silentIntervalsToPing:
+			l.sendPing()
+		case silentIntervalLimit:
 			l.cancel(errPeerSilent)
 		}
-		return hasOutstanding
+		return true
 	})
-	if l.ctx.Err() == nil {
-		l.lastActivity.Store(&activitySample{time: time.Now(), readCount: s.readCount.Load()})
+	if last := l.lastRead.Load(); last == nil || last.readCount != s.readCount.Load() {
+		l.lastRead.Store(&readSample{time: time.Now(), readCount: s.readCount.Load()})
 	}
 }
 
+func (l *link) sendPing() { l.queue.enqueueFrame(frame{frameType: frameKeepalive}, callQueueLimit) }
+
 func (l *link) mayBeStale() bool {
-	last := l.lastActivity.Load()
+	last := l.lastRead.Load()
 	return last != nil && last.readCount == l.conn.socket.readCount.Load() && time.Since(last.time) >= staleLinkAge
 }
 
@@ -196,7 +205,7 @@ func (l *link) verifyConnection() {
 	if !core.Sleep(l.ctx, pingDelay) || !l.mayBeStale() {
 		return
 	}
-	l.queue.enqueueFrame(frame{frameType: frameKeepalive}, callQueueLimit)
+	l.sendPing()
 	if core.Sleep(l.ctx, pingTimeout) && l.mayBeStale() {
 		l.cancel(errStale)
 	}

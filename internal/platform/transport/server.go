@@ -84,9 +84,9 @@ func (s *server) serveLink(conn *connection) error {
 	end := &linkEnd{conn: conn, queue: newSendQueue(), idleTimeout: 2 * linkIdleTimeout}
 	end.ctx, end.cancel = context.WithCancelCause(s.ctx)
 	context.AfterFunc(end.ctx, conn.close)
-	var activeCalls atomic.Int64
-	sendKeepalive := func() (hasOutstanding bool) {
-		hasOutstanding = activeCalls.Load() > 0 || !conn.socket.wroteLast.Load()
+	// A ping may wait behind megabytes of frames, so their arrival is acknowledged too.
+	acknowledgeBulk := func(bool) (hasOutstanding bool) {
+		hasOutstanding = conn.socket.hasGrown.Load() && !conn.socket.wroteLast.Load()
 		if hasOutstanding {
 			end.queue.enqueueFrame(frame{frameType: frameKeepalive}, 0)
 		}
@@ -94,20 +94,20 @@ func (s *server) serveLink(conn *connection) error {
 	}
 	activate := func() {
 		if end.markUsed() {
-			s.goroutines.Go(func() { end.runUntilDormant(sendKeepalive) })
+			s.goroutines.Go(func() { end.runUntilDormant(acknowledgeBulk) })
 		}
 	}
 	conn.configureForLink()
-	conn.socket.onRead = activate
+	conn.socket.onBulkRead = activate
 	activate()
-	end.cancel(s.readRequests(conn, &activeCalls, func(reply frame) {
+	end.cancel(s.readRequests(conn, func(reply frame) {
 		end.queue.enqueueFrame(reply, math.MaxInt)
 		activate()
 	}))
 	return context.Cause(end.ctx)
 }
 
-func (s *server) readRequests(conn *connection, activeCalls *atomic.Int64, sendReply func(frame)) error {
+func (s *server) readRequests(conn *connection, sendReply func(frame)) error {
 	for {
 		switch f, err := conn.readFrame(nil); {
 		case err != nil:
@@ -117,10 +117,8 @@ func (s *server) readRequests(conn *connection, activeCalls *atomic.Int64, sendR
 		case f.frameType == frameKeepalive:
 			sendReply(frame{frameType: frameKeepalive})
 		case f.frameType == frameRequest:
-			activeCalls.Add(1)
 			s.submitTask(func() {
 				sendReply(frame{frameResponse, f.tag, s.handler.ServeCall(s.ctx, f.payload)})
-				activeCalls.Add(-1)
 			})
 		default:
 			return newFrameTypeError(f)

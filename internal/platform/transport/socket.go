@@ -28,13 +28,14 @@ type socket struct {
 	wasFilled bool
 	// hasGrown means that the buffer of reader is larger than initialReadBufferSize.
 	hasGrown atomic.Bool
-	// onRead, if not nil, is called whenever bytes have arrived.
-	onRead func()
+	// onBulkRead, if not nil, is called whenever bytes have arrived in a grown buffer.
+	onBulkRead func()
 	// unsent is from writeBuffers, or nil.
 	unsent *[]byte
 	// isBatching makes Write leave its bytes in unsent. The first Write after it is cleared
 	// flushes them. Only Write touches unsent, and crypto/tls serializes calls of Write.
 	isBatching atomic.Bool
+	isWriting  atomic.Bool
 	readCount  atomic.Uint64
 	// wroteLast is true if nothing has been received since the last write began.
 	wroteLast atomic.Bool
@@ -57,8 +58,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.wasFilled = s.wasFilled || count+s.reader.Buffered() >= s.reader.Size()
 	s.readCount.Add(1)
 	s.wroteLast.Store(false)
-	if s.onRead != nil {
-		s.onRead()
+	if s.onBulkRead != nil && s.hasGrown.Load() {
+		s.onBulkRead()
 	}
 	return count, err
 }
@@ -85,7 +86,9 @@ func (s *socket) Write(record []byte) (int, error) {
 	if s.isBatching.Load() && len(*s.unsent) < socketBufferSize {
 		return len(record), nil
 	}
+	s.isWriting.Store(true)
 	_, err := s.Conn.Write(*s.unsent)
+	s.isWriting.Store(false)
 	*s.unsent = (*s.unsent)[:0]
 	writeBuffers.Put(s.unsent)
 	s.unsent = nil
