@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -15,6 +16,8 @@ import (
 // so heartbeats and election timeouts slow down together. Any request restores the normal rate.
 const (
 	idleTickDivisor = 30
+	// maxIdlePeriod is the longest interval between two ticks of a replica, in rounds of idleTickDivisor ticks.
+	maxIdlePeriod = 10
 	// maxTicksToIdle is how long a shard stays active after a burst of requests, or after any other event.
 	maxTicksToIdle = 20
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
@@ -28,15 +31,16 @@ func (s *Store) runTicker() {
 	activeTicker, idleTimer := time.NewTicker(s.config.TickInterval), time.NewTimer(core.ComputeTickDelay(idleInterval))
 	defer activeTicker.Stop()
 	defer idleTimer.Stop()
-	for hasActive := true; ; {
+	for hasActive, idleRound := true, 0; ; {
 		select {
 		case <-activeTicker.C:
-			if hasActive = s.tickReplicas(false); !hasActive {
+			if hasActive = s.tickActiveReplicas(); !hasActive {
 				activeTicker.Stop()
 			}
 		case <-idleTimer.C:
 			idleTimer.Reset(core.ComputeTickDelay(idleInterval))
-			s.tickReplicas(true)
+			idleRound++
+			s.tickIdleReplicas(idleRound)
 		case <-s.activated:
 			if !hasActive {
 				hasActive = true
@@ -48,16 +52,58 @@ func (s *Store) runTicker() {
 	}
 }
 
-// tickReplicas ticks the idle or the active replicas, and reports whether there are any.
-func (s *Store) tickReplicas(isIdle bool) (hasAny bool) {
+// tickActiveReplicas reports whether there are any.
+func (s *Store) tickActiveReplicas() (hasAny bool) {
 	for _, r := range s.listReplicas() {
-		if r.isIdle.Load() == isIdle {
+		if !r.isIdle.Load() {
 			hasAny = true
-			r.updateInbox(func(queued *inbox) { queued.hasTick = true })
+			r.enqueueTick()
 		}
 	}
 	return hasAny
 }
+
+// tickIdleReplicas skips rounds for healthy shards, so that a node sends the heartbeats of about one shard
+// for each round, however many it leads. A follower assumes that its leader has the longest period.
+func (s *Store) tickIdleReplicas(round int) {
+	replicas := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool { return !r.isIdle.Load() })
+	leaderCount := 0
+	for _, r := range replicas {
+		if r.view.Load().isLeader {
+			leaderCount++
+		}
+	}
+	for _, r := range replicas {
+		period := maxIdlePeriod
+		if current := r.view.Load(); !s.canSkipIdleRounds(current) {
+			period = 1
+		} else if current.isLeader {
+			period = min(max(leaderCount, 1), maxIdlePeriod)
+		}
+		if round%period == 0 {
+			r.enqueueTick()
+		}
+	}
+}
+
+// canSkipIdleRounds reports whether control watches the nodes that a replica depends on, and finds them alive.
+func (s *Store) canSkipIdleRounds(current *view) bool {
+	descriptor := &current.state.Descriptor
+	switch {
+	case descriptor.Kind == Control, current.isRecovering, current.leader == 0:
+		return false
+	case !current.isLeader:
+		return s.isAlive(current.leader)
+	}
+	return !slices.ContainsFunc(descriptor.Replicas, func(member Replica) bool { return !s.isAlive(member.Node) })
+}
+
+func (s *Store) isAlive(node core.NodeID) bool {
+	member, _ := s.config.Members.GetMember(node)
+	return member.Liveness == core.Alive
+}
+
+func (r *replica) enqueueTick() { r.updateInbox(func(queued *inbox) { queued.hasTick = true }) }
 
 func (r *replica) handleTick() {
 	descriptor := &r.state.Descriptor
@@ -79,7 +125,7 @@ func (r *replica) handleTick() {
 		r.inspectFollowers()
 	case r.leaderID != 0 && r.isIdle.Load():
 		// The election timeout of an idle shard is far longer than control takes to suspect a node.
-		if member, _ := r.store.config.Members.GetMember(r.findNode(r.leaderID)); member.Liveness != core.Alive {
+		if !r.store.isAlive(r.findNode(r.leaderID)) {
 			r.wakeGroup()
 		}
 	case r.leaderID != 0:
@@ -105,8 +151,7 @@ func (r *replica) inspectFollowers() {
 		if progress.Match < r.last.Index {
 			// If a full window of appends was lost, only an empty one gets the rejection that restarts them.
 			r.getPeer(ReplicaID(id)).appendEnd = Position{}
-			member, _ := r.store.config.Members.GetMember(r.findNode(ReplicaID(id)))
-			isSettled = isSettled && member.Liveness != core.Alive
+			isSettled = isSettled && !r.store.isAlive(r.findNode(ReplicaID(id)))
 		}
 	})
 	if isSettled {
