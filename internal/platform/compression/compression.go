@@ -4,7 +4,6 @@ package compression
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -23,16 +22,14 @@ const (
 	fastDecoderSlack = 16
 )
 
-// The encoder and the decoder each admit maxCallCount concurrent calls.
 var (
-	maxCallCount = max(runtime.GOMAXPROCS(0), 4)
-	encoder      = newEncoder()
-	decoder      = newDecoder()
+	encoders = newCoderPool(newEncoder)
+	decoders = newCoderPool(newDecoder)
 )
 
 func newEncoder() *zstd.Encoder {
 	// Frames have no checksum, because the SHA-256 of their content is verified.
-	created, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(maxCallCount),
+	created, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowSize), zstd.WithEncoderCRC(false))
 	if err != nil {
 		panic(fmt.Sprintf("create zstd encoder: %v", err))
@@ -43,7 +40,7 @@ func newEncoder() *zstd.Encoder {
 }
 
 func newDecoder() *zstd.Decoder {
-	created, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(maxCallCount), zstd.WithDecodeAllCapLimit(true))
+	created, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	if err != nil {
 		panic(fmt.Sprintf("create zstd decoder: %v", err))
 	}
@@ -56,7 +53,9 @@ func CompressBlock(data, buffer []byte) []byte {
 	if appearsRandom(data) {
 		return nil
 	}
+	encoder := encoders.acquire()
 	frame := encoder.EncodeAll(data, buffer[:0])
+	encoders.release(encoder)
 	if !isWorthDecoding(len(frame), len(data)) || !decodesTo(frame, data) {
 		return nil
 	}
@@ -113,7 +112,9 @@ func decodesTo(frame, expected []byte) bool {
 // DecompressBlock returns the content of frame, which may be several frames. It fails if that exceeds the
 // capacity of buffer, so a corrupt frame cannot expand without bound.
 func DecompressBlock(frame, buffer []byte) ([]byte, error) {
+	decoder := decoders.acquire()
 	data, err := decoder.DecodeAll(frame, buffer[:0])
+	decoders.release(decoder)
 	if err != nil {
 		return nil, fmt.Errorf("decompress frame of %d bytes: %w", len(frame), err)
 	}
