@@ -3,10 +3,15 @@
 package transport
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"runtime"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -84,4 +89,27 @@ func BenchmarkShortStream(b *testing.B) {
 		requireEcho(b, stream, testEchoAndReturn, nil)
 		return stream.Close()
 	})
+}
+
+// BenchmarkDormantLink reports the memory of both ends of a link that has carried large frames.
+func BenchmarkDormantLink(b *testing.B) {
+	_, server := startPair(b)
+	client := newTransport(b, Config{Secret: testSecret, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", server.address)
+	}})
+	measureMemory := func() float64 {
+		var stats runtime.MemStats
+		time.Sleep(3 * keepaliveInterval)
+		runtime.GC()
+		runtime.GC() // empties the pools
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc + stats.StackInuse)
+	}
+	before, linkCount := measureMemory(), 0
+	for b.Loop() {
+		linkCount++
+		_, err := client.Call(b.Context(), strconv.Itoa(linkCount), make([]byte, 512<<10))
+		require.NoError(b, err)
+	}
+	b.ReportMetric((measureMemory()-before)/float64(linkCount), "bytes/link")
 }
