@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -34,8 +36,9 @@ type outboundMessage struct {
 type peer struct {
 	node   core.NodeID
 	vector peerVector
-	// time is the peer's wall-clock time in its last message.
+	// time is the peer's wall-clock time in its last message, which arrived at receivedAt.
 	time              core.Timestamp
+	receivedAt        time.Time
 	isSendingSnapshot bool
 	// hasSnapshot means that the peer may have installed a snapshot that Raft does not know of.
 	hasSnapshot bool
@@ -87,7 +90,7 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		return
 	}
 	sender := r.getPeer(received.From)
-	sender.node, sender.time = from.Node, received.Time
+	sender.node, sender.time, sender.receivedAt = from.Node, received.Time, time.Now()
 	switch {
 	case received.Signal == signalWake:
 		r.markActive()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -108,11 +109,21 @@ func (l *Leader) ReadQuorumTime(ctx context.Context) (core.Timestamp, error) {
 	return callReplica(ctx, l.replica, l.replica.computeQuorumTime)
 }
 
+// estimatePeerTime advances the time in a peer's last message by the local monotonic clock, for at most the
+// interval between two heartbeats of an idle shard.
+func (r *replica) estimatePeerTime(id ReplicaID) core.Timestamp {
+	other, maxAge := r.getPeer(id), maxIdlePeriod*idleTickDivisor*r.store.config.TickInterval
+	if other.receivedAt.IsZero() {
+		return 0
+	}
+	return other.time + core.Timestamp(min(time.Since(other.receivedAt), maxAge).Milliseconds())
+}
+
 func (r *replica) computeQuorumTime() core.Timestamp {
 	times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
 	for _, member := range r.state.Descriptor.Replicas {
 		if !member.IsLearner && member.ID != r.state.Self {
-			times = append(times, r.getPeer(member.ID).time)
+			times = append(times, r.estimatePeerTime(member.ID))
 		}
 	}
 	slices.Sort(times)
