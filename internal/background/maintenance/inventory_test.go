@@ -8,8 +8,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
+
+func TestNodesThatStartTogetherShareTheFence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 6)
+		getAppliedIndex := func() (index uint64) {
+			for _, member := range cluster.Nodes {
+				for _, status := range member.Shards.ListStatuses() {
+					if status.Descriptor.Kind == shard.Index && status.Descriptor.Start == "" {
+						index = max(index, status.Applied.Index)
+					}
+				}
+			}
+			return index
+		}
+		time.Sleep(150 * time.Second)
+		indexBefore := getAppliedIndex()
+		time.Sleep(time.Minute)
+		require.Contains(t, []uint64{1, 2}, getAppliedIndex()-indexBefore, "the nodes' epochs differ by at most one")
+	})
+}
 
 func TestRestoredDiskIsReportedUntilItsBlobsAreReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
