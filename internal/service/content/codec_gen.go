@@ -117,9 +117,20 @@ func (z *blockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *blockResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Data)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Route.IsHot)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Route.Cachers)))
+	for za0001 := range z.Route.Cachers {
+		o, err = z.Route.Cachers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Route", "Cachers", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -140,6 +151,53 @@ func (z *blockResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		for zb0002 > 0 {
+			z.Route.IsHot, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route", "IsHot")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route", "Cachers")
+				return
+			}
+			if cap(z.Route.Cachers) >= int(zb0003) {
+				z.Route.Cachers = (z.Route.Cachers)[:zb0003]
+			} else {
+				z.Route.Cachers = make([]core.NodeID, zb0003)
+			}
+			for za0001 := range z.Route.Cachers {
+				bts, err = z.Route.Cachers[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Route", "Cachers", za0001)
+					return
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -154,7 +212,10 @@ func (z *blockResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blockResponse) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + msgp.BytesPrefixSize + len(z.Data) + 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Route.Cachers {
+		s += z.Route.Cachers[za0001].Msgsize()
+	}
 	return
 }
 

@@ -113,9 +113,10 @@ type blockRoute struct {
 	Cachers []core.NodeID
 }
 
-// blockResponse holds an encoded block.
+// blockResponse holds an encoded block, unless Route redirects.
 type blockResponse struct {
-	Data []byte `msg:",zerocopy"`
+	Data  []byte `msg:",zerocopy"`
+	Route blockRoute
 }
 
 type pinResponse struct {

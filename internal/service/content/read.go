@@ -23,6 +23,8 @@ type downloader struct {
 	readaheadCount atomic.Int64
 	// decodeSlots bounds the blocks that occupy a second buffer, which no reservation covers.
 	decodeSlots chan struct{}
+	// hasLargeCall is set while a call reads content above the limit of maxCallFraction.
+	hasLargeCall atomic.Bool
 }
 
 // Open returns the verified bytes [offset, offset+length) of content; the result is also an

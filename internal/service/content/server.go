@@ -67,34 +67,44 @@ func (s *peerServer) serveDelete(_ context.Context, request *keysRequest) (*code
 }
 
 func (s *peerServer) serveGetBlock(ctx context.Context, request *blockRequest) (*blockResponse, error) {
-	block, err := s.readLocalBlock(ctx, request)
+	route := s.routeBlock(request)
+	if len(route.Cachers) > 0 {
+		return &blockResponse{Route: route}, nil
+	}
+	block, err := s.readRequestedBlock(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer block.release()
-	return &blockResponse{Data: slices.Clone(block.data)}, nil
+	return &blockResponse{Data: slices.Clone(block.data), Route: route}, nil
 }
 
 // serveReadBlock sends a blockRoute and, unless that redirects, the block as a data frame.
-func (s *peerServer) serveReadBlock(ctx context.Context, request *blockRequest, stream serverStream) (err error) {
-	var route blockRoute
-	if request.Cacher != 0 {
-		route = s.redirector.routeRequest(request.getBlockKey(), request.Cacher)
-	}
+func (s *peerServer) serveReadBlock(ctx context.Context, request *blockRequest, stream serverStream) error {
+	route := s.routeBlock(request)
 	if err := stream.SendMessage(&route); err != nil || len(route.Cachers) > 0 {
 		return err
 	}
-	var block *buffer
-	if request.IsCacheOnly {
-		block, err = s.readCachedBlock(ctx, request.getBlockKey())
-	} else {
-		block, err = s.readLocalBlock(ctx, request)
-	}
+	block, err := s.readRequestedBlock(ctx, request)
 	if err != nil {
 		return err
 	}
 	defer block.release()
 	return stream.SendData(block.data)
+}
+
+func (s *peerServer) routeBlock(request *blockRequest) blockRoute {
+	if request.Cacher == 0 {
+		return blockRoute{}
+	}
+	return s.redirector.routeRequest(request.getBlockKey(), request.Cacher)
+}
+
+func (s *peerServer) readRequestedBlock(ctx context.Context, request *blockRequest) (*buffer, error) {
+	if request.IsCacheOnly {
+		return s.readCachedBlock(ctx, request.getBlockKey())
+	}
+	return s.readLocalBlock(ctx, request)
 }
 
 // readCachedBlock serves a redirected peer. It waits for a fetch in progress, but starts none.
