@@ -54,7 +54,7 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 // first then raises the floors for the others.
 func (s *Service) fenceLateCommits(ctx context.Context) error {
 	epoch := s.getEpochBefore(pendingEpochCount + 1)
-	shardCount := len(s.config.Router.Map().List(shard.Index))
+	shardCount := s.config.Router.Map().EstimateCount(shard.Index)
 	core.Sleep(ctx, time.Duration(shardCount)*rand.N(auditPause))
 	return s.index.FenceShards(ctx, s.config.Watermark, epoch)
 }

@@ -100,8 +100,9 @@ func BenchmarkDormantLink(b *testing.B) {
 	measureMemory := func() float64 {
 		var stats runtime.MemStats
 		time.Sleep(3 * keepaliveInterval)
-		runtime.GC()
-		runtime.GC() // empties the pools
+		for range 5 { // Each collection halves the unused part of a stack.
+			runtime.GC()
+		}
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc + stats.StackInuse)
 	}

@@ -2,6 +2,8 @@ package index
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -67,13 +69,27 @@ func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.E
 	return codec.Empty{}, nil
 }
 
+// chooseReclaimOffset spreads the work that one step of the watermark makes due on all shards of a large cluster.
+func chooseReclaimOffset(router *shard.Router) time.Duration {
+	const shardsPerEpoch = 200
+	shardCount := min(router.Map().EstimateCount(shard.Index), shardsPerEpoch)
+	return rand.N(router.Endpoint().Epochs().Interval()) * time.Duration(shardCount) / shardsPerEpoch
+}
+
 // NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
 func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) shard.Task {
 	type reclaimCall = shard.Call[codec.Empty, codec.Empty]
 	return func(ctx context.Context, leader *shard.Leader) {
+		var dueEpoch core.Epoch
 		shard.Queue[reclaimCall]{
-			Table:       unreferencedTable,
-			GetDueBound: func(context.Context) uint64 { return uint64(min(getDueEpoch(), tracker.GetDueEpoch())) },
+			Table: unreferencedTable,
+			GetDueBound: func(ctx context.Context) uint64 {
+				previous := dueEpoch
+				if dueEpoch = tracker.GetDueEpoch(); dueEpoch != previous {
+					core.Sleep(ctx, chooseReclaimOffset(leader.Router()))
+				}
+				return uint64(min(getDueEpoch(), dueEpoch))
+			},
 			Decode: func(_ *shard.Reader, row shard.Row, _ []byte) reclaimCall {
 				return reclaimCall{Header: shard.Header{Key: row.Key, Epoch: core.Epoch(row.Partition)}}
 			},

@@ -25,6 +25,8 @@ const (
 	watermarkPollTimeout = time.Second
 	// collectionRetryInterval separates the rounds that wait for a shard or for its acquisitions.
 	collectionRetryInterval = 500 * time.Millisecond
+	// maxParallelRaises keeps the log writes of a round from coinciding on all hosts.
+	maxParallelRaises = 4
 )
 
 // RaiseWatermark asks for the cluster's watermark to reach target, and returns its value after a short
@@ -130,7 +132,9 @@ func (c *watermarkCollector) raiseShards(ctx context.Context, router *shard.Rout
 			}
 		}
 		c.raiseTo(0, round.watermark)
-		raiseFloorCommand.CallBatch(ctx, router, round.raises)
+		for raises := range slices.Chunk(round.raises, maxParallelRaises) {
+			raiseFloorCommand.CallBatch(ctx, router, raises)
+		}
 		if lagging = round.lagging; len(lagging) > 0 && len(round.raises) == 0 {
 			coverage.Mark("watermark waited for a shard")
 			core.Sleep(ctx, collectionRetryInterval)

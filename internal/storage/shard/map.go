@@ -102,6 +102,13 @@ func (m *Map) List(kind Kind) []Descriptor {
 	return descriptors
 }
 
+// EstimateCount returns about the number of shards of kind, in constant time.
+func (m *Map) EstimateCount(kind Kind) int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.segments[kind])
+}
+
 func (m *Map) findRoute(kind Kind, key Key) *route {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
