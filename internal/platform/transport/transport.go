@@ -3,7 +3,7 @@
 // All calls and messages to one peer share one connection, a link, whose writer sends whatever is
 // queued in one write. Each stream has a connection to itself, taken from a pool, so bulk data
 // never delays a call and TCP alone provides flow control. Connections are dialed on first use. A link
-// then stays open for hours, because a handshake costs more than a small save, and is silent while unused.
+// then stays open for an hour, because a handshake costs more than a small save, and is silent while unused.
 package transport
 
 import (
@@ -26,7 +26,7 @@ const (
 	connectTimeout = 3 * time.Second
 	// idleTimeout applies to stream connections, and linkIdleTimeout to links.
 	idleTimeout     = 30 * time.Second
-	linkIdleTimeout = 4 * time.Hour
+	linkIdleTimeout = time.Hour
 )
 
 // The ALPN names of the two kinds of connection. The suffix is the version of the framing.
