@@ -18,12 +18,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// electionTimeout is how long a status request lets a shard without a leader elect one.
-const electionTimeout = 2 * time.Second
+const (
+	// electionTimeout is how long a status request lets a shard without a leader elect one.
+	electionTimeout = 2 * time.Second
+	// measurementDelay lets a new index leader measure its content. Until then it reports the worst case.
+	measurementDelay = 100 * time.Millisecond
+)
 
 func (h *Handler) getStatus(r *http.Request) (any, error) {
 	built := h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
-	if h.waitForLeaders(r.Context(), built.leaderless) {
+	if h.waitForLeaders(r.Context(), built.leaderless) && core.Sleep(r.Context(), measurementDelay) {
 		built = h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
 	}
 	return built.Status, nil
