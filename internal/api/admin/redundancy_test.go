@@ -119,6 +119,7 @@ func TestNewContentGetsItsFinalScheme(t *testing.T) {
 			}
 			return nil
 		})
+		time.Sleep(10 * time.Second) // The count is an estimate while the balancer moves the first leaders.
 		f.saveSamples()
 		time.Sleep(300 * time.Millisecond)
 		expected := schema.Redundancy{
