@@ -2,8 +2,8 @@ package faults_test
 
 import (
 	"context"
+	"crypto/rand"
 	"flag"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -50,8 +50,7 @@ func BenchmarkExternalEncoding(b *testing.B) {
 	for index := range delays {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
 		saves.Go(func() (err error) {
-			path := fmt.Sprint(start.Unix(), "/", index)
-			delays[index], err = measureEncodingDelay(ctx, &endpoints[index%len(endpoints)], path)
+			delays[index], err = measureEncodingDelay(ctx, &endpoints[index%len(endpoints)], rand.Text())
 			return err
 		})
 	}
