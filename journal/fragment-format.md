@@ -52,4 +52,4 @@ four to six inodes. Files under 128 KiB hold 0.3% of the corpus. The minimum is 
 Between processes, a coded read has 0.80 to 0.88 of the rate of the previous release's replicas, and this version's replicas
 have 1.0. Within one process, `BenchmarkReadByScheme` gives 1,964 MB/s for RS(16,4) and 1,747 for replicas, with
 similar profiles. So the format costs little. The likely cause is that each block takes two requests and a routing call,
-to processes whose connections and buffers are cold. That is not confirmed; see the later [profiles](encoding-priority.md#cpu-profiles).
+to processes whose connections and buffers are cold. See the later [redesign](coded-reads.md).

@@ -397,8 +397,8 @@ After a mistaken confirmation of the image, that node stayed apart and answered 
    `a299ed4` fixes it.
 3. Beside empty joiners, the restored first node did not find the returning members in 40 s. Its log named
    `confirm-only-voter` only after 61 s. With `18d2f3c`, these took 2 s and at most 10 s.
-4. **Open:** in one of six runs with damaged fragments, on `f7d3a07`, a read was aborted 2 s after the save that healed its
-   content. P2 permits that error. The unconfirmed cause is that a block's read refreshes its locations only once.
+4. In one of six runs with damaged fragments, on `f7d3a07`, a read was aborted 2 s after the save that healed its
+   content. P2 permits that error. `63d256e` fixes the [likely cause](coded-reads.md#an-aborted-read).
 
 ### Second reading for the fifth check
 
