@@ -61,7 +61,8 @@ func (c *Client) requestHedge(attempts []*attempt) <-chan singleflight.Result {
 		defer cancel()
 		start := time.Now()
 		probe := c.sendProbe(ctx, target)
-		if probe.err == nil && (probe.response.Header[wire.BusyHeader] != nil || time.Since(start) > maxIdleProbeLatency) {
+		isLate := time.Since(start) > maxIdleProbeLatency
+		if probe.err == nil && (isLate || probe.response.Header[wire.BusyHeader] != nil) {
 			return nil, errBusy
 		}
 		return nil, probe.err

@@ -75,7 +75,8 @@ func (m *Monitor) takeSample(ctx context.Context) (taken sample, ok bool) {
 		return taken, false
 	}
 	if peer.Zone != self.Zone && third.Zone == peer.Zone {
-		taken.reference.RoundTrip = taken.own.RoundTrip // a round trip within a zone is no reference for one between zones
+		// A round trip within a zone is no reference for one between zones.
+		taken.reference.RoundTrip = taken.own.RoundTrip
 	}
 	return taken, true
 }

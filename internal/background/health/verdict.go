@@ -21,11 +21,11 @@ type verdict struct {
 
 func (v *verdict) addSample(own, reference time.Duration) {
 	// A normal sample cancels two slow ones, so that noise does not accumulate on a healthy node.
-	factor, decrement := time.Duration(slowFactor), 2
+	limit, decrement := slowFactor*reference, 2
 	if v.isSlow {
-		factor, decrement = recoveryFactor, 1
+		limit, decrement = recoveryFactor*reference, 1
 	}
-	if own > factor*reference+minExcess {
+	if own > limit+minExcess {
 		v.score = min(v.score+1, slowScore)
 	} else {
 		v.score = max(v.score-decrement, 0)

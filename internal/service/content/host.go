@@ -29,14 +29,16 @@ type host struct {
 func newHost(config Config) *host {
 	self, peers := config.Endpoint.Self(), &peerTable{states: map[core.NodeID]peerState{}}
 	h := &host{
-		self:      self,
-		name:      config.Host,
-		store:     config.Store,
-		group:     core.NewGroup(),
-		endpoint:  config.Endpoint,
-		peers:     peers,
-		placement: &placement{self: self, members: config.Members, peers: peers, isSilent: config.Endpoint.Silence().IsSilent},
-		logger:    config.Logger,
+		self:     self,
+		name:     config.Host,
+		store:    config.Store,
+		group:    core.NewGroup(),
+		endpoint: config.Endpoint,
+		peers:    peers,
+		placement: &placement{
+			self: self, members: config.Members, peers: peers, isSilent: config.Endpoint.Silence().IsSilent,
+		},
+		logger: config.Logger,
 
 		cellStreams: cellStreamPool{idle: map[core.NodeID][]*cellStream{}},
 	}

@@ -40,7 +40,7 @@ type holder struct {
 
 func newClaim() *claim { return &claim{holders: map[string]*holder{}, changed: make(chan struct{})} }
 
-// getDeadline returns the time at which all current holders will have failed, for a waiter whose content isSmall or not.
+// getDeadline returns the time at which all current holders will have failed. isSmall describes the waiter.
 func (c *claim) getDeadline(isSmall bool) (latest time.Time) {
 	for _, current := range c.holders {
 		deadline := current.deadline
