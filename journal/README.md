@@ -77,6 +77,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Measurements of link-first saves](link-first-measurements.md)
 - [Where a small save spends its time](small-save-latency.md)
 - [The CPU cost of a save](save-cost.md)
+- [Removing cost by kind](cost-by-kind.md)
 - [Small saves in a burst](burst-latency.md)
 - [Small saves beside large uploads](bulk-interference.md)
 - [The rate of one large transfer](single-stream.md)
