@@ -19,6 +19,8 @@ const (
 	probeTimeout       = 3 * probeRetryInterval
 	// batchTimeout is how long an unanswered batch delays the next one.
 	batchTimeout = 50 * time.Millisecond
+	// slowHostBatchTimeout replaces it for a slow host, so that a probe waits for one long round trip and not two.
+	slowHostBatchTimeout = time.Millisecond
 	// copyDurationPerMiB estimates the cost of replacing a blob.
 	copyDurationPerMiB = 10 * time.Millisecond
 )
@@ -159,7 +161,11 @@ func (p *prober) takeBatch(queue probeQueue) []probeWaiter {
 // runProbeSender sends one batch at a time. If a batch is slow, a new sender takes over the queue.
 func (p *prober) runProbeSender(queue probeQueue) {
 	for batch := p.takeBatch(queue); len(batch) > 0; batch = p.takeBatch(queue) {
-		successor := time.AfterFunc(batchTimeout, func() { p.runProbeSender(queue) })
+		timeout := batchTimeout
+		if p.placement.getMember(queue.node).IsSlow {
+			timeout = slowHostBatchTimeout
+		}
+		successor := time.AfterFunc(timeout, func() { p.runProbeSender(queue) })
 		p.sendProbes(queue.node, batch)
 		if !successor.Stop() {
 			return
