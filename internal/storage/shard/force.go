@@ -100,19 +100,50 @@ func (s *Store) listLostNodes() []core.NodeID {
 	return slices.Clone(s.lostNodes)
 }
 
+func (s *Store) addForcedSplit(right ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forcedSplits = append(s.forcedSplits, right)
+}
+
+// findOwner returns the newest descriptor that covers the first key of local, the descriptor of a local replica.
+//
+// A forced recovery may commit a split that the lost nodes had replaced with other entries. What they
+// published afterwards does not supersede the right half of that split, which has the only remaining rows.
+func (s *Store) findOwner(local *Descriptor) Descriptor {
+	owner, _ := s.shards.Lookup(local.Kind, local.Start)
+	if owner.ID == local.ID {
+		return owner
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if slices.Contains(s.forcedSplits, local.ID) && !owner.hasQuorumWithout(s.lostNodes) {
+		return *local
+	}
+	return owner
+}
+
+func (d *Descriptor) listReplicasExcept(lost []core.NodeID) []Replica {
+	isLost := func(member Replica) bool { return slices.Contains(lost, member.Node) }
+	return slices.DeleteFunc(slices.Clone(d.Replicas), isLost)
+}
+
+func (d *Descriptor) hasQuorumWithout(lost []core.NodeID) bool {
+	remaining := Descriptor{Replicas: d.listReplicasExcept(lost)}
+	return remaining.CountVoters() > d.CountVoters()/2
+}
+
 // rankSurvivors returns the remaining replicas, longest log first, or none if they form a quorum.
 func (s *survey) rankSurvivors(parents []Descriptor) ([]Replica, error) {
-	remaining := s.descriptor
-	remaining.Replicas = slices.DeleteFunc(slices.Clone(remaining.Replicas), func(member Replica) bool { return s.isLost(member.Node) })
-	if remaining.CountVoters() > s.descriptor.CountVoters()/2 {
+	if s.descriptor.hasQuorumWithout(s.lost) {
 		return nil, nil
 	}
 	var survivors []Replica
-	for _, member := range remaining.Replicas {
+	for _, member := range s.descriptor.listReplicasExcept(s.lost) {
 		switch received := s.reports[member.Node]; {
 		case received == nil:
 			return nil, fmt.Errorf("%w: node %s has a replica of shard %s, and is neither reachable nor declared lost",
-				core.ErrUnavailable, member.Node, remaining.ID)
+				core.ErrUnavailable, member.Node, s.descriptor.ID)
 		case received.Replica == member.ID:
 			survivors = append(survivors, Replica{ID: member.ID, Node: member.Node})
 		}

@@ -61,7 +61,7 @@ func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*repo
 func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, otherNodes []core.NodeID) *survey {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeoutTicks*s.config.TickInterval)
 	defer cancel()
-	newest, _ := s.shards.Lookup(descriptor.Kind, descriptor.Start)
+	newest := s.findOwner(&descriptor)
 	nodes := otherNodes
 	for _, member := range newest.Replicas {
 		nodes = append(nodes, member.Node)
@@ -86,7 +86,7 @@ func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, other
 		})
 	}
 	calls.Wait()
-	collected.descriptor, _ = s.shards.Lookup(descriptor.Kind, descriptor.Start)
+	collected.descriptor = s.findOwner(&descriptor)
 	return collected
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -163,6 +164,39 @@ func TestDeclareLostKeepsRightHalfWithoutReplica(t *testing.T) {
 		c.requireCounter("z", 3)
 		c.addVoter("", 4)
 		c.moveLeader("", 4)
+		c.requireCounter("a", 2)
+		c.incrementCounter("z", 1)
+		c.requireCounter("z", 4)
+	})
+}
+
+// Nodes 1 and 2 have an uncommitted split. The other three commit their own at the same key, and are then lost.
+func TestDeclareLostKeepsRightHalfOfUncommittedSplit(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.incrementCounter("a", 2)
+		c.incrementCounter("z", 3)
+		deposed, survivors, lost := c.findLeader(""), []core.NodeID{1, 2}, []core.NodeID{3, 4, 5}
+		for _, node := range survivors {
+			c.isolateNode(node)
+		}
+		c.setLinkBlocked(1, 2, false)
+		ctx, cancel := context.WithTimeout(c.Context(), 10*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(c, deposed.Split(ctx, "m"), core.ErrOutcomeUnknown)
+		time.Sleep(5 * time.Second)
+		c.requireCounter("a", 2)
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		time.Sleep(5 * time.Second)
+		for _, node := range lost {
+			c.crashNode(node)
+		}
+		for range 3 {
+			for _, node := range survivors {
+				_, err := c.stores[node].DeclareLost(c.Context(), lost)
+				require.NoError(c, err)
+			}
+			time.Sleep(2 * time.Second)
+		}
 		c.requireCounter("a", 2)
 		c.incrementCounter("z", 1)
 		c.requireCounter("z", 4)

@@ -106,6 +106,9 @@ func (r *replica) startRightHalf(created *state) error {
 	if r.recovery.phase != awaitingReports && r.state.Applied.Index > r.recovery.required.Index {
 		inherited.phase = recovered
 	}
+	if !created.Descriptor.hasQuorumWithout(r.store.listLostNodes()) {
+		r.store.addForcedSplit(created.Descriptor.ID)
+	}
 	right, err := r.store.startReplica(*created, inherited)
 	if err == nil && r.leadership != nil {
 		r.logger.Info("split", "key", fmt.Sprintf("%q", created.Descriptor.Start), "right", right.id)

@@ -76,6 +76,8 @@ type Store struct {
 	mu        sync.RWMutex
 	replicas  map[ID]*replica
 	lostNodes []core.NodeID
+	// forcedSplits lists the right halves of the splits that were applied after their quorum was declared lost.
+	forcedSplits []ID
 }
 
 // Open gives the process its incarnation, starts the stored replicas, all recovering, and serves the

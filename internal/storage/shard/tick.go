@@ -107,7 +107,7 @@ func (r *replica) enqueueTick() { r.updateInbox(func(queued *inbox) { queued.has
 
 func (r *replica) handleTick() {
 	descriptor := &r.state.Descriptor
-	if owner, _ := r.store.shards.Lookup(descriptor.Kind, descriptor.Start); r.state.isSupersededBy(&owner) {
+	if owner := r.store.findOwner(descriptor); r.state.isSupersededBy(&owner) {
 		r.cancel()
 		r.store.group.Go(func() { r.store.removeSuperseded(r, owner) })
 		return
