@@ -85,6 +85,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Spreading the reads of a hot file](pull-storm.md)
 - [Idle cost in a large cluster](idle-cost.md)
 - [Scale measurements](scale-measurements.md)
+- [Messages per save](messages-per-save.md)
 - [Two regressions of the work on idle and per-message cost](review-regressions.md)
 - [Separate machines in three zones](separate-machines.md)
 

@@ -96,3 +96,13 @@ three more cases: the adoption of an unsynced link, and the rescan of an unsynce
 
 The mutations of the fsyncs for erasure, replay and the generation were rarely caught, because few random faults
 start at an fsync of a blob store. Two faults now wait for one, and every erasure is checked on a copy of the disk.
+
+## A forced recovery deleted the right half of a split
+
+Two voters held an uncommitted split. The other three committed their own at the same key, published it, and were lost.
+The forced recovery committed the first split. Its right half then found another shard of the same generation in the shard
+map, and deleted itself, with the only remaining rows of that range.
+
+The right half of a split that is applied without a quorum now ignores a descriptor that has lost its quorum too (83ad0cf).
+A first version recognized such a split by the forced entry behind it. It missed a survivor that applies the split before it
+has that entry. The mark is only in memory, so it does not cover a restart of the survivors between two rounds of the recovery.

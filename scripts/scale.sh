@@ -10,9 +10,8 @@
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
 #
 # With NODES=0, idle, quiet, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, and measure the nodes
-# in $DEDUPVOL_ENDPOINTS. These two always do:
+# in $DEDUPVOL_ENDPOINTS. This one always does:
 #
-#   scale.sh hosts SECONDS                 saves per second and host, while other hosts run `bench`
 #   scale.sh repair SECONDS                repair rate per host, after a node was stopped
 #
 # NODES      node processes (8)
@@ -238,10 +237,9 @@ print_rates() {
     { time = $1; value = $2 }'
 }
 
-measure_hosts() { print_rates "$1" file_count 1 saves/s 10; }
 measure_repair() { print_rates "$1" repair_copied_bytes 1e6 MB/s 1; }
 
 case ${1:-} in
-  storm | idle | pull | peak | paths | hosts | repair) "measure_$1" "${@:2}" ;;
+  storm | idle | pull | peak | paths | repair) "measure_$1" "${@:2}" ;;
   *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac
