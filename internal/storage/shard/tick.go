@@ -18,8 +18,10 @@ const (
 	idleTickDivisor = 30
 	// maxIdlePeriod is the longest interval between two ticks of a replica, in rounds of idleTickDivisor ticks.
 	maxIdlePeriod = 10
-	// maxTicksToIdle is how long a shard stays active after a burst of requests, or after any other event.
-	maxTicksToIdle = 20
+	// maxTicksToIdle is how long a shard stays active after a burst of requests, and eventTicksToIdle
+	// after an election, a change of its replicas or a wake-up, which can affect all shards at once.
+	maxTicksToIdle   = 20
+	eventTicksToIdle = 3
 	// stalledDiskTicks is how long a log write may take before a leader hands over.
 	stalledDiskTicks = 10
 )
@@ -144,7 +146,8 @@ func (r *replica) isResponsive(id ReplicaID) bool {
 // inspectFollowers updates what the leader derives from its followers' progress.
 func (r *replica) inspectFollowers() {
 	// r.last lacks the entries that were proposed in this iteration.
-	isSettled := r.state.Applied == r.last && len(r.leadership.proposed)+len(r.leadership.readRounds) == 0
+	isSettled := r.state.Applied == r.last && len(r.leadership.proposed)+len(r.leadership.readRounds) == 0 &&
+		r.raft.BasicStatus().LeadTransferee == 0
 	r.replicatedIndex = r.last.Index
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
@@ -191,7 +194,7 @@ func (r *replica) findSuccessor(minIndex uint64, isEligible func(ReplicaID) bool
 }
 
 func (r *replica) markActive() {
-	r.ticksToIdle = maxTicksToIdle
+	r.ticksToIdle = max(r.ticksToIdle, eventTicksToIdle)
 	r.setIdle(false)
 }
 
