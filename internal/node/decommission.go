@@ -178,7 +178,7 @@ func (n *Node) fenceSeals(ctx context.Context, members []core.Member) error {
 		}
 	}
 	calls.Wait()
-	return index.NewClient(n.Router).FenceShards(ctx, n.watermark, n.Endpoint.Epochs().Now())
+	return index.NewClient(n.Router).FenceShards(ctx, n.watermark, n.Endpoint.Epochs().Now(), 0)
 }
 
 func (n *Node) serveRefresh(ctx context.Context, _ *codec.Empty) (*codec.Empty, error) {

@@ -56,7 +56,7 @@ func (s *Service) fenceLateCommits(ctx context.Context) error {
 	epoch := s.getEpochBefore(pendingEpochCount + 1)
 	shardCount := s.config.Router.Map().EstimateCount(shard.Index)
 	core.Sleep(ctx, time.Duration(shardCount)*rand.N(auditPause))
-	return s.index.FenceShards(ctx, s.config.Watermark, epoch)
+	return s.index.FenceShards(ctx, s.config.Watermark, epoch, auditPause)
 }
 
 func (s *Service) retryAuditStep(ctx context.Context, step func(context.Context) error) {

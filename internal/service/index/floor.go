@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -10,38 +11,31 @@ import (
 )
 
 // FenceShards waits until the watermark is above epoch, and then raises the floor of every index shard
-// above it. Each blob of that epoch is then listed already, or never will be.
-func (c *Client) FenceShards(ctx context.Context, tracker *watermark.Tracker, epoch core.Epoch) error {
-	err := tracker.WaitUntilAbove(ctx, epoch)
-	for isComplete := false; err == nil && !isComplete; {
-		isComplete, err = c.raiseFloors(ctx, epoch)
+// above it, with pause between two shards. Each blob of that epoch is then listed already, or never will be.
+func (c *Client) FenceShards(
+	ctx context.Context, tracker *watermark.Tracker, epoch core.Epoch, pause time.Duration,
+) error {
+	if err := tracker.WaitUntilAbove(ctx, epoch); err != nil {
+		return err
 	}
-	return err
+	for start := shard.Key(""); ; core.Sleep(ctx, pause) {
+		end, err := c.fenceShard(ctx, start, epoch)
+		if err != nil || end == "" {
+			return err
+		}
+		start = end
+	}
 }
 
-// raiseFloors writes only to the shards whose floor is too low, so that nodes that have started together
-// share one log entry. It is incomplete if one of those shards has split or merged meanwhile.
-func (c *Client) raiseFloors(ctx context.Context, epoch core.Epoch) (isComplete bool, _ error) {
-	getEnd := func(report floorReport) shard.Key { return report.End }
-	reports, err := floorQuery.CallAllShards(ctx, c.router, codec.Empty{}, getEnd)
-	if err != nil {
-		return false, err
+// fenceShard returns the end of the shard that has key. It writes only if the floor is too low, so that nodes
+// that have started together share one log entry. Floors only rise, so a stale report is safe.
+func (c *Client) fenceShard(ctx context.Context, key shard.Key, epoch core.Epoch) (shard.Key, error) {
+	header := shard.Header{Key: key}
+	report, err := floorQuery.Call(ctx, c.router, header, &codec.Empty{})
+	if err != nil || report.Floor > epoch {
+		return report.End, err
 	}
-	var fences []shard.Call[core.Epoch, shard.Key]
-	var expectedEnds []shard.Key
-	for _, report := range reports {
-		if report.Response.Floor <= epoch {
-			fences = append(fences, shard.Call[core.Epoch, shard.Key]{Header: report.Header, Request: epoch})
-			expectedEnds = append(expectedEnds, report.Response.End)
-		}
-	}
-	fenceCommand.CallBatch(ctx, c.router, fences)
-	for index, fenced := range fences {
-		if fenced.Err != nil || fenced.Response != expectedEnds[index] {
-			return false, fenced.Err
-		}
-	}
-	return true, nil
+	return fenceCommand.Call(ctx, c.router, header, &epoch)
 }
 
 func serveFloor(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec.Empty) (floorReport, error) {

@@ -63,7 +63,7 @@ var (
 	claimQuery           = shard.NewQuery[claimRequest, claimResponse](shard.Index, 10).AllowStale()
 	renewQuery           = shard.NewQuery[renewRequest, codec.Empty](shard.Index, 11).AllowStale()
 	repairQuery          = shard.NewQuery[codec.Empty, core.Content](shard.Index, 14).AllowStale()
-	floorQuery           = shard.NewQuery[codec.Empty, floorReport](shard.Index, 60)
+	floorQuery           = shard.NewQuery[codec.Empty, floorReport](shard.Index, 60).AllowStale()
 	rankingQuery         = shard.NewQuery[codec.Empty, ranking](shard.Index, 15).AllowStale()
 
 	classifyCommand       = shard.NewCommand[codec.Empty, codec.Empty](shard.Index, 50)

@@ -41,10 +41,10 @@ func ScanTable[Value any, _ codec.Pointer[Value]](ctx context.Context, router *R
 	return scanShards[Value](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
 }
 
-// ScanPartition is ScanTable for one partition.
+// ScanPartition is ScanTable for one partition. It also yields empty pages, so that a caller can pace its calls.
 func ScanPartition[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table, partition uint64) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
-	return scanShards[Value](ctx, router, kind, all.getSpan(table, partition))
+	return scanRange[Value](ctx, router, Descriptor{Kind: kind}, all.getSpan(table, partition))
 }
 
 // ScanKey is ScanTable for the rows that have the table and the key of after, and a higher ID.
@@ -53,8 +53,15 @@ func ScanKey[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Rou
 	return scanRange[Value](ctx, router, Descriptor{Kind: kind, Start: after.Key, End: after.Key + "\x00"}, bounds)
 }
 
+// scanShards yields no empty page.
 func scanShards[Value any](ctx context.Context, router *Router, kind Kind, bounds span) iter.Seq2[[]Record[Value], error] {
-	return scanRange[Value](ctx, router, Descriptor{Kind: kind}, bounds)
+	return func(yield func([]Record[Value], error) bool) {
+		for records, err := range scanRange[Value](ctx, router, Descriptor{Kind: kind}, bounds) {
+			if (err != nil || len(records) > 0) && !yield(records, err) {
+				return
+			}
+		}
+	}
 }
 
 // scanRange reads bounds from each shard that overlaps keys.
@@ -72,7 +79,7 @@ func scanRange[Value any](ctx context.Context, router *Router, keys Descriptor, 
 			case err != nil:
 				yield(nil, err)
 				return
-			case len(records) > 0 && !yield(records, nil):
+			case !yield(records, nil):
 				return
 			case len(records) == scanPageSize:
 				scan.Lower = append(bytes.Clone(page.Rows[scanPageSize-1].Key), 0)
