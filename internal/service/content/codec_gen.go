@@ -484,8 +484,8 @@ func (z *codingJob) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *codingResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Encoding.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Encoding")
@@ -497,6 +497,7 @@ func (z *codingResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsPartial)
+	o = msgp.AppendBool(o, z.IsUncongested)
 	return
 }
 
@@ -533,6 +534,14 @@ func (z *codingResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUncongested, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUncongested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -547,7 +556,7 @@ func (z *codingResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *codingResult) Msgsize() (s int) {
-	s = 1 + z.Encoding.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize
+	s = 1 + z.Encoding.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -277,6 +277,37 @@ func TestRebuild(t *testing.T) {
 	}
 }
 
+func TestRebuildRunsOnASourceIfItsTargetIsBusy(t *testing.T) {
+	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
+		const target = 9
+		director, job := c.nodes[0], &codingJob{Content: content, Targets: []core.NodeID{target, 0, 0, 0, 0, 0, 0}}
+		c.updateMembers(func(index int, member *core.Member) {
+			if index == 1 {
+				member.Liveness = core.Dead
+			}
+		})
+		director.peers.addRebuilds(target, 1)
+		rebuildFragment := func() core.Location {
+			rebuilt, _, err := director.Rebuild(t.Context(), content, map[int]core.NodeID{0: target})
+			require.NoError(t, err)
+			return rebuilt[0]
+		}
+		c.nodes[target-1].pacers.congestion.recordRequest()
+		rebuildFragment()
+		require.EqualValues(t, target, director.chooseRebuilder(job, target), "during congestion")
+		time.Sleep(foregroundWindow)
+		rebuildFragment()
+		require.NotEqualValues(t, target, director.chooseRebuilder(job, target))
+
+		content.Encoding.Fragments[0] = rebuildFragment()
+		require.EqualValues(t, target, content.Encoding.Fragments[0].Node)
+		for fragment := range testScheme.ParityCount {
+			c.deleteFragment(content, fragment+1)
+		}
+		require.NoError(t, director.verifyRead(content))
+	})
+}
+
 func TestRebuildCopiesAReadableFragment(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(largeSize)), testScheme)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ type coder struct {
 	uploader            *uploader
 	receiver            *receiver
 	encodings, rebuilds *jobRunner
+	// spreadsRebuilds is codingResult.IsUncongested of the last rebuild that this node directed.
+	spreadsRebuilds atomic.Bool
 }
 
 func newCoder(local *host, uploads *uploader, writes *receiver) *coder {
@@ -34,6 +37,10 @@ func newCoder(local *host, uploads *uploader, writes *receiver) *coder {
 	c.encodings = newJobRunner(local, encodeMethod, c.estimateEncodeMemory, c.encodeContent)
 	c.rebuilds = newJobRunner(local, rebuildMethod, c.estimateRebuildMemory, c.rebuildFragments)
 	return c
+}
+
+func (h *host) isLongJob(job *codingJob) bool {
+	return job.Content.Size > longJobBlockCount*int64(h.store.BlockSize())
 }
 
 // getCellCost bounds the memory of one cell of job.
@@ -123,7 +130,7 @@ func (r *jobRunner) runLocalJob(ctx context.Context, job *codingJob) (*codingRes
 
 // executeJob waits for the memory of job, and runs it.
 func (r *jobRunner) executeJob(ctx context.Context, job *codingJob) (*codingResult, error) {
-	if job.Content.Size > longJobBlockCount*int64(r.store.BlockSize()) {
+	if r.isLongJob(job) {
 		if err := r.longJobs.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

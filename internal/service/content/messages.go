@@ -157,4 +157,6 @@ type codingResult struct {
 	Epoch    core.Epoch
 	// IsPartial marks a keepalive, which another result follows.
 	IsPartial bool
+	// IsUncongested means that small requests hardly slow the rebuilds of the node.
+	IsUncongested bool
 }

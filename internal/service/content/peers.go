@@ -25,6 +25,8 @@ type peerState struct {
 	fullUntil time.Time
 	// isProbeExpired holds from the timeout of a probe until the next answer to one.
 	isProbeExpired bool
+	// rebuildCount counts the rebuilds that run there for this node.
+	rebuildCount int
 }
 
 func (p peerState) isSlow() bool { return !p.slowUntil.IsZero() && time.Until(p.slowUntil) > 0 }
@@ -51,6 +53,10 @@ func (t *peerTable) updateState(node core.NodeID, update func(*peerState)) {
 
 func (t *peerTable) addLoad(node core.NodeID, delta int) {
 	t.updateState(node, func(state *peerState) { state.load += delta })
+}
+
+func (t *peerTable) addRebuilds(node core.NodeID, delta int) {
+	t.updateState(node, func(state *peerState) { state.rebuildCount += delta })
 }
 
 func (t *peerTable) markSlow(node core.NodeID) {

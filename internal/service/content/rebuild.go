@@ -11,10 +11,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
+// minUncongestedLevel is a level of congestionControl.
+const minUncongestedLevel = 0.75
+
 var rebuildMethod = rpc.NewStreamMethod[codingJob]("content.Rebuild")
 
 // Rebuild creates a verified, durable, pending blob on each node of targets, for that fragment index of
-// content.Encoding, and returns them with their lowest epoch. One of targets does the work. It copies the
+// content.Encoding, and returns them with their lowest epoch. It copies the
 // listed fragments while they are readable, and otherwise decodes the others. The error is
 // core.ErrContentMissing only if too many fragments are definitely lost.
 func (c *coder) Rebuild(
@@ -27,16 +30,40 @@ func (c *coder) Rebuild(
 	for fragment := range content.Encoding.Fragments {
 		job.Targets = append(job.Targets, targets[fragment])
 	}
-	node := targets[slices.Min(slices.Collect(maps.Keys(targets)))]
+	node := c.chooseRebuilder(job, targets[slices.Min(slices.Collect(maps.Keys(targets)))])
+	c.peers.addRebuilds(node, 1)
+	defer c.peers.addRebuilds(node, -1)
 	result, err := c.rebuilds.runJob(ctx, node, job)
 	if err != nil {
 		return nil, 0, fmt.Errorf("rebuild fragments of content %s on node %s: %w", content.Fingerprint, node, err)
 	}
+	c.spreadsRebuilds.Store(result.IsUncongested)
 	locations := map[int]core.Location{}
 	for fragment := range targets {
 		locations[fragment] = result.Encoding.Fragments[fragment]
 	}
 	return locations, result.Epoch, nil
+}
+
+// chooseRebuilder returns the node with the fewest rebuilds among target and the sources. A lost host has few
+// successors in its zone and placement groups, and decoding on those alone would limit the repair to their rate.
+// Spreading multiplies the lowest rate of the pacers too, so it stops during congestion. A copy stays on target,
+// and so does a long job, which the next index leader must be able to find.
+func (c *coder) chooseRebuilder(job *codingJob, target core.NodeID) core.NodeID {
+	if !c.spreadsRebuilds.Load() || c.isLongJob(job) {
+		return target
+	}
+	chosen := target
+	for fragment, source := range job.Content.Encoding.Fragments {
+		switch {
+		case !c.isResponsive(source.Node):
+		case job.Targets[fragment] != 0:
+			return target
+		case c.peers.getState(source.Node).rebuildCount < c.peers.getState(chosen).rebuildCount:
+			chosen = source.Node
+		}
+	}
+	return chosen
 }
 
 func (c *coder) estimateRebuildMemory(job *codingJob) int64 {
@@ -66,7 +93,8 @@ func (c *coder) rebuildFragments(ctx context.Context, job *codingJob) (*codingRe
 		}
 	}
 	locations, epoch, err := writer.sealFragments(ctx, job.Content, layout)
-	return &codingResult{Encoding: core.Encoding{Fragments: locations}, Epoch: epoch}, err
+	isUncongested := c.pacers.congestion.getLevel() >= minUncongestedLevel
+	return &codingResult{Encoding: core.Encoding{Fragments: locations}, Epoch: epoch, IsUncongested: isUncongested}, err
 }
 
 // rebuild is the state of one job.
