@@ -108,7 +108,7 @@ create_shards() {
   local previous current=
   for _ in $(seq 20); do # Thousands of splits at once would overload nodes that share their cores.
     "$dedupvol" bench --count $(($1 * $2 * 3 / 200)) --clients 4 --keep fill >/dev/null
-    sleep 12
+    sleep $(($1 > 1000 ? 12 : 7))
   done
   until [[ $current == "${previous-none}" ]]; do
     sleep 20
@@ -240,6 +240,6 @@ print_rates() {
 measure_repair() { print_rates "$1" repair_copied_bytes 1e6 MB/s 1; }
 
 case ${1:-} in
-  storm | idle | pull | peak | paths | repair) "measure_$1" "${@:2}" ;;
+  storm | idle | quiet | restart | pull | peak | paths | repair) "measure_$1" "${@:2}" ;;
   *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac
