@@ -20,8 +20,15 @@ func submitCommand[Request any](ctx context.Context, s *Service, command shard.C
 	return err
 }
 
-// Publish records entry in the directory, unless that has a newer one.
+// Publish records entry in the directory, unless that has a newer one. A node has one such command in flight.
+// After a restart of all nodes, every shard would otherwise send one at once, and repeat it after each timeout.
 func (s *Service) Publish(ctx context.Context, entry DirectoryEntry) error {
+	select {
+	case s.publicationSlot <- struct{}{}:
+		defer func() { <-s.publicationSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	_, err := publishCommand.Call(ctx, s.config.Router, shard.Header{}, &entry)
 	return err
 }

@@ -74,6 +74,7 @@ type Service struct {
 	heartbeatTimeout  time.Duration
 	startedAt         time.Time
 	children          *childTable
+	publicationSlot   chan struct{}
 
 	leader atomic.Pointer[leaderView]
 	// syncedAt is the time of the last exchange with a member, or nil before the first.
@@ -98,7 +99,8 @@ func NewService(config Config) *Service {
 	suspectTimeout := min(config.DeadTimeout, maxSuspectTimeout)
 	s := &Service{
 		config: config, mirror: config.Mirror, endpoint: config.Router.Endpoint(),
-		suspectTimeout: suspectTimeout, heartbeatInterval: suspectTimeout * 3 / 10, startedAt: time.Now(),
+		publicationSlot: make(chan struct{}, 1),
+		suspectTimeout:  suspectTimeout, heartbeatInterval: suspectTimeout * 3 / 10, startedAt: time.Now(),
 	}
 	s.heartbeatTimeout = s.heartbeatInterval + max(s.heartbeatInterval, time.Second)
 	s.children = newChildTable(s.heartbeatTimeout - s.heartbeatInterval/2)
