@@ -25,8 +25,10 @@ const (
 	watermarkPollTimeout = time.Second
 	// collectionRetryInterval separates the rounds that wait for a shard or for its acquisitions.
 	collectionRetryInterval = 500 * time.Millisecond
-	// maxParallelRaises keeps the log writes of a round from coinciding on all hosts.
-	maxParallelRaises = 4
+	// A round raises the floors in about maxRaiseBatchCount batches of at least minRaiseBatchSize shards, so
+	// that its log writes do not coincide on all hosts.
+	minRaiseBatchSize  = 4
+	maxRaiseBatchCount = 100
 )
 
 // RaiseWatermark asks for the cluster's watermark to reach target, and returns its value after a short
@@ -132,7 +134,8 @@ func (c *watermarkCollector) raiseShards(ctx context.Context, router *shard.Rout
 			}
 		}
 		c.raiseTo(0, round.watermark)
-		for raises := range slices.Chunk(round.raises, maxParallelRaises) {
+		batchSize := max(len(round.raises)/maxRaiseBatchCount, minRaiseBatchSize)
+		for raises := range slices.Chunk(round.raises, batchSize) {
 			raiseFloorCommand.CallBatch(ctx, router, raises)
 		}
 		if lagging = round.lagging; len(lagging) > 0 && len(round.raises) == 0 {
