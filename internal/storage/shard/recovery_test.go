@@ -93,6 +93,12 @@ func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 func TestIntactRestartKeepsTerm(t *testing.T) {
 	for _, voterCount := range []core.NodeID{3, 5} {
 		runCluster(t, voterCount, voterCount, func(c *testCluster) {
+			// A later log write makes the applied membership durable. Otherwise node 2 may not ask the newest
+			// voter for a report, and must then end the term.
+			for range 2 {
+				c.incrementCounter("a", 1)
+				time.Sleep(time.Second)
+			}
 			term := c.findLeader("").GetStatus().Term
 			c.crashNode(2)
 			c.incrementCounter("a", 5)
