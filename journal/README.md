@@ -84,6 +84,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Peer transport](peer-transport.md)
 - [Spreading the reads of a hot file](pull-storm.md)
 - [Idle cost in a large cluster](idle-cost.md)
+- [Cold paths in a large, quiet cluster](cold-paths.md)
 - [Scale measurements](scale-measurements.md)
 - [Messages per save](messages-per-save.md)
 - [Two regressions of the work on idle and per-message cost](review-regressions.md)

@@ -141,3 +141,55 @@ Only 22 of the 64 hosts led a shard, but more shards made the rate worse, becaus
 A profile of one host had no peak: 20% of dedupvol's time applied entries, 13% was the Go runtime's monitor
 thread, and 8% was in write calls. Sending each entry at once to only a quorum would save more messages,
 at the price of waiting for its slowest member. It was not tried.
+
+## Results of ad0dd7d that were not repeated
+
+B is one 8-core VM, and C separate VMs. Results in bold missed their goal.
+
+### Idle nodes
+
+The goal is under 1% of a core and 100 MiB. Figures are the median node, with the maximum in
+parentheses. The 1,000 nodes ran on 20 VMs of 8 cores (C), and their ranges cover the VMs' medians.
+
+| Nodes | Shards | Command | % of a core | RSS in MiB | Bytes sent per second | Peer connections |
+|---|---|---|---|---|---|---|
+| 10 | 6 | `idle` | 0.17 (0.25–0.37) | 31–32 (34–41) | 385–397 (980) | 5 (11) |
+| 100 | 6 | `idle` | 0.15 (0.38) | 29 (43) | 207 (1,020) | 1 (16) |
+| 1,000 | 6 | `idle`, with `SETTLE_SECONDS=90` | 0.12–0.20 (0.82) | 34–36 (**123**) | 201–206 (1,040) | 1 (19) |
+| 1,000 | 6,200 | `idle 6400` | **0.95–1.5 (5.7)** | **132–144 (279)** | 4,100 (24,600) | 35–40 (58) |
+
+In the last row, nodes had 28 to 50 replicas, and about one shard a second still moved, split or merged.
+That cluster was restarted with a build that skips the inventory audit.
+
+### 20 million paths
+
+`paths 20000000 20` on 10 hosts of 8 cores (C), with 3 voters and the load generator on one host. Paths
+have about 80 bytes, files 16, and 70% are duplicates.
+
+| Measure | 200,000 paths | 20 million paths | Goal |
+|---|---|---|---|
+| Batched saves per second while loading | 38,000 | 33,000 | |
+| CPU per batched save, all nodes | 0.8 ms | 1.3 ms | |
+| p99 of a new 16 KiB save, at a fifth of the design peak | 44–47 ms | 35–46 ms | at most 1.5x |
+| The same for a duplicate | 33–37 ms | 27–39 ms | at most 1.5x |
+| Median time of a page of 1,000 paths | 8 ms | **14 ms** | the same |
+| RSS of the median node, and of the largest | 313, 380 MiB | **530, 697 MiB** | within the caches, 512 MiB |
+| Namespace and index shards | 1 and 4 | 31 and 32 | |
+| Replicas, leaders per node | 1–2, 0–2 | 19–20, 6–7 | |
+
+Deleting the first 4 million paths then took 95 s, and all but 11,000 of their refs were released two
+seconds later. Three minutes on, RSS was **613–720 MiB**. The page below starts before all deleted paths.
+
+| Seconds after the delete | 0 | 30 | 60 | 120 | 180 |
+|---|---|---|---|---|---|
+| Median time of the page, in ms | **123** | **96** | **111** | **48** | **22** |
+| Namespace shards | 40 | 40 | 40 | 30 | 25 |
+
+### Causes
+
+| Miss | Cause |
+|---|---|
+| The largest of 1,000 empty nodes | On two VMs, a node was still above 100 MiB 160 s after all had joined at once. A joining node calls its `--join` address and the control leader directly. |
+| Idle nodes with 6,200 shards | Each of a node's 31 replicas has heartbeats every 3 s, and every node stores each change of the directory. One node's live heap was 31 MiB; most of its RSS was room for garbage. |
+| Memory at 20 million paths | The live heap is 290 to 460 MiB. The collector needs 64 MiB more, plus the size of what it scans, and the runtime returns free pages slowly. |
+| List pages | A page asks each emptied shard in turn, at about 6 ms each on that network. Those shards merge once their recorded results expire, after two to three minutes. Before the delete, the metadata was over five times the cache. |
