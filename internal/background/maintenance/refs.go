@@ -22,7 +22,7 @@ func (s *Service) resolveRefs(ctx context.Context, refs []index.Ref) []index.Ref
 // auditRefs is the task that resolves all refs. It finds something only after a
 // forced recovery has lost links.
 func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
-	for s.WaitForAudit(ctx) {
+	for isDue := s.waitForFirstAudit(ctx); isDue; isDue = s.WaitForAudit(ctx) {
 		index.VisitRefs(ctx, leader, func(ctx context.Context, refs []index.Ref) {
 			s.resolveRefs(ctx, refs)
 			core.Sleep(ctx, auditPause)

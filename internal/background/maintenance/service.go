@@ -60,6 +60,8 @@ type Service struct {
 	index  *index.Client
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
+	// suspendedAt is the last time at which reclamation was found suspended.
+	suspendedAt atomic.Pointer[time.Time]
 	// These hold the receivers of outbox rows whose last delivery failed.
 	failingNodes  circuitBreaker[core.NodeID]
 	failingShards circuitBreaker[shard.ID]
@@ -135,10 +137,24 @@ func (s *Service) getEpochBefore(count core.Epoch) core.Epoch {
 // WaitForAudit returns true after a random interval, which spreads a cluster's audits over time,
 // or when reclamation resumes after a forced recovery. It returns false if ctx ends.
 func (s *Service) WaitForAudit(ctx context.Context) bool {
-	deadline := time.Now().Add(s.config.AuditInterval/2 + rand.N(s.config.AuditInterval))
+	return s.waitForAuditAt(ctx, time.Now().Add(s.config.AuditInterval/2+rand.N(s.config.AuditInterval)))
+}
+
+// waitForFirstAudit is WaitForAudit for a new leader. After a recent resumption it does not wait, because
+// the previous leader may not have finished its audit.
+func (s *Service) waitForFirstAudit(ctx context.Context) bool {
+	const maxAuditDuration = time.Hour
+	if suspendedAt := s.suspendedAt.Load(); suspendedAt != nil && time.Since(*suspendedAt) < maxAuditDuration {
+		return s.waitForAuditAt(ctx, time.Now())
+	}
+	return s.WaitForAudit(ctx)
+}
+
+func (s *Service) waitForAuditAt(ctx context.Context, deadline time.Time) bool {
 	for {
 		if s.config.IsReclaimSuspended() {
 			deadline = time.Now()
+			s.suspendedAt.Store(new(deadline))
 		} else if !time.Now().Before(deadline) {
 			return true
 		}
