@@ -35,6 +35,10 @@ the hedge delay of at most 400 ms, so both replicas' disks loaded most windows. 
 The price is that a read from a hard disk notices a paused host after 1.5 s. Content in the data directory keeps the short
 delay.
 
+The 8 reads on three disks miss the goal in most runs. The likely cause is that a few files do not spread evenly, and a run
+lasts until its busiest disk has finished. On 8 disks with `rs(4,2)`, 8 reads first reached 780 to 789 MB/s, and 24 reads
+832 to 950. On 317d268 and another VM, they reached 1,111; 1,129; 1,005 and 1,084; 1,078; 1,085. The cause of that gain was not isolated.
+
 ## Writeback outside ext4
 
 Pebble's `SyncTo` calls `sync_file_range` only on ext4, and `fdatasync` elsewhere. The store now makes the call itself.
