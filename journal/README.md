@@ -42,6 +42,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Placement groups](placement-groups.md)
 - [Hosts and zones that change](failure-domains.md)
 - [Encoding beside small saves](encoding-priority.md)
+- [Pacing of encoding and repair](background-pacing.md)
+- [The rate of coded reads](coded-reads.md)
+- [A rolling change of zones](zone-change.md)
 
 ## Clients and front ends
 
@@ -77,7 +80,6 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Measurements of link-first saves](link-first-measurements.md)
 - [Where a small save spends its time](small-save-latency.md)
 - [The CPU cost of a save](save-cost.md)
-- [Removing cost by kind](cost-by-kind.md)
 - [Small saves in a burst](burst-latency.md)
 - [Small saves beside large uploads](bulk-interference.md)
 - [The rate of one large transfer](single-stream.md)
@@ -86,9 +88,10 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Idle cost in a large cluster](idle-cost.md)
 - [Cold paths in a large, quiet cluster](cold-paths.md)
 - [Scale measurements](scale-measurements.md)
-- [Messages per save](messages-per-save.md)
 - [Two regressions of the work on idle and per-message cost](review-regressions.md)
 - [Separate machines in three zones](separate-machines.md)
+- [Removing cost by kind](cost-by-kind.md)
+- [Messages per save](messages-per-save.md)
 
 ## Testing
 
