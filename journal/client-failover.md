@@ -39,3 +39,19 @@ All three were in 748e9a2.
   average of 65, `put -r` of 3.7 MiB once failed after a minute with 43 MiB on disk. Since cd45059 a
   batch is hedged only when the probe fails, and only its unfinished writes are repeated. That run
   was not reproduced, before or after.
+
+## Early hedges
+
+The goal fell to 300 ms, and a hedge of every request after 100 ms would double an overload. The client now hedges early
+only if its endpoint answers no probe while another does. `BenchmarkFalseSuspicion/overload` runs 3,000 new clients for
+30 s on an 8-core VM beside 32 busy processes. Each row has one to three runs:
+
+| Client | Extra attempts | Saves |
+|---|---|---|
+| 97a00de: hedge every request after 500 ms | 4,200 to 6,100 | 86,000 to 109,000 |
+| 340c90f: probes without a limit; a burst of four late hedges for each client | 6,000 to 8,500 | 40,000 to 62,000 |
+| Late hedges only to a node that is not busy; one probe of each kind per 5 s | 350 to 430 | 74,000 to 77,000 |
+| fa7450d: one early probe per minute and one late probe per 10 s, and more only for fast answers | 69 | 84,000 |
+
+A budget for each client bounds nothing when every agent is a new client, and a probe on a new connection costs about
+as much as a duplicate save.
