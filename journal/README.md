@@ -38,6 +38,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 
 - [One planner for redundancy](redundancy-planner.md)
 - [Fragment format](fragment-format.md)
+- [The rate of coded reads](coded-reads.md)
+- [The rates of rebuilding and encoding](rebuild-rate.md)
+- [A rolling change of zones](zone-change.md)
 - [Copyset width](copyset-width.md)
 - [Placement groups](placement-groups.md)
 - [Hosts and zones that change](failure-domains.md)
