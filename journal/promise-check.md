@@ -3,8 +3,8 @@
 The code's own tests could share its blind spots. This check was made apart from the implementation:
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
-separate VMs. A [second](#second-check), a [third](#third-check), a [fourth](#fourth-check) and a
-[fifth check](#fifth-check) cover later commits.
+separate VMs. A [second](#second-check), a [third](#third-check), a [fourth](#fourth-check), a
+[fifth](#fifth-check) and a [sixth check](#sixth-check) cover later commits.
 
 ## Promises and evidence
 
@@ -413,3 +413,77 @@ After a mistaken confirmation of the image, that node stayed apart and answered 
 Power cuts, and so fsync; full or hung disks; wrong clocks; overlapping faults; the loss of a zone; codes wider than `rs(8,3)`;
 retention; a quota's overshoot across nodes; backup to S3; and upgrades. The scan exempts registry blobs, and in segments it
 finds only content that the load generated. Default settings were not repeated on `c18b5de`.
+
+## Sixth check
+
+This check adds the Go client with its hedged writes, early elections, overlapping faults, the loss of a zone and the upgrade
+from `ad0dd7d`. A model that had written none of the product's behavior extended the fifth check's scripts, and kept all their
+checks. They ran on two 8-core VMs, each with two large clusters at once.
+
+### Method of the sixth check
+
+| Promise | Added check |
+|---|---|
+| A write of the Go client applies at most once | Proxies withhold requests or responses for up to 1.5 s, and deliver a request even after the client has canceled it. Each path has one writer, which saves, links, copies, batches and deletes in sequence. |
+| Any error of the client but "outcome unknown" means no effect | Such a write must never be read. A condition that holds must never get 412. |
+| Conditions are atomic | Of three saves with one `If-Match`, only one is ever acknowledged or read. |
+| P1: a save that cannot reach two hosts is refused | An isolated leader gets new, duplicate and empty files. |
+| P3 for listings | Listings count as reads during the faults, also on deposed leaders. |
+| P6 | Reads must succeed from the moment of the loss, in one run after 40 s without requests. |
+| Converged content survives the loss of a zone | Four of 12 hosts stop, and every path must be readable. |
+| An upgrade loses nothing, and there is no downgrade | Half of the loaded nodes are upgraded 6 s before the others. All are killed within 1.5 s of the last start. The old binary must refuse a converted directory. |
+| Operator mistakes are harmless | `node remove` and `disk remove` without a drain, a second `init`, and a second process on one directory must fail. A paused node is declared lost, and then resumes. |
+
+The new faults are ten pauses of leaders for 0.1 to 0.9 s, a one-way partition, a kill during another node's pause, and `SIGTERM`.
+
+### Can the sixth check fail?
+
+| Planted defect | Result |
+|---|---|
+| 10,024 falsified records | All were rejected. |
+| The proxies strip the idempotency key from late requests | 286 violations in the four runs |
+| A build whose leaders answer reads without a quorum | 25 violations of P3 |
+| A build that keeps deleted files, and makes no third replicas | 161 violations of P5, and 14 failed reads after the loss of two hosts |
+| A build that ignores the watermark | Files were lost, and the check of the backup failed. The run was stopped before its final reads. |
+
+### Results of the sixth check
+
+Each run was made once, on `1e8b8df`. *Late* counts the abandoned attempts that a proxy delivered and a node answered with success.
+
+| Run | Faults | Records | Late | Violations | Clean |
+|---|---|---|---|---|---|
+| 13 hosts | 16 | 48,910 | 180 | 0 | 8 s |
+| 12 hosts in three zones | 12 | 61,220 | 261 | 0 | 9 s |
+| 13 hosts, upgraded under load | 18 | 69,024 | 240 | 0 | 10 s |
+| 12 hosts with default intervals | 11 | 22,257 | 94 | 0 | 164 s |
+
+No operation of the Go client failed. The scripts for damaged fragments and for the first node's old image passed too.
+
+Rehearsals on earlier commits found only errors of the scripts. They pushed tags before the prefix was immutable, read through
+the stopped zone's nodes, and crashed in a summary. One short run had too few keyless writes to show a violation.
+
+### Findings of the sixth check
+
+1. **Open:** after several faults in a row, `repair_failing` stays for a minute beyond the last failed encoding. `31792df`
+   addressed it, but it recurred in three of the four runs. The cause is unconfirmed, and all content converged.
+2. **Open, from reading:** `83ad0cf` protects the right half of a split during a forced recovery by a list in memory. A
+   survivor that restarts between two rounds of that `declare-lost` loses the protection.
+
+### Second reading for the sixth check
+
+The storage, coordinator and core layers, the content, index, namespace, fence and watermark services, and the peer transport
+were read in full at `1714766`, and their later changes up to `1e8b8df` as diffs. That found no other loss, wrong answer or leak.
+The existing tests that changed since `97a00de` were compared with their old versions. Most changes were mechanical.
+
+| Change | Verdict |
+|---|---|
+| `history.findEarliestEffect` | As strict, because it only narrows a put's interval. It excludes only orders that a read refutes. |
+| `TestFullNodeMovesBlobsAway`, `TestFailedLeaderIsReplacedBeforeTheElectionTimeout`, the simulation's accepted panics | Stricter |
+| `TestLastDeleteRacesNewLink`, `TestRebuild`, `TestFrontEndsShareOneBudget`, the witness tests, the test of stalled mirrors | As strict |
+| `TestUploadOverlapsHash`, `TestOverwritesWaitForTheOutbox`, `TestNewContentGetsItsFinalScheme`, `TestIntactRestartKeepsTerm` | The same assertions, but only after leaders and members have settled. They no longer cover a handover or a snapshot by chance. |
+| `TestDuplicateIsStoredAgainOnlyAfterTheProbeTimeout`, `TestProbeWaits`, `TestBackgroundReplicationIsPaced` | They follow changed constants of the product. A busy host now gets 1.5 s instead of 0.5 s. |
+
+### Not covered by the sixth check
+
+Power cuts; full, slow or hung disks; wrong clocks; the loss of a quorum; codes wider than `rs(8,3)`; files above 48 MiB;
+retention; tokens and TLS; and separate machines. The disk scan has the limits of the fifth check.
