@@ -34,7 +34,7 @@ client of 97a00de and the current load generator. The longest small save, in ms:
 | Kill at the start of a burst, 125 saves/s | 251; 250; 200 | 30; 49; 28 |
 
 At 500 saves/s the bursts overload 8 cores: saves take 310 to 620 ms without any fault. A fault in such a burst gave 566
-and 619 ms, in one run each. One pause of the first version (6b52e5a) took 503 ms. Its cause was not found, and 23
+and 619 ms, in one run each. One pause of the first version (6b52e5a) took 503 ms. Its cause was not found, and over 20
 further runs of that version did not repeat it.
 
 The p99 of other duplicates on the index shard of a storm of 1,250 agents, as a multiple of the usual:
@@ -47,6 +47,15 @@ The p99 of other duplicates on the index shard of a storm of 1,250 agents, as a 
 The second row misses the goal of 2. The kernel closes the sockets of a killed process after 11 to 18 ms, which is
 already 2.3 to 3.2 times the usual p99. Lookups at followers were considered and not built: on four nodes, half of the
 duplicates have a replica on the dead host, and must wait for that moment anyway. With 5,000 agents, one run gave 2.5 and 11.
+
+The price is some reactions to hosts that are only late. These are the counts of `BenchmarkFalseSuspicion` in 30 s:
+
+| Disturbance | Elections, ad0dd7d | Now | Repairs, ad0dd7d | Now |
+|---|---|---|---|---|
+| Overload | 3; 0; 2 | 2; 2; 2 | 40; 47; 81 | 8; 70; 21 |
+| Delays of up to 100 ms | 0; 0; 0 | 0; 0; 1 | 0; 0; 0 | 0; 1; 1 |
+| About 50 pauses of up to 200 ms | 0; 0; 0 | 3; 2; 4 | 0; 0; 0 | 7; 21; 17 |
+| About 35 pauses of up to 700 ms | 4; 3; 1 | 8; 11; 8 | 89; 131; 89 | 104; 114; 93 |
 
 ## What failed
 
