@@ -19,7 +19,7 @@ import (
 // checkDurability requires that the content of a save that is being acknowledged would survive the loss of
 // any machine or member, if all lost their power now. What happened to a disk after start is excused.
 func (s *simulation) checkDurability(file core.File, start time.Time) {
-	if file.Size == 0 {
+	if file.Size == 0 || !s.twoHostsLostAt.Before(start) {
 		return
 	}
 	defer scheduler.SwapProcess(scheduler.SwapProcess(nil))

@@ -48,6 +48,7 @@ func (s *simulation) destroyTwoHosts() {
 	first := choose(s.instances...).machine.host
 	second := choose(s.selectInstances(func(i *instance) bool { return i.machine.host != first })...).machine.host
 	destroyed := s.selectInstances(func(i *instance) bool { return i.machine.host == first || i.machine.host == second })
+	s.twoHostsLostAt = time.Now()
 	runOnEach(destroyed, (*instance).eraseDisk)
 	s.readAllPaths()
 	runOnEach(destroyed, (*instance).startAfterDelay)

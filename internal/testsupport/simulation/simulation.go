@@ -55,6 +55,8 @@ type simulation struct {
 	hasClockJumped        bool
 	// hasDamagedFiles is set once any disk has had bit rot or has lost metadata.
 	hasDamagedFiles bool
+	// twoHostsLostAt is when two hosts, neither of which need be the victim, were last destroyed.
+	twoHostsLostAt time.Time
 }
 
 // round holds what the faults have done since the cluster last converged.
