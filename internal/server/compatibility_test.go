@@ -37,7 +37,7 @@ import (
 var fixtureName = flag.String("write-fixture", "", "first write testdata/`NAME`.zip with the current version")
 
 const (
-	fixtureNodeCount = 3
+	fixtureNodeCount = 8 // enough for erasure coding
 	manifestType     = "application/vnd.oci.image.manifest.v1+json"
 	copyCount        = 5
 )
@@ -126,6 +126,9 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS, isFormat1
 	require.Equal(t, http.StatusForbidden, c.useToken(scopedToken).sendRequest("GET /v1/files/bucket/object", "").Code)
 	require.Equal(t, http.StatusUnauthorized, c.useToken(revokedToken).sendRequest("GET /v1/files/files/small", "").Code)
 
+	if !isFormat1 {
+		verifyFormat2(c)
+	}
 	deleteAllLinks(t, cluster.Nodes[0].Volume)
 	emptied := waitUntilConverged(t, cluster)
 	emptied.Problems = nil
@@ -175,7 +178,9 @@ func writeFixture(t *testing.T, path string) {
 	}
 	require.NoError(t, cluster.Nodes[0].Control.RevokeToken(t.Context(), revokedToken.ID))
 	client := newCaller(t, cluster.Nodes[0], rootToken, slog.DiscardHandler)
+	populateFormat2(client)
 	populateCluster(client)
+	requireCodedContent(client)
 	disks, outcomes := crashUnderLoad(cluster, client)
 	directory := t.TempDir()
 	for index, disk := range disks {
@@ -199,7 +204,9 @@ func extractFixture(t *testing.T, path string) string {
 }
 
 func loadDisks(t *testing.T, directory string) (disks []*vfs.MemFS) {
-	for index := range fixtureNodeCount {
+	nodeDirectories, err := filepath.Glob(directory + "/node-*")
+	require.NoError(t, err)
+	for index := range nodeDirectories {
 		disk := vfs.NewCrashableMem()
 		_, err := vfs.Clone(vfs.Default, disk, fmt.Sprint(directory, "/node-", index), "/data")
 		require.NoError(t, err)
@@ -215,11 +222,11 @@ func cloneDisk(disk *vfs.MemFS) *vfs.MemFS {
 
 func startFixture(t *testing.T, disks []*vfs.MemFS) *nodetest.Cluster {
 	time.Sleep(10 * time.Minute) // every bubble starts at the same time, so nothing in a fixture expires
-	cluster := nodetest.StartEmpty(t, fixtureNodeCount)
-	for index := range fixtureNodeCount {
+	cluster := nodetest.StartEmpty(t, len(disks))
+	for index := range disks {
 		cluster.StopNode(index)
 	}
-	for index := range fixtureNodeCount {
+	for index := range disks {
 		cluster.Disks[index] = disks[index]
 		require.NoError(t, cluster.StartNode(index))
 	}
