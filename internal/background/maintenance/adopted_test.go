@@ -60,6 +60,7 @@ func TestBlobsWithoutCatalogRowsAreRestoredOrRemoved(t *testing.T) {
 				cluster := nodetest.Start(t, 4, func(config *node.Config) {
 					config.Blob.BlockSize, config.EpochInterval, config.DeadTimeout = 4096, time.Second, time.Minute
 				})
+				time.Sleep(10 * time.Second) // The initial moves install snapshots, which start new logs.
 				oldDisk := cluster.Disks[0].CrashClone(vfs.CrashCloneCfg{})
 				for _, size := range []int64{1000, 1001, 10_000, 10_001} {
 					target, body := volume.Target{Path: core.Path(fmt.Sprint(size))}, bytes.Repeat([]byte{1}, int(size))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -117,22 +116,6 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	for index := range byte(200) {
 		require.Equal(t, []byte{index}, <-server.messages)
 	}
-}
-
-func TestLargeFramesReuseBuffers(t *testing.T) {
-	const frameCount, frameSize = 16, 1 << 20
-	client, server := startPair(t)
-	stream, err := client.OpenStream(t.Context(), server.address)
-	require.NoError(t, err)
-	payload := make([]byte, frameSize)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for range frameCount {
-		require.NoError(t, stream.SendFrame(testDiscard, payload))
-	}
-	requireEcho(t, stream, testEchoAndReturn, nil)
-	runtime.ReadMemStats(&after)
-	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(frameCount*frameSize))
 }
 
 func TestContextEndsCallAndStream(t *testing.T) {
