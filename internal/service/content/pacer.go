@@ -22,8 +22,10 @@ var (
 	repairPolicy = ratePolicy{minRate: 20e6, criticalRate: 125e6, fullRate: 250e6, agingDelay: 30 * time.Minute}
 	// encodingPolicy counts the content, and its fragments when they are written and when they are read back.
 	encodingPolicy = ratePolicy{minRate: 16e6, fullRate: 500e6, agingDelay: time.Minute}
-	// smallCopyPolicy counts the copies of small blobs that the node directs.
-	smallCopyPolicy = ratePolicy{minRate: 4e6, criticalRate: 8e6, fullRate: 500e6, agingDelay: time.Minute}
+	// smallRepairPolicy counts the replacements of small blobs that the node directs.
+	smallRepairPolicy = ratePolicy{minRate: 16e6, criticalRate: 64e6, fullRate: 500e6, agingDelay: time.Minute}
+	// smallCopyPolicy counts the third replicas of small blobs that the node directs.
+	smallCopyPolicy = ratePolicy{minRate: 4e6, fullRate: 500e6, agingDelay: time.Minute}
 )
 
 // getMaxAge returns the age at which a backlog gets fullRate.
@@ -63,8 +65,8 @@ type pacer struct {
 
 // pacers holds a pacer for each kind of work, so that no kind queues behind another.
 type pacers struct {
-	congestion                      *congestionControl
-	repairs, encodings, smallCopies *pacer
+	congestion                                    *congestionControl
+	repairs, encodings, smallRepairs, smallCopies *pacer
 }
 
 func newPacers(congestion *congestionControl, blockSize int) pacers {
@@ -75,10 +77,11 @@ func newPacers(congestion *congestionControl, blockSize int) pacers {
 		}
 	}
 	return pacers{
-		congestion:  congestion,
-		repairs:     newPacer(repairPolicy),
-		encodings:   newPacer(encodingPolicy),
-		smallCopies: newPacer(smallCopyPolicy),
+		congestion:   congestion,
+		repairs:      newPacer(repairPolicy),
+		encodings:    newPacer(encodingPolicy),
+		smallRepairs: newPacer(smallRepairPolicy),
+		smallCopies:  newPacer(smallCopyPolicy),
 	}
 }
 

@@ -129,6 +129,22 @@ func TestJobsTransferOneCellAtATime(t *testing.T) {
 	})
 }
 
+func TestSmallRepairOvertakesThirdReplicas(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, c *testCluster) {
+		content, leader := c.saveData(c.generateData(smallSize)), c.nodes[0]
+		leader.pacers.smallCopies.policy = newFixedPolicy(1)
+		measureCopy := func(keep []core.Location) time.Duration {
+			start := time.Now()
+			_, _, err := leader.ReplicateInBackground(t.Context(), content, keep)
+			require.NoError(t, err)
+			return time.Since(start)
+		}
+		measureCopy(content.Replicas)
+		require.Less(t, measureCopy(content.Replicas[:1]), time.Second)
+		require.Greater(t, measureCopy(content.Replicas), time.Minute)
+	})
+}
+
 func newFixedPolicy(rate float64) ratePolicy {
 	return ratePolicy{minRate: rate, fullRate: rate, agingDelay: time.Hour}
 }

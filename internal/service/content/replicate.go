@@ -31,7 +31,11 @@ func (r *replicator) ReplicateInBackground(
 	ctx context.Context, content core.Content, keep []core.Location, excluded ...core.NodeID,
 ) (core.Location, core.Epoch, error) {
 	if r.isSmall(content.Size) { // on the target, the wait would look like a slow host
-		if _, err := r.pacers.smallCopies.scheduleBatch(ctx, r.describeCopy(content, int(content.Size))); err != nil {
+		selected, batch := r.pacers.smallCopies, r.describeCopy(content, int(content.Size))
+		if batch.isCritical || len(keep) < len(content.Replicas) {
+			selected = r.pacers.smallRepairs
+		}
+		if _, err := selected.scheduleBatch(ctx, batch); err != nil {
 			return core.Location{}, 0, err
 		}
 	}
