@@ -62,5 +62,9 @@ almost nothing there: arrivals are independent, so the next save finds the host 
 A congested cluster rebuilds at 20 MB/s on each target, where it took 125 MB/s. Durability comes before latency, so content with
 one replica or several lost fragments keeps 125 MB/s, and any rebuild reaches the full rate after two hours.
 
+The 60 small copies a second were a mistake for repairs, which the light load above hid. On one 8-core VM with eight clients saving,
+they shared that rate with a backlog of third replicas and held their leaders' slots, and a host took 131 s to repair. With their
+own rate of 240 a second it took 33 s, and the p99 rose from 15 to 45 ms instead of from 12 to 20. Each is one run. We kept the faster repair.
+
 Third replicas come later under load. At the design peak on 12 hosts, from an empty cluster, 39,000 contents were queued after
 20 s, and 8,500 after two minutes.

@@ -36,6 +36,7 @@ multiply the lowest rate of the pacers, so a leader stops it when a rebuild repo
 
 On the one VM, the first version of the pacer lowered the rate beside small saves to 3 MB/s on 8 hosts and 10 MB/s on 24. The p99 of those
 saves fell from 103 to 20 ms and from 232 to 56 ms. The likely cause of the low rate is that paced copies of small blobs occupy the slots of the rebuilds.
+A [separate rate for small repairs](background-pacing.md#cost) raised the 3 MB/s to 16.
 
 ## A wrong measurement
 
