@@ -40,6 +40,17 @@ In the last row, the slowest reads each dialed a stream, so a quiet node now rea
 The slowest new saves spent 9 to 27 ms between their lookup and their seal, where they compress. A node compresses a
 file of 512 KiB once in minutes, so page faults are the likely cause. That was not confirmed.
 
+## Comparison
+
+The p99 of new saves, duplicates and reads in ms, for both periods of each run, with one load generator for both builds.
+The goal is missed on every VM. The cause of the worst period is unknown, because these runs had no trace.
+
+| VM | 4 nodes | 100 nodes | 100 nodes, ad0dd7d |
+|---|---|---|---|
+| The fastest | 12, 5, 6; 14, 10, 6 | 23, 19, 13; 27, 27, 18 | 57, 56, 44; 64, 51, 46 |
+| The second | 14, 7, 6; stopped early | 69, 33, 32; 64, 41, 41 | 92, 76, 70; 182, 128, 123 |
+| The slowest | 25, 11, 9; 22, 16, 9 | 609, 429, 406; 107, 52, 49 | 115, 125, 88; 166, 118, 110 |
+
 ## Connections
 
 | Option | Verdict |

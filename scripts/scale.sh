@@ -4,7 +4,6 @@
 #   scale.sh storm SECONDS [KILL_SECOND]   5,000 saves of one layer; kills its index leader
 #   scale.sh idle [SHARD_COUNT]            start-up time, balance, and the cost of an idle node
 #   scale.sh quiet SECONDS [SHARD_COUNT]   latencies at 12 saves a second, in two consecutive periods
-#   scale.sh restart SHARD_COUNT           the time and CPU that a restart of all nodes takes
 #   scale.sh pull MIB [READ_COUNT]         5,000 reads of one file; the copies that nodes send to peers
 #   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
@@ -144,23 +143,6 @@ measure_quiet() {
   print_shards
 }
 
-# The second audit begins three minutes after the start.
-measure_restart() {
-  start_cluster --split-rows 100
-  create_shards "$1" 100
-  "$dedupvol" cluster down --dir "$directory"
-  local start=$SECONDS
-  "$dedupvol" cluster up --dir "$directory" >/dev/null
-  echo "ready again after $((SECONDS - start)) s"
-  until call_api /v1/status | jq -e '.problems | length == 0' >/dev/null; do sleep 5; done
-  echo "healthy after $((SECONDS - start)) s"
-  list_cpu_seconds | cut -d' ' -f2 | summarize_values 'CPU seconds until then'
-  while ((SECONDS - start < 300)); do sleep 1; done
-  list_cpu_seconds | cut -d' ' -f2 | summarize_values 'CPU seconds in five minutes'
-  print_memory
-  print_shards
-}
-
 measure_pull() {
   local traffic size=$(($1 << 20)) start
   start_cluster
@@ -240,6 +222,6 @@ print_rates() {
 measure_repair() { print_rates "$1" repair_copied_bytes 1e6 MB/s 1; }
 
 case ${1:-} in
-  storm | idle | quiet | restart | pull | peak | paths | repair) "measure_$1" "${@:2}" ;;
+  storm | idle | quiet | pull | peak | paths | repair) "measure_$1" "${@:2}" ;;
   *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac
