@@ -22,6 +22,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Shard balancing](shard-balancing.md)
 - [Merging shards through the log](shard-merges.md)
 - [A node whose metadata disk is full](full-metadata-disk.md)
+- [Detecting a silent node](silence-detection.md)
+- [Slow hosts](slow-hosts.md)
 
 ## Blobs and disks
 
@@ -38,15 +40,13 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 
 - [One planner for redundancy](redundancy-planner.md)
 - [Fragment format](fragment-format.md)
-- [The rate of coded reads](coded-reads.md)
-- [The rates of rebuilding and encoding](rebuild-rate.md)
-- [A rolling change of zones](zone-change.md)
 - [Copyset width](copyset-width.md)
 - [Placement groups](placement-groups.md)
 - [Hosts and zones that change](failure-domains.md)
 - [Encoding beside small saves](encoding-priority.md)
 - [Pacing of encoding and repair](background-pacing.md)
 - [The rate of coded reads](coded-reads.md)
+- [The rates of rebuilding and encoding](rebuild-rate.md)
 - [A rolling change of zones](zone-change.md)
 
 ## Clients and front ends
@@ -89,12 +89,12 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Peer transport](peer-transport.md)
 - [Spreading the reads of a hot file](pull-storm.md)
 - [Idle cost in a large cluster](idle-cost.md)
-- [Cold paths in a large, quiet cluster](cold-paths.md)
 - [Scale measurements](scale-measurements.md)
 - [Two regressions of the work on idle and per-message cost](review-regressions.md)
 - [Separate machines in three zones](separate-machines.md)
 - [Removing cost by kind](cost-by-kind.md)
 - [Messages per save](messages-per-save.md)
+- [Cold paths in a large, quiet cluster](cold-paths.md)
 
 ## Testing
 
