@@ -81,7 +81,7 @@ the CPU under load, and 16% with one client. It was restored in cfcd2f1.
 
 ## The final comparison
 
-The [result](../docs/sizing.md#64-hosts-against-8) is 72%, with 16 KiB files and c9f98f4. We did not find out how much of
+The [result](../docs/scale.md#64-hosts-against-8) is 72%, with 16 KiB files and c9f98f4. We did not find out how much of
 the difference from 80% is owed to the file size, to the hosts, or to the code that was added in between. A suspect is the
 verdict on slow hosts: the saturated cluster gave it 47 times in three minutes, and each moves leaders.
 

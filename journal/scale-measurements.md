@@ -6,7 +6,7 @@ Eight nodes on one 32-core VM reach 57% of the design peak and 28,000 batched sa
 share one disk, one kernel and the cores with the load generator. That cannot show whether throughput
 per host holds from 8 to 64 hosts, whether 128 cores hold the peak, nor how fast many disks repair one.
 
-The answers, with their method, are in [docs/sizing.md](../docs/sizing.md). Unless stated otherwise,
+The answers, with their method, are in [docs/scale.md](../docs/scale.md). Unless stated otherwise,
 each figure here is from one run. The 32-core runs and the 20 million paths used 06f44e6,
 and the design peak and the 8 one-core hosts 7fe94f9. The other results include the fixes to the split
 rate and the ticker.
@@ -193,3 +193,16 @@ seconds later. Three minutes on, RSS was **613–720 MiB**. The page below start
 | Idle nodes with 6,200 shards | Each of a node's 31 replicas has heartbeats every 3 s, and every node stores each change of the directory. One node's live heap was 31 MiB; most of its RSS was room for garbage. |
 | Memory at 20 million paths | The live heap is 290 to 460 MiB. The collector needs 64 MiB more, plus the size of what it scans, and the runtime returns free pages slowly. |
 | List pages | A page asks each emptied shard in turn, at about 6 ms each on that network. Those shards merge once their recorded results expire, after two to three minutes. Before the delete, the metadata was over five times the cache. |
+
+## Misses and their causes
+
+| Miss | Cause |
+|---|---|
+| Other saves during a 1 s storm | The load generator's own 5,000 requests add 6 to 20 ms. The upload alone, on a disk that all nodes share, gives a p99 of 11–16 ms. The rest comes from the 200 ms in which thousands of waiters link. |
+| Other saves when the index leader is killed | The shard stops for about 250 ms, a quarter of a 1 s run. If the host fails silently, it stops for 0.6 to 1.2 s. |
+| Saves per host at 64 hosts | A save costs a third more CPU. Its probes, index calls and copies go to 63 peers instead of 7, so fewer share a write. [Halving the peer messages](messages-per-save.md) by larger Raft batches gained at most 6%. The ratio on a real network is not measured. |
+| Repair on one core | Probably the tunnel too: the same test meets the goal with 8 cores. |
+| The p99 on 100 quiet nodes | The 100 nodes share 8 cores, which the workload's bursts at ten times its rate saturate. They use four to five times the CPU of 4 nodes: shards have five voters instead of three, less is local or cached, and most messages wake a process. The ratio on separate hosts is not measured. |
+| The first page after a mass delete | Probably the releases of the deleted files, which were still running on the same four cores. |
+
+## Sizing guide
