@@ -467,7 +467,7 @@ the stopped zone's nodes, and crashed in a summary. One short run had too few ke
 1. **Open:** after several faults in a row, `repair_failing` stays for a minute beyond the last failed encoding. `31792df`
    addressed it, but it recurred in three of the four runs. The cause is unconfirmed, and all content converged.
 2. **Open, from reading:** `83ad0cf` protects the right half of a split during a forced recovery by a list in memory. A
-   survivor that restarts between two rounds of that `declare-lost` loses the protection.
+   survivor that restarts between two rounds of that `declare-lost` loses the protection. The mark has since been made durable.
 
 ### Second reading for the sixth check
 

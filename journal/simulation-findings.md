@@ -105,4 +105,5 @@ map, and deleted itself, with the only remaining rows of that range.
 
 The right half of a split that is applied without a quorum now ignores a descriptor that has lost its quorum too (83ad0cf).
 A first version recognized such a split by the forced entry behind it. It missed a survivor that applies the split before it
-has that entry. The mark is only in memory, so it does not cover a restart of the survivors between two rounds of the recovery.
+has that entry. The mark was first kept in memory, which a restart of the survivors between two rounds lost. It is now
+written with the state of the right half.

@@ -76,9 +76,10 @@ type testCluster struct {
 	disks   map[core.NodeID]*vfs.MemFS
 	stores  map[core.NodeID]*Store
 	// router belongs to a node that has no store and never fails.
-	router        *Router
-	memTableBytes uint64
-	maxLogBytes   int
+	router           *Router
+	memTableBytes    uint64
+	maxLogBytes      int
+	unrecordedLosses []core.NodeID
 
 	mu           sync.Mutex
 	maps         []*Map
@@ -140,6 +141,7 @@ func (c *testCluster) startNode(node core.NodeID) {
 	require.NoError(c, err)
 	c.stores[node], err = Open(Config{
 		HasCurrentMembers: func() bool { return true },
+		UnrecordedLosses:  c.unrecordedLosses,
 		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
 		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,

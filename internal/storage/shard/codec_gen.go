@@ -4,6 +4,7 @@ package shard
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -2549,8 +2550,8 @@ func (z *splitRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -2583,6 +2584,14 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "LoggedEpoch")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostAtSplit)))
+	for za0001 := range z.LostAtSplit {
+		o, err = z.LostAtSplit[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LostAtSplit", za0001)
+			return
+		}
 	}
 	return
 }
@@ -2778,6 +2787,27 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostAtSplit")
+			return
+		}
+		if cap(z.LostAtSplit) >= int(zb0007) {
+			z.LostAtSplit = (z.LostAtSplit)[:zb0007]
+		} else {
+			z.LostAtSplit = make([]core.NodeID, zb0007)
+		}
+		for za0001 := range z.LostAtSplit {
+			bts, err = z.LostAtSplit[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostAtSplit", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2792,7 +2822,10 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 1 + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.LoggedEpoch.Msgsize()
+	s = 1 + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.LoggedEpoch.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.LostAtSplit {
+		s += z.LostAtSplit[za0001].Msgsize()
+	}
 	return
 }
 

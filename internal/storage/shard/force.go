@@ -100,12 +100,6 @@ func (s *Store) listLostNodes() []core.NodeID {
 	return slices.Clone(s.lostNodes)
 }
 
-func (s *Store) addForcedSplit(right ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.forcedSplits = append(s.forcedSplits, right)
-}
-
 // findOwner returns the newest descriptor that covers the first key of local, the descriptor of a local replica.
 //
 // A forced recovery may commit a split that the lost nodes had replaced with other entries. What they
@@ -115,10 +109,10 @@ func (s *Store) findOwner(local *Descriptor) Descriptor {
 	if owner.ID == local.ID {
 		return owner
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if slices.Contains(s.forcedSplits, local.ID) && !owner.hasQuorumWithout(s.lostNodes) {
-		return *local
+	if r := s.findReplica(local.ID); r != nil {
+		if lost := r.view.Load().state.LostAtSplit; len(lost) > 0 && !owner.hasQuorumWithout(lost) {
+			return *local
+		}
 	}
 	return owner
 }

@@ -90,6 +90,8 @@ type state struct {
 
 	// LoggedEpoch is the highest epoch of any applied entry. It is zero until the first of format 2.
 	LoggedEpoch core.Epoch
+	// LostAtSplit is set if a split created this replica after its quorum was declared lost. See findOwner.
+	LostAtSplit []core.NodeID
 }
 
 type hardState struct {

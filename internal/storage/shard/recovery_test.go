@@ -178,6 +178,11 @@ func TestDeclareLostKeepsRightHalfWithoutReplica(t *testing.T) {
 
 // Nodes 1 and 2 have an uncommitted split. The other three commit their own at the same key, and are then lost.
 func TestDeclareLostKeepsRightHalfOfUncommittedSplit(t *testing.T) {
+	t.Run("running survivors", func(t *testing.T) { testUncommittedSplit(t, nil) })
+	t.Run("restarting survivors", func(t *testing.T) { testUncommittedSplit(t, []core.NodeID{1, 2}) })
+}
+
+func testUncommittedSplit(t *testing.T, restartedNodes []core.NodeID) {
 	runCluster(t, 5, 5, func(c *testCluster) {
 		c.incrementCounter("a", 2)
 		c.incrementCounter("z", 3)
@@ -193,6 +198,8 @@ func TestDeclareLostKeepsRightHalfOfUncommittedSplit(t *testing.T) {
 		c.requireCounter("a", 2)
 		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
 		time.Sleep(5 * time.Second)
+		published := c.findLeader("z").GetStatus().Descriptor
+		published.Generation++ // as after a later change of its replicas
 		for _, node := range lost {
 			c.crashNode(node)
 		}
@@ -202,6 +209,17 @@ func TestDeclareLostKeepsRightHalfOfUncommittedSplit(t *testing.T) {
 				require.NoError(c, err)
 			}
 			time.Sleep(2 * time.Second)
+			for _, node := range restartedNodes {
+				if node == 2 { // node 1 may have to apply the split again
+					require.NoError(c, c.stores[node].config.DB.Flush())
+				}
+				c.unrecordedLosses = lost
+				c.crashNode(node)
+				c.startNode(node)
+				c.stores[node].shards.Update(published) // as from a cached directory
+				time.Sleep(time.Second)
+			}
+			restartedNodes = nil
 		}
 		c.requireCounter("a", 2)
 		c.incrementCounter("z", 1)

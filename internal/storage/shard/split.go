@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -91,6 +92,11 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	right.Applied, right.Truncated, right.Descriptor.Origin = initialPosition, initialPosition, Position{}
 	left.Descriptor.End, left.Next = key, split.Right
 	left.Counters.Subtract(right.Counters)
+	store := a.replica.store
+	right.LostAtSplit = slices.Concat(store.config.UnrecordedLosses, store.listLostNodes())
+	if right.Descriptor.hasQuorumWithout(right.LostAtSplit) {
+		right.LostAtSplit = nil
+	}
 	a.copySetting(key)
 	a.saveState(&right)
 	coverage.Mark("shard split")
@@ -105,9 +111,6 @@ func (r *replica) startRightHalf(created *state) error {
 	var inherited recovery
 	if r.recovery.phase != awaitingReports && r.state.Applied.Index > r.recovery.required.Index {
 		inherited.phase = recovered
-	}
-	if !created.Descriptor.hasQuorumWithout(r.store.listLostNodes()) {
-		r.store.addForcedSplit(created.Descriptor.ID)
 	}
 	right, err := r.store.startReplica(*created, inherited)
 	if err == nil && r.leadership != nil {

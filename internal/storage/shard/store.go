@@ -41,6 +41,8 @@ type Config struct {
 	OnFatal func(error)
 	// HasCurrentMembers reports whether Members has been brought up to date since the start.
 	HasCurrentMembers func() bool
+	// UnrecordedLosses lists the lost nodes of a forced recovery that was incomplete at the start.
+	UnrecordedLosses []core.NodeID
 
 	// TickInterval is the heartbeat interval (100 ms). An election starts after 6 to 12 ticks.
 	TickInterval time.Duration
@@ -76,8 +78,6 @@ type Store struct {
 	mu        sync.RWMutex
 	replicas  map[ID]*replica
 	lostNodes []core.NodeID
-	// forcedSplits lists the right halves of the splits that were applied after their quorum was declared lost.
-	forcedSplits []ID
 }
 
 // Open gives the process its incarnation, starts the stored replicas, all recovering, and serves the
