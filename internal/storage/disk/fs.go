@@ -54,7 +54,11 @@ func (d *Disk) Rename(oldPath, newPath string) error {
 
 // Remove implements FS.
 func (d *Disk) Remove(path string) error {
-	_, err := runRead(d, func() (struct{}, error) { return struct{}{}, d.fs.Remove(path) })
+	removePath := func() (struct{}, error) { return struct{}{}, d.fs.Remove(path) }
+	_, err := runRead(d, removePath)
+	if errors.Is(err, fs.ErrNotExist) { // The disk may have been mounted again just before the check of its label.
+		_, err = runRead(d, removePath)
+	}
 	return err
 }
 
