@@ -131,7 +131,12 @@ func TestRelaysCarryChangesInBothDirections(t *testing.T) {
 		f.watchLiveness(0, 30*time.Second)
 		leaf.Control.Traffic.ObserveRequest(traffic.Request{})
 		f.watchLiveness(0, 10*time.Second)
-		reports := f.Nodes[f.leader].Control.GetHeartbeatSurvey().Reports
+		var reports []control.Report
+		for _, member := range f.Nodes { // the restarts and delays may have moved the leader
+			if survey := member.Control.GetHeartbeatSurvey(); survey != nil {
+				reports = append(reports, survey.Reports...)
+			}
+		}
 		require.Len(t, reports, 16)
 		index := slices.IndexFunc(reports, func(report control.Report) bool { return report.Node == leaf.ID() })
 		require.EqualValues(t, 7, reports[index].Traffic.Writes.Count)
