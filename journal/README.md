@@ -93,10 +93,10 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Two regressions of the work on idle and per-message cost](review-regressions.md)
 - [Separate machines in three zones](separate-machines.md)
 - [Removing cost by kind](cost-by-kind.md)
-- [A measured roofline](roofline.md)
-- [Two regressions of the tail](tail-regressions.md)
 - [Messages per save](messages-per-save.md)
 - [Cold paths in a large, quiet cluster](cold-paths.md)
+- [A measured roofline](roofline.md)
+- [Two regressions of the tail](tail-regressions.md)
 
 ## Testing
 
