@@ -37,6 +37,7 @@
 #
 # minio (2025-01-20): 4 nodes, erasure coding with 2 data and 2 parity shards. UNTESTED:
 #   inside a container MinIO rejects loopback node addresses, and start reports that error.
+#   zones.sh runs distributed MinIO on separate machines.
 #
 # minio-single: 1 process, 4 drive directories, the same erasure coding, 1 endpoint. It has no
 #   inter-node RPC or distributed locks, so it is not a 4-node baseline.

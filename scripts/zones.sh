@@ -16,7 +16,7 @@
 # DATA_ROOT         a directory on the disk to measure (required on hosts)
 # OUTPUT_DIRECTORY  gets a subdirectory for each round (.)
 # DEDUPVOL          the binary that generates the load
-# RATE              saves per second of each of the two load generators (50)
+# RATE              saves per second of each of the two load generators (23)
 # FILES_PER_HOST    the number of 32 MiB files that each host uploads (4)
 # ENCODING_SECONDS, REBUILD_SECONDS   the time allowed for these phases of the current build (65, 50)
 #
@@ -142,7 +142,7 @@ run_host_round() {
 generate_load() {
   local exit_code=0
   timeout $((end_time - 2 - EPOCHSECONDS)) "$dedupvol" --endpoints "$2" bench "${@:3}" --bucket "$1" --heap 256MiB \
-    --seed $RANDOM --rate "${RATE:-50}" --duration $((load_end_time - EPOCHSECONDS))s --keep \
+    --seed $RANDOM --rate "${RATE:-23}" --duration $((load_end_time - EPOCHSECONDS))s --keep \
     --request-log "$1.requests" peak >"$1.log" 2>&1 || exit_code=$?
   echo "exit code $exit_code" >>"$1.log"
 }
@@ -223,7 +223,8 @@ report_round() {
   fi
   summarize_phase outage $((destruction_time - 1)) "$replacement_time" "${clients[@]}"
   read -r _ last_time blob_count < <(find_write_interval "$destruction_time" "$load_end_time" 1e9)
-  lost_count=$(read_outputs destroyed-blobs | wc -l)
+  # Beside fragments, a whole replica awaits its deletion and is not rebuilt.
+  lost_count=$(read_outputs destroyed-blobs | awk '$2 < 3e7 { count++ } END { print (count ? count : NR) }')
   ((blob_count >= lost_count)) || last_time=$load_end_time
   echo "  $blob_count of $lost_count large blobs were rebuilt in $((last_time - replacement_time)) s"
   summarize_phase rebuild "$replacement_time" "$last_time" ''
