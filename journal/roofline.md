@@ -22,8 +22,8 @@ optimistic. It is no proof of a limit either: another HTTP server or language co
 
 The computed roofline was wrong by a factor of two: the skeleton needs 2.05 ms for a new file and 1.16 ms for a duplicate. In a trace of
 dedupvol on an 8-core VM, a log write and its fsync take 0.3 to 0.55 ms instead of 0.14, because all nodes use one disk at the same moment.
-The load generator takes another 0.3 ms between a response and the next request. Of the 2.6 ms between the old roofline and a new save,
-the machine and Go thus explain 1.1 ms. Of the 0.93 ms of CPU for a save, they explain 0.36.
+The load generator takes another 0.3 ms between a response and the next request. Of the 2.0 ms between the old roofline and a new save,
+the machine and Go thus explain 1.1 ms. Of the 0.87 ms of CPU for a save, they explain 0.36.
 
 ## Every run
 
@@ -57,7 +57,24 @@ On the second, they never waited over 15 s. The first round is therefore not com
 | at 700/s; p99 of new saves | | 57; 38; 58 | 128; 71; 63 | 12; 12; 20 |
 | at 1,400/s; p99 of new saves | | 447; 334; 461 | 351; 317; 581 | 251; 271; 286 |
 
-The gains that [removing cost by kind](cost-by-kind.md) showed on 8 cores do not show here: 4c4bd64 took 0.90 ms for a save and 0.44 ms for a read, on another VM.
+Because of that round, the release and 58cac07 ran once more on a third VM, which waited for 11; 2; 4 s. The manual uses these runs.
+
+| Measure | ad0dd7d | 58cac07 |
+|---|---|---|
+| `cron`; p99 in ms | 400; 331; 416 | 340; 309; 361 |
+| One client, duplicate; p50 in ms | 3.13; 2.80; 2.74 | 1.57; 1.61; 1.60 |
+| One client, new; p50 in ms | 4.38; 3.85; 3.76 | 2.79; 3.01; 2.97 |
+| 64 clients, new; saves/s | 6,433; 7,050; 6,272 | 8,254; 8,032; 7,939 |
+| 64 clients, 70% duplicates; saves/s | 8,012; 8,709; 8,357 | 11,582; 11,547; 11,766 |
+| 512 clients, 70% duplicates; saves/s | 17,248; 21,491; 20,092 | 23,116; 23,997; 22,476 |
+| the same; CPU of all nodes per save in ms | 1.14; 1.00; 1.03 | 0.87; 0.85; 0.87 |
+| the same; `write_bytes` per save in kB | 54.8; 66.0; 63.4 | 23.5; 23.5; 23.1 |
+| the same; device writes per save in kB | 27.0; 28.9; 28.0 | 24.3; 24.2; 24.0 |
+| Zipf reads; reads/s | 30,356; 30,249; 28,857 | 32,937; 33,011; 32,527 |
+| Zipf reads; p99 in ms | 5.2; 5.0; 6.4 | 7.4; 7.5; 8.4 |
+| the same; CPU of all nodes per read in ms | 0.51; 0.49; 0.52 | 0.42; 0.43; 0.43 |
+
+[Removing cost by kind](cost-by-kind.md) gained less here than on 8 cores: 4c4bd64 took 0.90 ms for a save and 0.44 ms for a read, on another VM.
 
 On the second VM, SeaweedFS made 3,000 small saves and MinIO 2,000, and both made 30,000 reads. Large workloads had 64 files, or 32 for
 SeaweedFS, and `mixed` ran for 5 s. Garage made 500 saves with 70% duplicates, at 285; 277; 278 a second and a p99 of 444; 409; 382 ms.

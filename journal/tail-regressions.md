@@ -21,6 +21,7 @@ Our guess, the witnesses of the index lookup, was thus wrong. On 32 cores, 80715
 |---|---|---|---|
 | ad0dd7d, on another VM | 64 | 25,999; 30,179; 30,915 | 7.1; 5.2; 5.1 |
 | 807152f | 64 | 31,979; 33,107; 33,284 | 7.8; 6.8; 5.6 |
+| 58cac07, on another VM | 64 | 32,937; 33,011; 32,527 | 7.4; 7.5; 8.4 |
 | 807152f | 52 | 32,355; 32,574; 31,671 | 4.3; 4.5; 4.2 |
 
 With 52 clients, it has both a higher rate and a lower p99 than the release with 64. Twelve more clients add no reads, and only queue. The slow reads
@@ -38,4 +39,14 @@ The regression under overload did not repeat. Two of its three original rounds h
 On 8 cores, removing a suspect never helped. The median of five runs was 602 ms unchanged, 645 with 16 times the memory for requests, 679 without the limit
 on unsent bytes, and 724 without witnesses.
 
-Just above the headline rate, however, 807152f is [slower than the release](roofline.md#every-run) in all three rounds.
+Just above the headline rate, however, 807152f is [slower than the release](roofline.md#every-run) in all three rounds, at 700 saves/s. Those
+trials followed an overloaded one on the same cluster. On new clusters, with two runs for each, the difference is absent:
+
+| Build | p99 of new saves at 700/s, in ms |
+|---|---|
+| ad0dd7d | 153; 81; 56; 48; 102; 66 |
+| 97a00de | 47; 43; 89; 61; 67; 87 |
+| 58cac07 | 47; 33; 92; 27; 85; 69 |
+| 58cac07 with a timer slack of 1 µs | 79; 56; 63; 160; 78; 56 |
+
+The default timer slack is thus not the cause. We do not know whether the difference was noise or an effect of the preceding overload.
