@@ -136,9 +136,17 @@ func (s *Service) watchBlobs(ctx context.Context) {
 
 // resolvePendingBlobs continues past an unavailable shard, so that it does not hold up the others.
 func (s *Service) resolvePendingBlobs(ctx context.Context, dueEpoch core.Epoch) error {
+	// An adopted blob that was misplaced stays pending, and no epoch makes it due. Here it can only be confirmed.
+	includesAdopted := s.placement.hasPendingFindings.Load()
+	isDeferred := func(info blob.Info) bool {
+		if info.Epoch == blob.UnknownEpoch {
+			return !includesAdopted
+		}
+		return info.Epoch >= dueEpoch
+	}
 	var lastErr error
 	listErr := VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
-		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, func(info blob.Info) bool { return info.Epoch >= dueEpoch })); err != nil {
+		if err := s.resolveBlobs(ctx, slices.DeleteFunc(infos, isDeferred)); err != nil {
 			lastErr = err
 		}
 		return ctx.Err()
