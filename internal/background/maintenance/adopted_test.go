@@ -118,3 +118,36 @@ func TestAdoptedBlobIsRemovedByALaterAudit(t *testing.T) {
 		require.Zero(t, cluster.Nodes[0].Blobs.GetUsage().BlobCount)
 	})
 }
+
+func TestAdoptedBlobsOfMisplacedContentAreConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 30
+		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+			config.Blob.BlockSize, config.EpochInterval = 4096, time.Second
+		})
+		time.Sleep(10 * time.Second)
+		oldDisk := cluster.CopyDisk(0)
+		for fileIndex := range fileCount {
+			putFile(t, cluster.Nodes[0], fileIndex)
+		}
+		waitForBlobCount(t, cluster, 2*fileCount)
+
+		// Without space on the other hosts, the content stays misplaced during the adoption.
+		restartOthers := func(options ...nodetest.Option) {
+			for _, nodeIndex := range []int{2, 3} {
+				cluster.StopNode(nodeIndex)
+				require.NoError(t, cluster.StartNode(nodeIndex, options...))
+				time.Sleep(10 * time.Second)
+			}
+		}
+		restartOthers(func(config *node.Config) {
+			config.FS, config.Blob.ReserveBytes = fullDiskFS{config.FS}, 1<<40
+		})
+		cluster.StopNode(0)
+		restoreMetadata(t, cluster.Disks[0], oldDisk)
+		require.NoError(t, cluster.StartNode(0, func(config *node.Config) { config.Host = "host-1" }))
+		time.Sleep(time.Minute)
+		restartOthers(func(config *node.Config) { config.FS = fullDiskFS{config.FS} })
+		waitForBlobCount(t, cluster, 2*fileCount)
+	})
+}
