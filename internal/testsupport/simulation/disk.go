@@ -35,7 +35,7 @@ type disk struct {
 	bulkFaults    [2]bulkFault
 	// isCloned excuses an exit and a refusal to start, until the cluster has converged.
 	isCloned bool
-	// mayBeDisabled is set if a twin existed when the last process learned that it was superseded.
+	// mayBeDisabled is set if a twin existed when the last process learned that it was superseded, or exited.
 	mayBeDisabled bool
 	// hasDamagedMetadata excuses a refusal to start, until a start succeeds.
 	hasDamagedMetadata bool
@@ -54,6 +54,14 @@ func (d *disk) mount(p *process) vfs.FS {
 	mounted := &mountedDisk{disk: d, process: p}
 	mounted.FS = errorfs.Wrap(d.files, errorfs.InjectorFunc(mounted.interceptOperation))
 	return mounted
+}
+
+// Remove fails for an absent file, as on an unmounted disk. errorfs would report success.
+func (d *mountedDisk) Remove(name string) error {
+	if _, err := d.files.Stat(name); err != nil {
+		return err
+	}
+	return d.FS.Remove(name)
 }
 
 // ReuseForWrite intercepts the syncs of a recycled log, whose file errorfs does not wrap.

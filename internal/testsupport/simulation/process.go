@@ -86,6 +86,7 @@ func (p *process) runNode(config node.Config) {
 	err = opened.WaitForEviction(context.Background())
 	scheduler.SwapProcess(nil)
 	config.Logger.Info("process exits", "error", err)
+	i.disk.mayBeDisabled = i.disk.mayBeDisabled || i.twin != nil
 	// Without its last incarnation or a right clock, a start can rank below an earlier one.
 	mayBeSuperseded := i.disk.isCloned || i == i.victim && i.hasClockJumped
 	isExpected := i.expelledNodes[opened.ID()] || mayBeSuperseded && errors.Is(err, node.ErrSuperseded)
