@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	storage "github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
 )
@@ -107,7 +108,11 @@ func (i *instance) hasLostBlob(location core.Location, stored core.Content) bool
 			return nil
 		}
 		key := blob.Key{Fingerprint: stored.Fingerprint, ID: location.Blob}
-		if err := n.Blobs.CheckPresence(key); err != nil || slices.Contains(stored.Replicas, location) {
+		err := n.Blobs.CheckPresence(key)
+		if p.hasInjectedError && errors.Is(err, storage.ErrOffline) { // the failed fsync was that of a disk's start
+			return nil
+		}
+		if err != nil || slices.Contains(stored.Replicas, location) {
 			return err
 		}
 		return checkFragment(n, key, stored.Encoding, slices.Index(stored.Encoding.Fragments, location))
