@@ -108,4 +108,5 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Operator mistakes on real processes](operator-fault-harness.md)
 - [Checking the promises under power cuts](power-cut-check.md)
 - [The race detector in CI](race-detector.md)
+- [Finding flaky tests](flaky-tests.md)
 - [Independent check of the promises](promise-check.md)

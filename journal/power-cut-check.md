@@ -36,3 +36,9 @@ The same run was repeated for 330 s on commit 50f1b31, whose load also fails on 
 passed with 19 cuts of one node, 11 of all four, and 135,045 file operations. `fsck --verify` passed
 5.6 s after the load, and the blob files ended at 0 bytes. The Go client gave up on 1 of 50,969
 operations: a read broke, and its path had changed when it resumed.
+
+## Repeat on format 2
+
+On commit 785a4ef, five servers had 10 cuts of one node and 13 of all five in 200 s. The load passed, with 61,737 successful
+operations through the Go client, plain HTTP, S3 and the registry. The cluster converged 4.8 s after the load, and `physical_bytes`
+reached 0 after 45.6 s.

@@ -107,3 +107,25 @@ The right half of a split that is applied without a quorum now ignores a descrip
 A first version recognized such a split by the forced entry behind it. It missed a survivor that applies the split before it
 has that entry. The mark was first kept in memory, which a restart of the survivors between two rounds lost. It is now
 written with the state of the right half.
+
+## 100,500 seeds
+
+Three smaller runs, of 6,000, 10,000 and 36,000 seeds, came first and each had one failure. The other rows are from 785a4ef.
+
+| Seed | Symptom | Cause | Defect of |
+|---|---|---|---|
+| 202568 | No end in three minutes | Twelve slow writes to one path made the linearizability search exponential. A read now bounds when its write took effect. | The check |
+| 301489 | An orphaned ref | A leader elected just after `recover resume` did not know that an audit was due. | The product |
+| 403805 | A save on one machine | An abandoned request ended after two hosts were destroyed, and the check disregarded a third disk. | The check |
+| 22688, 95598 | A blob stays pending | An adopted blob has no epoch, so it never came up again once its misplaced content had moved. | The product |
+| 27390 | Orphaned files | Pebble's `errorfs` reports success for the removal of an absent file, which hid an unmount. | The simulated disk |
+| 90486, 91101 | A refused start | The twin that justified it started after the supersession. | The check |
+| 51192 | A lost blob | An injected fsync error had taken its disk offline. | The check |
+| 92040 | A second run gave another trace | Unknown. Two further runs agreed. | Open |
+
+**Wrong guesses.** An earlier seed with the symptom of 27390 was blamed on a remount between a removal and the check of
+the disk's label. That race exists and is closed, but 27390 failed with the fix in place. Seed 90486 was first blamed on a
+`select` with two ready channels.
+
+The replays of 91101 and 95598 passed with several fixes applied at once, which may have changed their schedules. They are
+assigned to their rows by their symptoms.
