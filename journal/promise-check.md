@@ -487,3 +487,8 @@ The existing tests that changed since `97a00de` were compared with their old ver
 
 Power cuts; full, slow or hung disks; wrong clocks; the loss of a quorum; codes wider than `rs(8,3)`; files above 48 MiB;
 retention; tokens and TLS; and separate machines. The disk scan has the limits of the fifth check.
+
+### Repeats after later fixes
+
+All seven suites passed again on 785a4ef, and on e65ee63. There the first run of the suite with default intervals was stopped
+without a result after about 12 minutes, and its logs were not kept. The second run passed.
