@@ -87,7 +87,7 @@ measure-erasure: $(RELEASED_BINARY)
 		-corpus $(abspath $(CORPUS)) -released $(abspath $(RELEASED_BINARY))
 
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
-FIXTURE := format-2
+FIXTURE := format-3
 .PHONY: fixture
 fixture:
 	go test ./internal/server -count=1 -run=TestDataDirectories -write-fixture=$(FIXTURE)

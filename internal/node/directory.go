@@ -15,12 +15,13 @@ import (
 const (
 	formatFile          = "FORMAT"
 	temporaryFormatFile = "FORMAT.tmp"
-	formatVersion       = "dedupvol data format 2\n"
-	// previousFormatVersion is upgraded in place. Each layer reads or converts its own records.
-	previousFormatVersion = "dedupvol data format 1\n"
+	formatVersion       = "dedupvol data format 3\n"
 )
 
-// prepareDirectory durably marks an empty directory, or one of the previous format, with
+// previousFormatVersions are upgraded in place. Each layer reads or converts its own records.
+var previousFormatVersions = []string{"dedupvol data format 1\n", "dedupvol data format 2\n"}
+
+// prepareDirectory durably marks an empty directory, or one of a previous format, with
 // formatVersion. It refuses any other directory that lacks that mark.
 func prepareDirectory(disk vfs.FS, directory string) error {
 	if err := durable.CreateDirectory(disk, directory); err != nil {
@@ -39,7 +40,7 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	return writeFormat(disk, directory)
 }
 
-// upgradeFormat returns once formatVersion is durable. That precedes every other write, so the
+// upgradeFormat returns once formatVersion is durable. That precedes every other write, so a
 // previous release refuses the directory before it holds anything that the release would misread.
 func upgradeFormat(disk vfs.FS, directory string) error {
 	path := disk.PathJoin(directory, formatFile)
@@ -50,11 +51,11 @@ func upgradeFormat(disk vfs.FS, directory string) error {
 	case version == formatVersion:
 		// An earlier start may have been killed between renaming the file and syncing the directory.
 		return durable.SyncDirectory(disk, directory)
-	case version != previousFormatVersion:
+	case !slices.Contains(previousFormatVersions, version):
 		return fmt.Errorf("%w: %s holds %.100q, but this version supports only %q and %q",
-			core.ErrInvalid, path, version, previousFormatVersion, formatVersion)
+			core.ErrInvalid, path, version, previousFormatVersions, formatVersion)
 	}
-	// A node of the previous release that still runs holds Pebble's lock, and must be able to restart.
+	// A node of a previous release that still runs holds Pebble's lock, and must be able to restart.
 	lock, err := disk.Lock(disk.PathJoin(directory, "metadata", "LOCK"))
 	if err == nil {
 		defer lock.Close()

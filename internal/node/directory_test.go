@@ -41,25 +41,25 @@ func createDiskWithFormat(t *testing.T, version string) *vfs.MemFS {
 }
 
 func TestFormatIsNotUpgradedUnderARunningNode(t *testing.T) {
-	disk := createDiskWithFormat(t, previousFormatVersion)
+	disk := createDiskWithFormat(t, previousFormatVersions[1])
 	lock, err := pebble.LockDirectory("/data/metadata", disk)
 	require.NoError(t, err)
 	require.ErrorContains(t, prepareDirectory(disk, "/data"), "another process")
-	requireDurableFormat(t, disk, previousFormatVersion)
+	requireDurableFormat(t, disk, previousFormatVersions[1])
 	require.NoError(t, lock.Close())
 	require.NoError(t, prepareDirectory(disk, "/data"))
 	requireDurableFormat(t, disk, formatVersion)
 }
 
 func TestFormatOfAKilledUpgradeBecomesDurable(t *testing.T) {
-	disk := createDiskWithFormat(t, previousFormatVersion)
+	disk := createDiskWithFormat(t, previousFormatVersions[1])
 	replaceFormat(t, disk, formatVersion)
 	require.NoError(t, prepareDirectory(disk, "/data"))
 	requireDurableFormat(t, disk, formatVersion)
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
-	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 3\n"} {
+	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 4\n"} {
 		disk := createDiskWithFormat(t, version)
 		require.ErrorContains(t, prepareDirectory(disk, "/data"), "supports only")
 		requireDurableFormat(t, disk, version)

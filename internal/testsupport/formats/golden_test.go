@@ -25,8 +25,8 @@ import (
 
 // A release raises these to its own versions.
 const (
-	releasedDiskFormat   = 1
-	releasedPeerProtocol = 1
+	releasedDiskFormat   = 2
+	releasedPeerProtocol = 2
 )
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the golden files of unreleased versions")
