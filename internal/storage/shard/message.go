@@ -16,8 +16,6 @@ const (
 	maxQueuedMessages = 8192
 	// maxInflightAppends bounds the appends that a follower has not acknowledged.
 	maxInflightAppends = 512
-	// followerBatchEntries is small enough that applying them hardly delays the next acknowledgement.
-	followerBatchEntries = 16
 )
 
 var messageMethod = rpc.NewOneWay[message]("shard.message")
@@ -180,17 +178,6 @@ func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
 	return isNeeded
 }
 
-// roundCommit returns the commit index that an append announces. Followers then apply entries in
-// batches, which costs them less. A heartbeat announces the rest, and so does an append while a change
-// of the descriptor is among the last entries.
-func (r *replica) roundCommit(commit uint64) uint64 {
-	rounded := commit - commit%followerBatchEntries
-	if l := r.leadership; l == nil || rounded < max(l.changeIndex, l.resizeIndex) {
-		return commit
-	}
-	return rounded
-}
-
 func (r *replica) getPeer(id ReplicaID) *peer {
 	if r.peers[id] == nil {
 		r.peers[id] = &peer{node: r.findNode(id)}
@@ -226,15 +213,14 @@ func (r *replica) broadcastSignal(sent signal) {
 	}
 }
 
+// encodeMessage must not change a field that Raft has set. The commit index of an append, for one, is what keeps
+// a follower from campaigning on a configuration that is two changes behind its log.
 func (r *replica) encodeMessage(source *raftpb.Message) outboundMessage {
 	outbound := r.newMessage(ReplicaID(source.GetTo()))
 	m := outbound.message
 	m.Type, m.Term, m.Context = int32(source.GetType()), source.GetTerm(), source.GetContext()
 	m.LogTerm, m.Index, m.Commit = source.GetLogTerm(), source.GetIndex(), source.GetCommit()
 	m.Reject, m.RejectHint = source.GetReject(), source.GetRejectHint()
-	if m.getType() == raftpb.MsgApp {
-		m.Commit = r.roundCommit(m.Commit)
-	}
 	if m.getType() == raftpb.MsgHeartbeatResp {
 		m.Index = r.state.Applied.Index
 	}
