@@ -36,37 +36,71 @@ type segmentRecord struct {
 	record
 }
 
-type putRequest struct {
-	header header
-	block  StoredBlock
-	result chan error
+// SmallBlob is a blob of at most SmallLimit content bytes.
+type SmallBlob struct {
+	Key   Key
+	Block StoredBlock
 }
 
-// PutBlock stores a durable, pending blob of at most SmallLimit content bytes, with one serial fsync.
-// The caller vouches that block matches key.Fingerprint, and never repeats a key.
+// PutResult is the outcome for one SmallBlob.
+type PutResult struct {
+	Epoch core.Epoch
+	Err   error
+}
+
+// putRequest holds the valid blobs of one call of PutBlocks, which are all in the same batch.
+type putRequest struct {
+	blobs []SmallBlob
+	// size includes the headers.
+	size   int64
+	result chan PutResult
+}
+
+// PutBlock is PutBlocks for one blob.
 func (s *Store) PutBlock(key Key, block StoredBlock) (core.Epoch, error) {
-	if err := block.checkSize(s.config.SmallLimit); err != nil {
-		return 0, err
+	result := s.PutBlocks([]SmallBlob{{Key: key, Block: block}})[0]
+	return result.Epoch, result.Err
+}
+
+// PutBlocks stores durable, pending blobs with one append and one serial fsync, which concurrent calls share.
+// It returns a result for each blob. The caller guarantees that each block matches its key's fingerprint, and
+// never repeats a key.
+func (s *Store) PutBlocks(blobs []SmallBlob) []PutResult {
+	results := make([]PutResult, len(blobs))
+	request := &putRequest{blobs: make([]SmallBlob, 0, len(blobs)), result: make(chan PutResult, 1)}
+	for index, small := range blobs {
+		if results[index].Err = small.Block.checkSize(s.config.SmallLimit); results[index].Err == nil {
+			request.blobs = append(request.blobs, small)
+			request.size += headerSize + int64(len(small.Block.Data))
+		}
 	}
-	request := &putRequest{
-		header: header{key: key, size: int64(len(block.Data)), flags: newEncodingFlags(block.IsCompressed(), block.IsFinal)},
-		block:  block,
-		result: make(chan error, 1),
+	if len(request.blobs) == 0 {
+		return results
 	}
+	shared := s.submitRequest(request)
+	for index := range results {
+		if results[index].Err == nil {
+			results[index] = shared
+		}
+	}
+	return results
+}
+
+func (s *Store) submitRequest(request *putRequest) PutResult {
 	s.log.mu.Lock()
 	s.log.queue = append(s.log.queue, request)
 	s.log.mu.Unlock()
 	// The caller that gets the lock commits for all, so an uncontended call needs no goroutine switch.
 	for {
 		select {
-		case err := <-request.result:
-			return request.header.epoch, err
+		case result := <-request.result:
+			return result
 		case s.log.lock <- struct{}{}:
 			if len(request.result) == 0 {
 				batch, size := s.log.takeBatch(s.config.SegmentSize / 8)
-				err := classifyWriteError(s.commitBatch(batch, size))
+				epoch, err := s.commitBatch(batch, size)
 				for _, member := range batch {
-					member.result <- err
+					member.result <- PutResult{Epoch: epoch, Err: classifyWriteError(err)}
 				}
 			}
 			s.log.lock.release()
@@ -80,39 +114,48 @@ func (l *segmentLog) takeBatch(sizeLimit int64) (batch []*putRequest, size int64
 	defer l.mu.Unlock()
 	count := 0
 	for ; count < len(l.queue) && size <= sizeLimit; count++ {
-		size += headerSize + l.queue[count].header.size
+		size += l.queue[count].size
 	}
 	batch, l.queue = l.queue[:count], append([]*putRequest(nil), l.queue[count:]...)
 	return batch, size
 }
 
-func (s *Store) commitBatch(batch []*putRequest, size int64) error {
+func (b SmallBlob) getHeader(epoch core.Epoch) header {
+	flags := newEncodingFlags(b.Block.IsCompressed(), b.Block.IsFinal)
+	return header{key: b.Key, size: int64(len(b.Block.Data)), epoch: epoch, flags: flags}
+}
+
+func (s *Store) commitBatch(batch []*putRequest, size int64) (core.Epoch, error) {
 	log := &s.log
 	if err := s.data.admitWrite(size); err != nil {
-		return err
+		return 0, err
 	}
 	if !s.isSegmentWritable() {
 		if err := s.startSegment(); err != nil {
-			return err
+			return 0, err
 		}
 	}
+	epoch := s.config.Epochs.Now()
 	log.buffer = log.buffer[:0]
 	for _, request := range batch {
-		request.header.epoch = s.config.Epochs.Now()
-		log.buffer = append(request.header.appendTo(log.buffer), request.block.Data...)
+		for _, small := range request.blobs {
+			log.buffer = append(small.getHeader(epoch).appendTo(log.buffer), small.Block.Data...)
+		}
 	}
 	if err := log.writeBuffer(s.config.SegmentSize / 64); err != nil {
 		// A later, shorter batch would leave client data where recovery expects a header.
-		return errors.Join(err, s.abandonSegment(size))
+		return 0, errors.Join(err, s.abandonSegment(size))
 	}
 	if err := s.checkSync(log.file.SyncData()); err != nil {
-		return err
+		return 0, err
 	}
 	// This transaction needs no sync, because recovery repeats it from the segment.
-	return s.updateCatalog(func(t *transaction) error {
+	return epoch, s.updateCatalog(func(t *transaction) error {
 		for _, request := range batch {
-			row := request.header.describeRecord(log.segment, log.offset, int64(request.block.RawSize))
-			log.offset = t.insertLogRecord(request.header.key, row)
+			for _, small := range request.blobs {
+				row := small.getHeader(epoch).describeRecord(log.segment, log.offset, int64(small.Block.RawSize))
+				log.offset = t.insertLogRecord(small.Key, row)
+			}
 		}
 		return nil
 	})

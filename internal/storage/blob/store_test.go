@@ -217,3 +217,29 @@ func TestBufferedAndDirectWritesOnDisk(t *testing.T) {
 	require.NoError(t, writer.Close())
 	require.NoError(t, store.verifyBlob(key, data, func(int) error { return nil }))
 }
+
+func TestPutBlocksUsesOneSyncAndRefusesOnlyInvalidBlobs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := []Key{f.addBlob(smallSize)} // creates the segment
+		batch := []SmallBlob{{Block: NewRawBlock(nil)}}
+		for range 50 {
+			key, data := f.generateBlob(smallSize)
+			keys, batch = append(keys, key), append(batch, SmallBlob{Key: key, Block: CompressBlock(data, nil)})
+		}
+		syncCount := 0
+		f.setInterceptor(func(op errorfs.Op) error {
+			if isSync(op) {
+				syncCount++
+			}
+			return nil
+		})
+		results := f.PutBlocks(batch)
+		require.Equal(t, 1, syncCount)
+		require.ErrorIs(t, results[0].Err, core.ErrInvalid)
+		for _, result := range results[1:] {
+			require.Equal(t, PutResult{Epoch: f.config.Epochs.Now()}, result)
+		}
+		f.restart(f.captureDisk())
+		require.ElementsMatch(t, keys, f.requireConsistent())
+	})
+}
