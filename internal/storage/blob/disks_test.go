@@ -393,3 +393,29 @@ func TestUploadContinuesOnDiskWhenDataDirectoryFills(t *testing.T) {
 		require.Equal(t, disk.Online, f.getDisk(diskA).State)
 	})
 }
+
+// The drain is canceled while a move selects its target, so that the source is the only active disk.
+func TestCanceledDrainKeepsEveryBlob(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartWithDisks(diskA)
+		key := f.addBlob(largeSize)
+		require.NoError(t, f.Confirm([]Key{key}))
+		waitForDisks()
+		id, queryCount := f.getDisk(diskA).ID, 0
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpGetDiskUsage || op.Path != testDirectory {
+				return nil
+			}
+			if queryCount++; queryCount == 2 {
+				f.fullDirectories.Store(testDirectory, true)
+				return f.SetDiskDraining(id, false)
+			}
+			return nil
+		})
+		require.NoError(t, f.SetDiskDraining(id, true))
+		waitForDisks()
+		require.Equal(t, core.Active, f.getDisk(diskA).Role)
+		f.requireReadable(key)
+		require.Equal(t, []Key{key}, f.requireConsistent())
+	})
+}

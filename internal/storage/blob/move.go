@@ -42,7 +42,7 @@ func (m *mount) selectMoveTarget(size int64) *mount {
 	case len(s.listActiveMounts()) == 0 && s.hasHeadroom(size, uploadHeadroomPercent):
 		return s.data
 	}
-	return s.selectDisk(size)
+	return s.selectDisk(size, m.id) // The drain may have been canceled since the check above.
 }
 
 // LacksMoveTarget reports whether the blob of key is on a draining disk, and the node has no space to move it to.
@@ -137,6 +137,10 @@ func (m *mount) takeOverBlob(key Key, describe func(current record) record) erro
 	s := m.store
 	surplus := m // unless the row changes
 	err := s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
+		if current.Disk == m.id { // The file in m is the only one.
+			surplus = nil
+			return
+		}
 		if m.isOffline() {
 			return
 		}

@@ -16,7 +16,7 @@ func (w *Writer) RedirectToDisk(priority disk.Priority) {
 	if w.file.priority = priority; w.file.mount.disk != nil || w.isFinished {
 		return
 	}
-	target := w.store.selectDisk(size)
+	target := w.store.selectDisk(size, 0)
 	if target == nil {
 		return
 	}

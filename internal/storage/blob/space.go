@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // The shares of Config.Directory's capacity that are kept free while a disk has space.
@@ -28,11 +30,13 @@ func (s *Store) listActiveMounts() []*mount {
 	return slices.DeleteFunc(s.listDiskMounts(), func(m *mount) bool { return m.disk.IsDraining() })
 }
 
-// selectDisk returns an active disk with space for size bytes, or nil. It takes the better of two random
-// ones, because the best of all would send all new content, and thus most reads, to a new disk.
-func (s *Store) selectDisk(size int64) *mount {
+// selectDisk returns an active disk other than source with space for size bytes, or nil. It takes the better of
+// two random ones, because the best of all would send all new content, and thus most reads, to a new disk.
+func (s *Store) selectDisk(size int64, source disk.ID) *mount {
 	getFreeBytes := func(m *mount) int64 { return s.subtractReserve(m.disk.GetCachedUsage()) }
-	candidates := slices.DeleteFunc(s.listActiveMounts(), func(m *mount) bool { return getFreeBytes(m) < size })
+	candidates := slices.DeleteFunc(s.listActiveMounts(), func(m *mount) bool {
+		return m.id == source || getFreeBytes(m) < size
+	})
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -47,7 +51,7 @@ func (s *Store) selectDisk(size int64) *mount {
 // selectUploadMount returns Config.Directory, unless that lacks the headroom for size bytes and a disk has space.
 func (s *Store) selectUploadMount(size int64) *mount {
 	if s.HasDisks() && !s.hasHeadroom(size, uploadHeadroomPercent) {
-		return cmp.Or(s.selectDisk(size), s.data)
+		return cmp.Or(s.selectDisk(size, 0), s.data)
 	}
 	return s.data
 }
