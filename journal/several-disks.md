@@ -61,3 +61,20 @@ Three nodes, of which one had an XFS and an ext4 loop device, and a 300 MiB data
 | `fsfreeze` | `hung` within 45 s, and online again after the thaw |
 | No free block, then swapped mount points and a restart | Both online with their blobs; `disk_full` for one |
 | `disk remove`, `umount` and a restart | The mount point stayed empty, and the status named it. |
+
+## Unmounted directories, again
+
+The evidence from `/etc/fstab` was wrong twice: a line of three fields was skipped, and so was a path through a symbolic
+link. Mount units were never read. Each miss put a disk's blobs on the root file system.
+
+| Rule | Result |
+|---|---|
+| Parse `fstab` better | Still misses mount units and anything mounted by a script. Rejected. |
+| One switch that allows all directories | A host that needs it for one directory loses the check for the others. Rejected. |
+| A new disk needs a file system other than that of `/` and `--data`, or `--shared-disk DIR` | Chosen. A mounted disk still needs no command. |
+
+## A move onto the same disk
+
+A drain checked the role of its source, and then chose among the active disks. `disk drain --cancel` between the two made
+the source its own target, and the last step of the move unlinked the only file. The choice now excludes the source by
+its ID, and the last step removes nothing from the disk that the row names.

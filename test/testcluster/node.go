@@ -51,7 +51,7 @@ func (n *Node) Start() {
 		"--join", strings.Join(peers, ","),
 	}, c.config.ServeFlags)...)
 	for _, directory := range n.DiskDirectories {
-		process.Args = append(process.Args, "--disk", directory)
+		process.Args = append(process.Args, "--shared-disk", directory)
 	}
 	if c.config.Faults != nil {
 		config := *c.config.Faults

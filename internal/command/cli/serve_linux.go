@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -44,6 +45,10 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			&cli.StringSliceFlag{
 				Name: "disk", Sources: newVariableSource("disk"), Config: cli.StringConfig{TrimSpace: true},
 				Usage: "`DIR` on a disk for large content; without any, everything is under --data",
+			},
+			&cli.StringSliceFlag{
+				Name: "shared-disk", Sources: newVariableSource("shared-disk"), Config: cli.StringConfig{TrimSpace: true},
+				Usage: "like --disk, for a `DIR` that is meant to be on the file system of / or --data",
 			},
 			newSecretFileFlag(),
 			newStringSetting("listen", "127.0.0.1:7400", &config.ListenAddress, "`HOST:PORT` for clients"),
@@ -103,9 +108,12 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 	if err := identifyMachine(n, command.IsSet("host")); err != nil {
 		return err
 	}
-	if n.Blob.Disks.Directories, err = resolveDiskDirectories(command.StringSlice("disk"), n.Directory); err != nil {
+	disks, dedicated := &n.Blob.Disks, command.StringSlice("disk")
+	disks.Directories, err = resolveDiskDirectories(slices.Concat(dedicated, command.StringSlice("shared-disk")), n.Directory)
+	if err != nil {
 		return err
 	}
+	disks.SharedDirectories = disks.Directories[len(dedicated):]
 	n.JoinAddresses = strings.Fields(strings.Join(command.StringSlice("join"), " "))
 	n.Balance.SplitRows, n.Balance.SplitRate = int64(command.Int("split-rows")), float64(command.Int("split-rate"))
 	for name, destination := range map[string]*int64{

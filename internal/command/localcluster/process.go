@@ -65,7 +65,7 @@ func (c *Cluster) buildArguments(number int) []string {
 		"--join", strings.Join(joinAddresses, ","), "--secret-file", c.directory + "/" + secretFile,
 	}
 	for index := range c.DiskCount {
-		arguments = append(arguments, "--disk", c.getNodePath(number, fmt.Sprintf("disk-%d", index+1)))
+		arguments = append(arguments, "--shared-disk", c.getNodePath(number, fmt.Sprintf("disk-%d", index+1)))
 	}
 	if c.ZoneCount > 0 {
 		arguments = append(arguments, "--zone", fmt.Sprintf("zone-%d", (number-1)%c.ZoneCount+1))

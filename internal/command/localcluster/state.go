@@ -29,7 +29,7 @@ const (
 )
 
 // reservedFlags are the flags of serve that must differ between nodes, or that would change the URLs.
-var reservedFlags = []string{"data", "disk", "listen", "peer-listen", "advertise", "advertise-url", "host", "secret-file", "tls-cert", "tls-key"}
+var reservedFlags = []string{"data", "disk", "shared-disk", "listen", "peer-listen", "advertise", "advertise-url", "host", "secret-file", "tls-cert", "tls-key"}
 
 // Cluster is the saved description of a local cluster. Its nodes are numbered from 1.
 type Cluster struct {

@@ -18,7 +18,9 @@ type admission struct {
 	// otherDirectories maps each disk that has precedence in another directory to that directory.
 	otherDirectories map[ID]string
 	// mayCreate permits the creation of a directory that does not exist.
-	mayCreate  bool
+	mayCreate bool
+	// mayShare permits a new disk on the file system of / or of the data directory.
+	mayShare   bool
 	node       core.NodeID
 	cluster    core.ClusterID
 	isNodeGone func(core.NodeID) bool
@@ -63,10 +65,11 @@ func (a *admission) checkUnlabeled() error {
 	case found.unknownName != "":
 		return newOfflineError(Refused, "it is neither empty nor a disk: it has %q and no file %s",
 			found.unknownName, labelFile)
-	case found.unmountedPath != "":
-		return newOfflineError(Missing, "%s is in %s and is not mounted", found.unmountedPath, mountTablePath)
 	case !found.isDedicated && slices.Contains(a.registry.MountDirectories, a.directory):
 		return newOfflineError(Missing, "%s had a file system of its own, which is not mounted", a.directory)
+	case !found.isDedicated && !a.mayShare:
+		return newOfflineError(Missing, "%s is on the file system of / or --data; mount a disk there, "+
+			"or pass it as --shared-disk", a.directory)
 	case !found.exists && !a.mayCreate:
 		return newOfflineError(Missing, "%s does not exist", a.directory)
 	}

@@ -121,6 +121,14 @@ func (d *Disk) lockAndLabel(directory vfs.File, previous label) error {
 	if err := lockFile(directory); err != nil {
 		return newOfflineError(Refused, "another process or another --disk has locked it: %v", err)
 	}
+	// The open directory keeps its file system mounted, but that may have changed since the inspection.
+	info, err := directory.Stat()
+	if err != nil {
+		return err
+	}
+	if info.DeviceID() != d.device {
+		return newOfflineError(Missing, "%s was just mounted or unmounted", d.directory)
+	}
 	switch current, err := d.readLabel(); {
 	case err != nil:
 		return err

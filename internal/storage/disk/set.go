@@ -24,6 +24,9 @@ const startTimeout = 10 * time.Second
 type Config struct {
 	// Directories are absolute and distinct.
 	Directories []string
+	// SharedDirectories are those of Directories that may become new disks although they are on the file system
+	// of / or of DataDirectory. Any other such directory is taken for a mount point whose disk is not mounted.
+	SharedDirectories []string
 	// HangTimeout is the time after which a request counts as hung. The default is that of SCSI, 30 s.
 	HangTimeout time.Duration
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -51,7 +52,7 @@ func TestAdmission(t *testing.T) {
 	} {
 		input := admission{
 			directory: test.directory, found: test.found, registry: known, otherDirectories: map[ID]string{13: "/original"},
-			node: self, cluster: cluster, isNodeGone: func(id core.NodeID) bool { return id == deadNode },
+			mayShare: true, node: self, cluster: cluster, isNodeGone: func(id core.NodeID) bool { return id == deadNode },
 		}
 		if test.expectedError == "" {
 			require.NoError(t, input.checkDirectory(), name)
@@ -61,14 +62,14 @@ func TestAdmission(t *testing.T) {
 	}
 }
 
-func startSet(t *testing.T, files vfs.FS, directories ...string) *Set {
+func startSet(t *testing.T, config Config) *Set {
 	logger := slog.New(slog.DiscardHandler)
 	db, err := database.Open(database.Config{FS: vfs.NewMem(), Directory: "/db", Logger: logger})
 	require.NoError(t, err)
-	set, err := LoadSet(Config{
-		Directories: directories, FS: files, DataDirectory: "/", DB: db, Logger: logger,
-		Node: 1, GetCluster: func() core.ClusterID { return 1 }, OnAttach: func(*Disk, bool) error { return nil },
-	})
+	config.FS, config.DB, config.Logger, config.Node = vfs.Default, db, logger, 1
+	config.GetCluster = func() core.ClusterID { return 1 }
+	config.OnAttach = func(*Disk, bool) error { return nil }
+	set, err := LoadSet(config)
 	require.NoError(t, err)
 	set.Start()
 	t.Cleanup(func() {
@@ -78,25 +79,40 @@ func startSet(t *testing.T, files vfs.FS, directories ...string) *Set {
 	return set
 }
 
-func TestUnmountedEntryOfMountTableIsNotInitialized(t *testing.T) {
-	files := vfs.NewMem()
-	require.NoError(t, files.MkdirAll("/etc", 0o700))
-	table, err := files.Create(mountTablePath, vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = table.Write([]byte("/dev/a / ext4 rw\n#/dev/b /mnt/10 xfs rw\n/dev/c /mnt/1/ xfs nofail 0 2\n"))
-	require.NoError(t, err)
+// An unmounted mount point is an ordinary directory of the file system that holds it.
+func TestDirectoryOnFileSystemOfDataIsNotInitialized(t *testing.T) {
+	root := t.TempDir()
+	mountPoint, link := filepath.Join(root, "mount"), filepath.Join(root, "link")
+	require.NoError(t, errors.Join(os.Mkdir(mountPoint, 0o700), os.Symlink(mountPoint, link)))
+	directories := []string{mountPoint, link, filepath.Join(link, "blobs"), filepath.Join(root, "absent")}
+	statuses := startSet(t, Config{DataDirectory: root, Directories: directories}).ListStatuses()
+	require.Len(t, statuses, len(directories))
+	for _, status := range statuses {
+		require.Contains(t, status.Reason, "is on the file system of / or --data", status.Directory)
+	}
+	require.NoError(t, os.Remove(mountPoint), "the mount point must still be empty")
+	require.NoDirExists(t, directories[3])
+}
 
-	statuses := startSet(t, files, "/mnt/1/blobs", "/mnt/10").ListStatuses()
-	require.Equal(t, "/mnt/1 is in /etc/fstab and is not mounted", statuses[0].Reason)
-	require.Equal(t, Online, statuses[1].State)
-	_, err = files.Stat("/mnt/1")
-	require.ErrorIs(t, err, os.ErrNotExist)
+func TestSharedDirectoryIsInitializedOnRequestAndStaysUsable(t *testing.T) {
+	root := t.TempDir()
+	shared, other := filepath.Join(root, "1"), filepath.Join(root, "2")
+	config := Config{DataDirectory: root, Directories: []string{shared, other}, SharedDirectories: []string{shared}}
+	first := startSet(t, config)
+	statuses := first.ListStatuses()
+	require.Equal(t, []State{Online, Missing}, []State{statuses[0].State, statuses[1].State})
+	first.Close()
+
+	config.SharedDirectories = nil
+	require.Equal(t, statuses, startSet(t, config).ListStatuses())
 }
 
 func TestDirectoryIsAttachedOnlyOnce(t *testing.T) {
 	directory, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(directory, link))
-	statuses := startSet(t, vfs.Default, directory, link).ListStatuses()
+	config := Config{Directories: []string{directory, link}, SharedDirectories: []string{directory, link}}
+	statuses := startSet(t, config).ListStatuses()
 	require.ElementsMatch(t, []State{Online, Refused}, []State{statuses[0].State, statuses[1].State})
-	require.Contains(t, startSet(t, vfs.Default, directory).ListStatuses()[0].Reason, "has locked it")
+	config.Directories = []string{directory}
+	require.Contains(t, startSet(t, config).ListStatuses()[0].Reason, "has locked it")
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -153,8 +154,8 @@ func (s *slot) checkAdmission(found inspection) error {
 	config := &s.set.config
 	input := admission{
 		directory: s.directory, found: found, registry: s.set.registry, otherDirectories: map[ID]string{},
-		mayCreate: !s.isVacated,
-		node:      config.Node, cluster: config.GetCluster(), isNodeGone: config.IsNodeGone,
+		mayCreate: !s.isVacated, mayShare: slices.Contains(config.SharedDirectories, s.directory),
+		node: config.Node, cluster: config.GetCluster(), isNodeGone: config.IsNodeGone,
 	}
 	for _, other := range s.set.slots {
 		known := s.set.registry.findRecord(other.labelID)
