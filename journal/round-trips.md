@@ -57,3 +57,13 @@ it, five searches took 36 to 102 seeds.
 Random faults did not find a save that ignores its failed probe in 2,500 seeds, although that probe fails about once
 in 40. One fault therefore rolls a disk back, and at
 once saves the lost contents to new paths. With it, searches from seeds 1, 1,001 and 2,001 took 2, 129 and 74 seeds.
+
+## The speculative link is removed
+
+The link could dangle. Both hosts of unreferenced content are paused, a duplicate links beside its unanswered probe, its coordinator
+is killed, and the two hosts are wiped. The path was never acknowledged, so no promise covers it, but it lists, answers HEAD with 200
+and GET with 503, refuses a conditional create, and under an immutable prefix cannot be deleted. The save that was to restore the bytes
+no longer exists. No rule for the coordinator can prevent that, because the coordinator is what fails.
+
+A link now always follows its probe, which costs a small duplicate about half a millisecond. Replicas still replay the flag in logs
+of format 2.

@@ -8,7 +8,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
@@ -72,10 +71,7 @@ type save struct {
 	entry index.Entry
 	// confirmed lists the blobs of entry that stepProbe has found present.
 	confirmed []core.Location
-	// isSpeculative is set while a link runs beside the probe. appliedLink is that link, if it has applied.
-	isSpeculative bool
-	appliedLink   *shard.Header
-	result        SaveResult
+	result    SaveResult
 }
 
 func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, size int64) *save {
@@ -86,12 +82,7 @@ func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, s
 func isSmallSize(size int64) bool { return size != core.UnknownSize && size < index.ClaimProgressBytes }
 
 // runSteps returns the value that has ended the save. After an error, s.next is the step that failed.
-func (s *save) runSteps(ctx context.Context) (_ step, err error) {
-	defer func() {
-		if err != nil && s.appliedLink != nil && !errors.Is(err, core.ErrOutcomeUnknown) {
-			err = fmt.Errorf("%w: the path is linked, but its content is not confirmed (%s)", core.ErrOutcomeUnknown, err.Error())
-		}
-	}()
+func (s *save) runSteps(ctx context.Context) (step, error) {
 	for hasPriority := false; s.next < stepCount; {
 		if !hasPriority && s.next != stepLookUp { // a lookup may wait for a large upload
 			hasPriority = true
@@ -120,9 +111,6 @@ func (s *save) runStep(ctx context.Context) (step, error) {
 	case stepRenew:
 		return s.renewEntry(ctx)
 	case stepProbe:
-		if s.canSpeculate() {
-			return s.probeAndLink(ctx)
-		}
 		return s.confirmReplicas(ctx)
 	case stepRepair:
 		return s.awaitRepair(ctx)

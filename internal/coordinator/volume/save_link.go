@@ -84,24 +84,11 @@ func (s *save) sendLink(ctx context.Context, ref core.RefID, evidence namespace.
 		file.MD5 = s.entry.MD5
 	}
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
-	header.IsSpeculative = s.isSpeculative
-	if s.appliedLink != nil {
-		header = *s.appliedLink // gets the recorded result, and has the leader check the new evidence
-	}
-	precondition := s.target.Precondition
-	precondition.MustNotExist = precondition.MustNotExist || header.IsSpeculative
 	s.result.File, err = s.linkWithinQuota(ctx, s.target, file.Size, func() (namespace.Linked, error) {
-		link, err := s.namespace.Link(ctx, header, file, evidence, precondition)
-		if err == nil && !s.target.Path.IsHidden() {
-			s.newPaths.recordOutcome(!link.IsOverwrite)
-		}
-		return link, err
+		return s.namespace.Link(ctx, header, file, evidence, s.target.Precondition)
 	})
 	if err == nil && s.result.File.Fingerprint != file.Fingerprint {
 		return errKeyReused
-	}
-	if err == nil && s.isSpeculative {
-		s.appliedLink = new(header)
 	}
 	return err
 }

@@ -45,8 +45,6 @@ type Volume struct {
 	// newUploads predicts whether a large body without a lookup is new. If so, it is written while it
 	// arrives. A duplicate is cheaper to discard in the page cache.
 	newUploads streakPredictor
-	// newPaths predicts whether a link creates its path.
-	newPaths streakPredictor
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	// queuedReads holds the paths whose reads are not recorded yet.

@@ -123,6 +123,8 @@ type operation struct {
 	ID      core.CommandID
 	Expires core.Timestamp
 
+	// IsSpeculative occurs only in the logs of format 2. A command with the same ID and without this flag
+	// replaces the rejection of one that has it.
 	IsSpeculative bool
 }
 

@@ -19,9 +19,6 @@ type Header struct {
 	// Expires, if nonzero, keeps the result until that time, whatever the epoch of a repeat.
 	// After it the command fails with core.ErrOutcomeUnknown, since an earlier attempt may have applied.
 	Expires core.Timestamp
-	// IsSpeculative makes a rejection final only for speculative repeats. A command with the same ID and
-	// without this flag then runs, and its result replaces the rejection.
-	IsSpeculative bool
 }
 
 // Call is one operation of a batch and, after CallBatch, its outcome.
@@ -110,7 +107,7 @@ func (c caller[Request, Response]) CallAllShards(
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
 	return &routedCall{isCommand: c.isCommand, isStale: c.isStale, operation: operation{
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
-		Payload: codec.Encode(codec.AsMessage(request)), IsSpeculative: header.IsSpeculative,
+		Payload: codec.Encode(codec.AsMessage(request)),
 	}}
 }
 

@@ -305,7 +305,7 @@ func restoreImageBesideIsolatedLeader(victim *instance) {
 }
 
 // restoreImageBeforeDuplicates saves contents again just after victim has lost its replicas of them, while the
-// index still lists those. All saves create paths through one coordinator, so that it links speculatively.
+// index still lists those. All saves create paths through one coordinator, which has cached their entries.
 func restoreImageBeforeDuplicates(victim *instance) {
 	const contentCount = 3
 	var contents [contentCount][]byte

@@ -12,8 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// prepareSpeculation stores data, and returns a node without a replica whose next save of it speculates.
-func (c testCluster) prepareSpeculation(data []byte) (coordinator int) {
+// prepareDuplicate stores data, and returns a node without a replica that has cached its entry.
+func (c testCluster) prepareDuplicate(data []byte) (coordinator int) {
 	time.Sleep(2 * time.Minute)
 	c.putFile(0, "original", data)
 	_, others := c.splitByReplica(data)
@@ -22,30 +22,29 @@ func (c testCluster) prepareSpeculation(data []byte) (coordinator int) {
 	return others[0]
 }
 
-func TestUnconfirmedDuplicateMayCreateAPathButReplacesNone(t *testing.T) {
-	data, existing := generateData(100), generateData(200)
-	for path, expected := range map[core.Path]struct {
-		err     error
-		content []byte
-	}{"new": {core.ErrOutcomeUnknown, data}, "existing": {core.ErrUnavailable, existing}} {
-		runClusterWithBlocker(t, func(c testCluster, setBlocked func(...int)) {
-			c.putFile(0, "existing", existing)
-			coordinator := c.prepareSpeculation(data)
-			setBlocked(0, 1, 2, 3)
+func TestUnconfirmedDuplicateChangesNoPath(t *testing.T) {
+	runClusterWithBlocker(t, func(c testCluster, setBlocked func(...int)) {
+		data, existing := generateData(100), generateData(200)
+		c.putFile(0, "existing", existing)
+		coordinator := c.prepareDuplicate(data)
+		setBlocked(0, 1, 2, 3)
+		for _, path := range []core.Path{"new", "existing"} {
 			ctx, cancel := context.WithTimeout(c.Context(), time.Second)
-			defer cancel()
 			_, err := c.getVolume(coordinator).Put(ctx, newPut(path, data))
-			require.ErrorIs(c, err, expected.err)
-			setBlocked()
-			c.requireContent(0, path, expected.content)
-		})
-	}
+			cancel()
+			require.ErrorIs(c, err, core.ErrUnavailable)
+		}
+		setBlocked()
+		c.requireContent(0, "existing", existing)
+		_, err := c.getVolume(0).Stat(c.Context(), "new")
+		require.ErrorIs(c, err, core.ErrNotFound)
+	})
 }
 
-func TestSpeculativeLinkRestoresLostContentBeforeItAnswers(t *testing.T) {
+func TestDuplicateRestoresLostContentBeforeItAnswers(t *testing.T) {
 	runCluster(t, func(c testCluster) {
 		data := generateData(100)
-		coordinator := c.prepareSpeculation(data)
+		coordinator := c.prepareDuplicate(data)
 		for _, member := range c.Nodes {
 			infos, err := member.Blobs.Scan(blob.Key{}, 10)
 			require.NoError(c, err)
@@ -64,11 +63,11 @@ func TestSpeculativeLinkRestoresLostContentBeforeItAnswers(t *testing.T) {
 	})
 }
 
-func TestOverwriteAppliesOnceAfterARejectedSpeculation(t *testing.T) {
+func TestKeyedOverwriteByADuplicateAppliesOnce(t *testing.T) {
 	runCluster(t, func(c testCluster) {
 		data := generateData(100)
 		c.putFile(0, "a", generateData(200))
-		coordinator := c.prepareSpeculation(data)
+		coordinator := c.prepareDuplicate(data)
 		key := volume.Idempotency{Key: "key", Expires: core.NewTimestamp(time.Now().Add(time.Minute))}
 		saveWithKey := func() core.RefID {
 			request := newPut("a", data)
