@@ -97,7 +97,10 @@ func TestImmutablePrefixOnAllFrontEnds(t *testing.T) {
 		f.root.requireSuccess("PUT /v1/retention?prefix=team/&max_age=20s", "")
 		for target, code := range map[string]string{"/v1/files/team/a": "immutable", "/team/b": "ObjectImmutable"} {
 			f.team.requireSuccess("PUT "+target, "1")
-			require.NotContains(t, f.team.requireSuccess("PUT "+target, "1", "X-Amz-Meta-Build", "2"), "build")
+			f.team.requireSuccess("PUT "+target, "1", "Content-Type", "application/octet-stream")
+			f.team.requireSuccess("PUT "+target, "1", "X-Amz-Checksum-Crc32", "g9zvtw==")
+			f.team.requireRefusal(http.StatusConflict, "x-amz-meta-build", "PUT "+target, "1", "X-Amz-Meta-Build", "2")
+			f.team.requireRefusal(http.StatusConflict, "content-type", "PUT "+target, "1", "Content-Type", "text/plain")
 			f.team.requireRefusal(http.StatusConflict, code, "PUT "+target, "")
 			f.root.requireRefusal(http.StatusConflict, code, "DELETE "+target, "")
 			require.Empty(t, f.team.sendRequest("HEAD "+target, "").Header().Get("X-Amz-Meta-Build"))

@@ -24,9 +24,7 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	switch {
 	case current == nil:
 	case protection.ImmutablePolicy != nil && !current.Path.IsHidden() && current.Fingerprint == file.Fingerprint:
-		kept := newLinkResult(current, false)
-		kept.KeptAttributes = &current.Attributes
-		return kept, nil
+		return keepImmutableLink(current, &file.Attributes, protection.ImmutablePolicy)
 	case protection.ImmutablePolicy != nil:
 		return linkResult{}, newImmutableError(current.Path, protection.ImmutablePolicy)
 	case isIdentical(current, file):

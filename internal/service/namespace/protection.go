@@ -135,6 +135,18 @@ func isRewrite(current, next *core.File) bool {
 	return current.Path.IsHidden() && (hasSameContent || isIdentical(current, next))
 }
 
+// keepImmutableLink answers a save of the content that the immutable link current has. It succeeds only if a
+// read returns the requested attributes too.
+func keepImmutableLink(current *core.File, requested *core.Attributes, policy *core.Policy) (linkResult, error) {
+	if name := current.Attributes.FindDifference(requested); name != "" {
+		return linkResult{}, fmt.Errorf("%w; the content is the same, but %.80q differs",
+			newImmutableError(current.Path, policy), name)
+	}
+	kept := newLinkResult(current, false)
+	kept.KeptAttributes = &current.Attributes
+	return kept, nil
+}
+
 func newImmutableError(path core.Path, policy *core.Policy) error {
 	return fmt.Errorf("%w: %q exists, and nothing under the prefix %q can be changed or deleted",
 		core.ErrImmutable, path.GetDisplayName(), policy.Prefix)
