@@ -57,6 +57,15 @@ func SubtractLocations(locations, removed []Location) []Location {
 	return slices.DeleteFunc(slices.Clone(locations), isRemoved)
 }
 
+// ListNodes returns the node of each of locations.
+func ListNodes(locations []Location) []NodeID {
+	nodes := make([]NodeID, len(locations))
+	for index, location := range locations {
+		nodes[index] = location.Node
+	}
+	return nodes
+}
+
 // Presence is a host's answer to whether it holds a blob.
 type Presence uint8
 

@@ -91,3 +91,6 @@ type decodedError struct {
 
 func (e *decodedError) Error() string { return e.message }
 func (e *decodedError) Unwrap() error { return e.class }
+
+// IsLost reports whether err means that a blob or some content is definitely absent or damaged.
+func IsLost(err error) bool { return errors.Is(err, ErrContentMissing) || errors.Is(err, ErrCorrupt) }

@@ -17,22 +17,23 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 // startDiskCluster returns nodes on the real disk and on loopback TLS. The first two hold the
 // replicas of whatever the first one saves.
 func startDiskCluster(b *testing.B, nodeCount int, directory string) (services []*Service) {
-	c := &testCluster{members: generateMembers(nodeCount), changed: make(chan struct{})}
+	c := &testCluster{Membership: rpctest.NewMembership(nodeCount)}
 	c.preferSecondNode()
-	for index := range c.members {
+	for index := range c.Members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(b, err)
-		c.members[index].Address = listener.Addr().String()
+		c.Members[index].Address = listener.Addr().String()
 		peers, err := transport.New(transport.Config{Secret: strings.Repeat("x", transport.MinSecretLength), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, peers.Close()) })
-		service := startService(b, c, c.members[index].ID, peers, vfs.Default, blob.Config{FS: vfs.Default, Directory: fmt.Sprint(directory, "/", index)})
-		go func() { _ = peers.Serve(listener, service.endpoint) }()
+		service := startService(b, c, c.Members[index].ID, peers, vfs.Default, blob.Config{FS: vfs.Default, Directory: fmt.Sprint(directory, "/", index)})
+		go func() { _ = peers.Serve(listener, service.Endpoint) }()
 		services = append(services, service)
 	}
 	return services
@@ -82,11 +83,9 @@ func BenchmarkReadByScheme(b *testing.B) {
 			if scheme.IsCoded() {
 				require.NoError(b, convertContent(b, services[0], &content, scheme))
 			}
+			services[len(services)-1].Cache.Capacity = 0
 			b.SetBytes(size)
 			for b.Loop() {
-				for _, service := range services {
-					service.server.redirector.blocks.Purge() // a hot block would be copied into the cache
-				}
 				readWholeContent(b, services[len(services)-1], content)
 			}
 		})

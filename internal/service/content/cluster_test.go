@@ -8,9 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,6 +21,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
@@ -43,8 +43,9 @@ type testNode struct {
 	sentBytes atomic.Int64 // on the streams that it serves
 }
 
-// testCluster implements core.Membership. The node at index i has the ID i+1.
+// testCluster has the node with ID i+1 at index i.
 type testCluster struct {
+	*rpctest.Membership
 	t       *testing.T
 	network *rpctest.Network
 	nodes   []*testNode
@@ -54,17 +55,13 @@ type testCluster struct {
 	readDelay atomic.Int64 // a time.Duration
 
 	streamCount, openStreamCount atomic.Int64
-
-	mu      sync.Mutex
-	members []core.Member
-	changed chan struct{}
 }
 
 func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: rpctest.NewNetwork(1), random: rand.NewChaCha8([32]byte{}), changed: make(chan struct{})}
-		c.members = generateMembers(nodeCount)
-		for _, member := range c.members {
+		c := &testCluster{t: t, network: rpctest.NewNetwork(1), random: rand.NewChaCha8([32]byte{})}
+		c.Membership = rpctest.NewMembership(nodeCount)
+		for _, member := range c.Members {
 			c.startNode(member)
 		}
 		test(t, c)
@@ -77,14 +74,6 @@ func runWithEachSize(t *testing.T, nodeCount int, test func(t *testing.T, c *tes
 			runWithCluster(t, nodeCount, func(t *testing.T, c *testCluster) { test(t, c, c.generateData(size)) })
 		})
 	}
-}
-
-func generateMembers(count int) (members []core.Member) {
-	for index := range count {
-		name := fmt.Sprint("host-", index)
-		members = append(members, core.Member{ID: core.NodeID(index + 1), Address: name, Host: name})
-	}
-	return members
 }
 
 func (c *testCluster) startNode(member core.Member) {
@@ -104,11 +93,13 @@ func (c *testCluster) startNode(member core.Member) {
 		Directory: "/blobs", BlockSize: testBlockSize, SegmentSize: 64 << 10, ScrubInterval: time.Hour,
 		Disks: c.disks, IsDueForMove: func(blob.Info) bool { return true },
 	})
-	c.network.Attach(member.Address, countingHandler{node.endpoint, c, &node.sentBytes})
+	c.network.Attach(member.Address, countingHandler{node.Endpoint, c, &node.sentBytes})
 	c.nodes = append(c.nodes, node)
 }
 
-func startService(t testing.TB, members core.Membership, id core.NodeID, peers rpc.Transport, databaseFS vfs.FS, config blob.Config) *Service {
+func startService(
+	t testing.TB, members core.Membership, id core.NodeID, peers rpc.Transport, databaseFS vfs.FS, config blob.Config,
+) *Service {
 	config.Epochs, config.Logger = core.NewEpochClock(time.Second), slog.New(slog.DiscardHandler)
 	config.OnFatal = func(err error) { t.Error(err) }
 	var err error
@@ -154,32 +145,9 @@ func (s countingStream) SendFrame(kind byte, payload []byte) error {
 	return s.FrameStream.SendFrame(kind, payload)
 }
 
-func (c *testCluster) ListMembers() ([]core.Member, <-chan struct{}) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.members, c.changed
-}
-
-func (c *testCluster) GetMember(id core.NodeID) (core.Member, bool) {
-	if members, _ := c.ListMembers(); int(id) <= len(members) {
-		return members[id-1], true
-	}
-	return core.Member{}, false
-}
-
-func (c *testCluster) updateMembers(update func(index int, member *core.Member)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	close(c.changed)
-	c.members, c.changed = slices.Clone(c.members), make(chan struct{})
-	for index := range c.members {
-		update(index, &c.members[index])
-	}
-}
-
 // preferSecondNode makes nodes[1] the second host of every upload through nodes[0].
 func (c *testCluster) preferSecondNode() {
-	c.updateMembers(func(index int, member *core.Member) { member.Zone = fmt.Sprint(index == 1) })
+	c.UpdateMembers(func(index int, member *core.Member) { member.Zone = fmt.Sprint(index == 1) })
 }
 
 func (c *testCluster) generateData(size int) []byte {
@@ -189,7 +157,7 @@ func (c *testCluster) generateData(size int) []byte {
 }
 
 // stageBody stages on nodes[0].
-func (c *testCluster) stageBody(body io.Reader, size int64) *Upload {
+func (c *testCluster) stageBody(body io.Reader, size int64) *upload.Upload {
 	c.t.Helper()
 	upload, err := c.nodes[0].Stage(c.t.Context(), body, size)
 	require.NoError(c.t, err)
@@ -197,12 +165,12 @@ func (c *testCluster) stageBody(body io.Reader, size int64) *Upload {
 }
 
 // sealUpload requires two intact copies of data on distinct hosts.
-func (c *testCluster) sealUpload(upload *Upload, data []byte) core.Content {
+func (c *testCluster) sealUpload(upload *upload.Upload, data []byte) core.Content {
 	c.t.Helper()
 	locations, _, err := upload.Seal(c.t.Context())
 	require.NoError(c.t, err)
 	require.Len(c.t, locations, 2)
-	require.NotEqual(c.t, c.members[locations[0].Node-1].Host, c.members[locations[1].Node-1].Host)
+	require.NotEqual(c.t, c.Members[locations[0].Node-1].Host, c.Members[locations[1].Node-1].Host)
 	require.EqualValues(c.t, sha256.Sum256(data), upload.Fingerprint())
 	for _, location := range locations {
 		c.requireReplica(location, data)
@@ -212,12 +180,12 @@ func (c *testCluster) sealUpload(upload *Upload, data []byte) core.Content {
 
 func (c *testCluster) requireReplica(location core.Location, expected []byte) {
 	c.t.Helper()
-	reader, err := c.nodes[location.Node-1].store.OpenReader(blob.Key{Fingerprint: sha256.Sum256(expected), ID: location.Blob})
+	reader, err := c.nodes[location.Node-1].Store.OpenReader(blob.Key{Fingerprint: sha256.Sum256(expected), ID: location.Blob})
 	require.NoError(c.t, err)
 	defer reader.Close()
 	var actual []byte
 	for index := range reader.Layout().CountBlocks() {
-		encoded, err := reader.ReadBlock(index, newBuffer(testBlockSize).data)
+		encoded, err := reader.ReadBlock(index, buffer.New(testBlockSize).Data)
 		require.NoError(c.t, err)
 		data, err := reader.Layout().DecodeBlock(index, encoded, make([]byte, testBlockSize))
 		require.NoError(c.t, err)
@@ -241,7 +209,7 @@ func (c *testCluster) deleteContent(content core.Content) {
 
 // verifyRead reads all of content and compares its hash.
 func (n *testNode) verifyRead(content core.Content) error {
-	reader, err := n.Open(n.group.Context(), content, 0, content.Size, nil)
+	reader, err := n.Open(n.Group.Context(), content, 0, content.Size, nil)
 	if err != nil {
 		return err
 	}
@@ -259,7 +227,7 @@ func (n *testNode) verifyRead(content core.Content) error {
 func (c *testCluster) sumUsage() (total blob.Usage) {
 	synctest.Wait()
 	for _, node := range c.nodes {
-		usage := node.store.GetUsage()
+		usage := node.Store.GetUsage()
 		total.ContentBytes += usage.ContentBytes
 		total.SavedBytes += usage.SavedBytes
 		total.UploadCount += usage.UploadCount

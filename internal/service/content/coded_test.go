@@ -5,15 +5,23 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/download"
+	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -36,8 +44,10 @@ func (c *testCluster) encodeContent(source core.Content, scheme core.Scheme) cor
 	return core.Content{Fingerprint: source.Fingerprint, Size: source.Size, Encoding: &encoding}
 }
 
+// getEncoder returns the host of the replica that the last byte of the fingerprint selects.
 func (c *testCluster) getEncoder(content core.Content) *testNode {
-	return c.nodes[c.nodes[0].chooseEncoder(content, listTargets(testScheme))-1]
+	selector := int(content.Fingerprint[len(content.Fingerprint)-1])
+	return c.nodes[content.Replicas[selector%len(content.Replicas)].Node-1]
 }
 
 func (c *testCluster) deleteFragment(content core.Content, fragment int) {
@@ -60,7 +70,7 @@ func (c *testCluster) listReadNodes() []*testNode {
 
 func runWithCodedContent(t *testing.T, test func(t *testing.T, c *testCluster, content core.Content, data []byte)) {
 	runWithEachSize(t, 10, func(t *testing.T, c *testCluster, data []byte) {
-		c.nodes[0].cache.capacity = 0
+		c.nodes[0].Cache.Capacity = 0
 		test(t, c, c.encodeContent(c.saveData(data), testScheme), data)
 	})
 }
@@ -108,7 +118,7 @@ func TestCodedReadSurvivesParityCountFaults(t *testing.T) {
 				start := time.Now()
 				require.NoError(t, c.nodes[0].verifyRead(content))
 				require.Less(t, time.Since(start), time.Second)
-				time.Sleep(2 * stripeLifetime)
+				time.Sleep(2 * download.StripeLifetime)
 				injectFault(c, content, 1)
 				expected := core.ErrContentMissing
 				if hostFaults[name] != nil {
@@ -135,7 +145,7 @@ func TestDegradedReadMovesEachByteOnce(t *testing.T) {
 
 func TestCodedReadDecodesAroundASlowMember(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
-		c.updateMembers(func(index int, member *core.Member) { member.IsSlow = index == 2 })
+		c.UpdateMembers(func(index int, member *core.Member) { member.IsSlow = index == 2 })
 		c.nodes[2].readCount.Store(0)
 		require.NoError(t, c.nodes[0].verifyRead(content))
 		require.Zero(t, c.nodes[2].readCount.Load())
@@ -145,11 +155,11 @@ func TestCodedReadDecodesAroundASlowMember(t *testing.T) {
 func TestCodedReadReusesItsStreams(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(160*testBlockSize)), testScheme)
-		time.Sleep(2 * cellStreamLifetime)
+		time.Sleep(2 * fragment.CellStreamLifetime)
 		require.Zero(t, c.openStreamCount.Load())
 		c.streamCount.Store(0)
 		require.NoError(t, c.nodes[0].verifyRead(content))
-		const maxStreamsPerHost = maxReadaheadDepth
+		const maxStreamsPerHost = download.MaxReadaheadDepth
 		require.LessOrEqual(t, int(c.streamCount.Load()), maxStreamsPerHost*testScheme.DataCount)
 	})
 }
@@ -157,7 +167,7 @@ func TestCodedReadReusesItsStreams(t *testing.T) {
 func TestCodedBlockIsReadInOneRoundTrip(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(testBlockSize/2)), testScheme)
-		time.Sleep(2 * cellStreamLifetime)
+		time.Sleep(2 * fragment.CellStreamLifetime)
 		c.streamCount.Store(0)
 		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
 		start := time.Now()
@@ -170,10 +180,10 @@ func TestCodedBlockIsReadInOneRoundTrip(t *testing.T) {
 func TestReadMarksCorruptFragment(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
 		// The last data fragment ends with the table, or with the only block.
-		layout := c.nodes[0].newFragmentSet(content, content.Encoding).layout
+		layout := erasure.NewLayout(content.Encoding, testBlockSize)
 		c.nodes[testScheme.DataCount].corruptFiles(t, layout.GetFragmentSize()-40)
 		require.NoError(t, c.nodes[0].verifyRead(content))
-		require.EqualValues(t, 1, c.nodes[testScheme.DataCount].store.GetUsage().CorruptCount)
+		require.EqualValues(t, 1, c.nodes[testScheme.DataCount].Store.GetUsage().CorruptCount)
 		require.EqualValues(t, 1, c.sumUsage().CorruptCount)
 	})
 }
@@ -183,7 +193,7 @@ func TestCodedReadSurvivesDeletionAndReleasesItsLeases(t *testing.T) {
 		reader, err := c.nodes[0].Open(t.Context(), content, 0, content.Size, nil)
 		require.NoError(t, err)
 		c.deleteContent(content)
-		time.Sleep(10 * idleTimeout)
+		time.Sleep(10 * blobrpc.IdleTimeout)
 		require.NoError(t, iotest.TestReader(reader, data))
 		require.NoError(t, reader.Close())
 		time.Sleep(time.Second)
@@ -192,17 +202,26 @@ func TestCodedReadSurvivesDeletionAndReleasesItsLeases(t *testing.T) {
 }
 
 func TestPinnedFragmentsOutlastARefresh(t *testing.T) {
-	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
-		fetcher := c.nodes[0].newFetcher(content, nil, false)
-		pinned, err := fetcher.pinContent(t.Context())
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		data := c.generateData(largeSize)
+		content := c.encodeContent(c.saveData(data), testScheme)
+		var recoded core.Content
+		var isRefreshed atomic.Bool
+		reader, err := c.nodes[0].Open(t.Context(), content, 0, content.Size, func(context.Context) (core.Content, error) {
+			isRefreshed.Store(true)
+			c.network.Resume(c.nodes[0].address)
+			return recoded, nil
+		})
 		require.NoError(t, err)
-		defer pinned.release()
-		recoded := c.encodeContent(content, testScheme)
-		fetcher.setSources(recoded)
+		defer reader.Close()
+		recoded = c.encodeContent(content, testScheme)
 		c.deleteContent(recoded)
-		time.Sleep(2 * idleTimeout)
-		_, err = fetcher.fetchBlock(t.Context(), 0)
+		time.Sleep(2 * blobrpc.IdleTimeout)
+		c.network.Pause(c.nodes[0].address)
+		actual, err := io.ReadAll(reader)
 		require.NoError(t, err)
+		require.Equal(t, data, actual)
+		require.True(t, isRefreshed.Load())
 	})
 }
 
@@ -223,7 +242,7 @@ func TestReadContinuesFromFragmentsAfterItsReplicaFails(t *testing.T) {
 			actual, err := io.ReadAll(reader)
 			require.NoError(t, err)
 			require.Equal(t, data, actual)
-			require.Less(t, time.Since(start), readTimeout)
+			require.Less(t, time.Since(start), download.ReadTimeout)
 		})
 	}
 }
@@ -279,32 +298,43 @@ func TestRebuild(t *testing.T) {
 
 func TestRebuildRunsOnASourceIfItsTargetIsBusy(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
-		const target = 9
-		director, job := c.nodes[0], &codingJob{Content: content, Targets: []core.NodeID{target, 0, 0, 0, 0, 0, 0}}
-		c.updateMembers(func(index int, member *core.Member) {
-			if index == 1 {
+		director, target := c.nodes[0], c.nodes[8]
+		c.UpdateMembers(func(index int, member *core.Member) {
+			if index == 1 || index == 2 {
 				member.Liveness = core.Dead
 			}
 		})
-		director.peers.addRebuilds(target, 1)
-		rebuildFragment := func() core.Location {
-			rebuilt, _, err := director.Rebuild(t.Context(), content, map[int]core.NodeID{0: target})
-			require.NoError(t, err)
-			return rebuilt[0]
+		rebuildFragment := func(index int) (location core.Location, duration time.Duration) {
+			start := time.Now()
+			rebuilt, _, err := director.Rebuild(t.Context(), content, map[int]core.NodeID{index: target.Self})
+			assert.NoError(t, err)
+			return rebuilt[index], time.Since(start)
 		}
-		c.nodes[target-1].pacers.congestion.recordRequest()
-		rebuildFragment()
-		require.EqualValues(t, target, director.chooseRebuilder(job, target), "during congestion")
-		time.Sleep(foregroundWindow)
-		rebuildFragment()
-		require.NotEqualValues(t, target, director.chooseRebuilder(job, target))
+		// Only a job on the target takes a second or more.
+		target.Pacers.Repairs.Policy = newFixedPolicy(float64(content.Size))
+		rebuildBesideAnother := func() (core.Location, time.Duration) {
+			var other sync.WaitGroup
+			defer other.Wait()
+			other.Go(func() { rebuildFragment(1) })
+			synctest.Wait()
+			return rebuildFragment(0)
+		}
+		target.Pacers.Congestion.RecordRequest()
+		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		rebuildFragment(0)
+		_, duration := rebuildBesideAnother()
+		require.Greater(t, duration, time.Second, "during congestion")
+		time.Sleep(pacing.ForegroundWindow)
+		rebuildFragment(0)
+		content.Encoding.Fragments[0], duration = rebuildBesideAnother()
+		require.Less(t, duration, time.Second)
 
-		content.Encoding.Fragments[0] = rebuildFragment()
-		require.EqualValues(t, target, content.Encoding.Fragments[0].Node)
+		require.Equal(t, target.Self, content.Encoding.Fragments[0].Node)
 		for fragment := range testScheme.ParityCount {
 			c.deleteFragment(content, fragment+1)
 		}
 		require.NoError(t, director.verifyRead(content))
+		time.Sleep(time.Second)
 	})
 }
 
@@ -340,13 +370,13 @@ func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
 				runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 					c.preferSecondNode()
 					content := c.saveData(c.generateData(largeSize))
-					c.getEncoder(content).pacers.encodings.policy = newFixedPolicy(4 * largeSize)
+					c.getEncoder(content).Pacers.Encodings.Policy = newFixedPolicy(4 * largeSize)
 					time.AfterFunc(delay, func() { injectFault(c, c.nodes[4]) })
 					synctest.Wait()
 					_, _, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
 					require.Error(t, err)
-					require.False(t, blob.IsLost(err), "%v", err)
-					time.Sleep(2 * idleTimeout)
+					require.False(t, core.IsLost(err), "%v", err)
+					time.Sleep(2 * blobrpc.IdleTimeout)
 					require.Zero(t, c.sumUsage().UploadCount)
 				})
 			})
@@ -364,14 +394,14 @@ func TestSlowVerificationOutlivesTheFenceOfItsBlobs(t *testing.T) {
 			for target.readCount.Load() < 5 {
 				time.Sleep(time.Millisecond)
 			}
-			pending, _ := target.store.ListPending(blob.Key{}, 1)
-			_ = target.store.Delete([]blob.Key{pending[0].Key})
-			c.getEncoder(content).endpoint.Epochs().Observe(laterEpoch)
+			pending, _ := target.Store.ListPending(blob.Key{}, 1)
+			_ = target.Store.Delete([]blob.Key{pending[0].Key})
+			c.getEncoder(content).Endpoint.Epochs().Observe(laterEpoch)
 		}()
 		encoding, epoch, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
 		require.NoError(t, err)
 		require.EqualValues(t, laterEpoch, epoch)
-		require.NoError(t, target.store.CheckPresence(blob.Key{Fingerprint: content.Fingerprint, ID: encoding.Fragments[3].Blob}))
-		time.Sleep(idleTimeout)
+		require.NoError(t, target.Store.CheckPresence(blob.Key{Fingerprint: content.Fingerprint, ID: encoding.Fragments[3].Blob}))
+		time.Sleep(blobrpc.IdleTimeout)
 	})
 }

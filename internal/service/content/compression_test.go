@@ -5,12 +5,17 @@ import (
 	"io"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/download"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 )
 
 // generateCompressibleData returns blocks that shrink to about half, except every fourth, which is random.
@@ -63,22 +68,23 @@ func TestPossibleDuplicateStaysOnItsFirstHost(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
 		upload := c.stageBody(bytes.NewReader(c.generateCompressibleData(largeSize)), largeSize)
 		require.EqualValues(t, largeSize, c.sumUsage().ContentBytes)
-		require.Zero(t, c.nodes[1].store.GetUsage().ContentBytes)
+		require.Zero(t, c.nodes[1].Store.GetUsage().ContentBytes)
 		upload.Close()
 		require.Zero(t, c.sumUsage())
 	})
 }
 
 func TestUploadLongerThanSpoolUsesOnlySpareCores(t *testing.T) {
-	const size = (maxSpooledBlockCount + 20) * testBlockSize
+	const size = (upload.MaxSpooledBlockCount + 20) * testBlockSize
 	for _, declaredSize := range []int64{size, core.UnknownSize} {
 		for _, spareSlotCount := range []int{0, 1000} {
 			runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
-				c.nodes[0].compressor.spareSlotCount = spareSlotCount
+				c.nodes[0].SetSpareCoreCount(spareSlotCount)
 				data := c.generateCompressibleData(size)
 				upload := c.stageBody(bytes.NewReader(data), declaredSize)
 				defer upload.Close()
-				require.Nil(t, upload.spool)
+				synctest.Wait()
+				require.Equal(t, c.nodes[0].Store.GetUsage().ContentBytes, c.nodes[1].Store.GetUsage().ContentBytes)
 				c.sealUpload(upload, data)
 				require.Equal(t, spareSlotCount > 0, c.sumUsage().SavedBytes > 0)
 			})
@@ -98,8 +104,8 @@ func TestSpooledUploadSurvivesHostFault(t *testing.T) {
 			upload := c.stageBody(body, largeSize)
 			c.sealUpload(upload, data)
 			upload.Close()
-			require.Less(t, time.Since(start), 2*stallDelay)
-			time.Sleep(idleTimeout + time.Second)
+			require.Less(t, time.Since(start), 2*hedge.StallDelay)
+			time.Sleep(blobrpc.IdleTimeout + time.Second)
 			require.Zero(t, c.sumUsage().UploadCount)
 		})
 	}
@@ -142,14 +148,14 @@ func TestOpenFramesYieldsZstdOnlyForCompressedContent(t *testing.T) {
 		for _, node := range c.nodes {
 			reader, err := node.OpenFrames(t.Context(), raw, nil)
 			require.NoError(t, err)
-			_, isFramed := reader.(FrameReader).DescribeFrames()
+			_, isFramed := reader.(download.FrameReader).DescribeFrames()
 			require.False(t, isFramed)
 			require.NoError(t, iotest.TestReader(reader, random))
 			require.NoError(t, reader.Close())
 
 			reader, err = node.OpenFrames(t.Context(), compressed, nil)
 			require.NoError(t, err)
-			size, isFramed := reader.(FrameReader).DescribeFrames()
+			size, isFramed := reader.(download.FrameReader).DescribeFrames()
 			require.True(t, isFramed)
 			var frames bytes.Buffer
 			count, err := io.Copy(&frames, reader)

@@ -11,16 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 func runWithBusyDisks(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
 	runWithCluster(t, 0, func(t *testing.T, c *testCluster) {
-		c.members = generateMembers(nodeCount)
+		c.Membership = rpctest.NewMembership(nodeCount)
 		c.readDelay.Store(int64(200 * time.Millisecond))
 		c.disks = disk.Config{Directories: []string{"/disk"}, GetCluster: func() core.ClusterID { return 1 }}
-		for index, member := range c.members {
+		for index, member := range c.Members {
 			c.startNode(member)
 			c.nodes[index].memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
 		}
@@ -39,7 +41,7 @@ func TestProbeOfSmallContentDoesNotWaitForDisk(t *testing.T) {
 			probes.Go(func() {
 				start := time.Now()
 				assert.Equal(t, []core.Presence{core.Present, core.Present}, c.nodes[2].Probe(t.Context(), content, 2))
-				assert.Equal(t, content.Size == largeSize, time.Since(start) > batchTimeout)
+				assert.Equal(t, content.Size == largeSize, time.Since(start) > probe.BatchTimeout)
 			})
 			time.Sleep(time.Microsecond)
 		}
@@ -81,7 +83,7 @@ func TestRebuildDoesNotHedgeOnBusyDisks(t *testing.T) {
 		for _, node := range c.nodes {
 			node.readCount.Store(0)
 		}
-		c.readDelay.Store(int64(stallDelay / 2))
+		c.readDelay.Store(int64(hedge.StallDelay / 2))
 		_, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 9})
 		require.NoError(t, err)
 		require.Len(t, c.listReadNodes(), testScheme.DataCount)

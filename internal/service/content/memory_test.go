@@ -11,10 +11,14 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/service/content/download"
 )
 
 // minTransferCost is the memory without which a large transfer does not start.
-var minTransferCost = getBufferCost(testBlockSize) + streamCost
+var minTransferCost = buffer.GetCost(testBlockSize) + blobrpc.StreamCost
 
 func startLimitedRequest(t *testing.T, optionalBytes int64) (context.Context, *admission.Controller) {
 	controller := admission.New(admission.Limits{MemoryBytes: minTransferCost, OptionalBytes: optionalBytes})
@@ -24,14 +28,14 @@ func startLimitedRequest(t *testing.T, optionalBytes int64) (context.Context, *a
 }
 
 func TestReadaheadUsesOnlyOptionalMemory(t *testing.T) {
-	for optionalBytes, readaheadCount := range map[int64]int64{0: 0, 1 << 20: maxReadaheadDepth - 1} {
+	for optionalBytes, readaheadCount := range map[int64]int64{0: 0, 1 << 20: download.MaxReadaheadDepth - 1} {
 		runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 			data := c.generateData(largeSize)
 			content := c.saveData(data)
 			ctx, controller := startLimitedRequest(t, optionalBytes)
 			reader, err := c.nodes[2].Open(ctx, content, 0, largeSize, nil)
 			require.NoError(t, err)
-			expectedBytes := minTransferCost + readaheadCount*getBufferCost(testBlockSize)
+			expectedBytes := minTransferCost + readaheadCount*buffer.GetCost(testBlockSize)
 			require.Equal(t, expectedBytes, controller.GetUsage().ReservedBytes)
 			_, err = c.nodes[2].Open(ctx, content, 0, largeSize, nil)
 			require.ErrorIs(t, err, core.ErrOverloaded)
@@ -55,18 +59,18 @@ func TestUploadWithoutPipelineSurvivesHostFault(t *testing.T) {
 					ctx, controller := startLimitedRequest(t, 0)
 					body := newInterruptedBody(data, largeSize/2, func() {
 						synctest.Wait()
-						peerUsage := c.nodes[1].server.memory.controller.GetUsage()
-						require.EqualValues(t, streamCost, peerUsage.ReservedBytes, "a stalled upload holds no block there")
+						peerUsage := c.nodes[1].GetPeerMemoryUsage()
+						require.EqualValues(t, blobrpc.StreamCost, peerUsage.ReservedBytes, "a stalled upload holds no block there")
 						injectFault(c, c.nodes[1])
 					})
 					upload, err := c.nodes[0].Stage(ctx, body, size)
 					require.NoError(t, err)
 					c.sealUpload(upload, data)
-					require.Less(t, time.Since(start), 2*stallDelay)
+					require.Less(t, time.Since(start), 2*hedge.StallDelay)
 					upload.Close()
 					synctest.Wait()
 					require.Zero(t, controller.GetUsage())
-					require.Zero(t, c.nodes[2].server.memory.controller.GetUsage())
+					require.Zero(t, c.nodes[2].GetPeerMemoryUsage())
 				})
 			})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -36,7 +37,7 @@ func TestProbeWaits(t *testing.T) {
 
 		c.network.Detach(c.nodes[1].address)
 		requireProbe(2, 0, core.Missing, core.Unknown)
-		c.updateMembers(func(_ int, member *core.Member) { member.Address = c.nodes[0].address })
+		c.UpdateMembers(func(_ int, member *core.Member) { member.Address = c.nodes[0].address })
 		requireProbe(2, 0, core.Missing, core.Unknown)
 	})
 }
@@ -48,7 +49,7 @@ func TestProbeWaitsForAHostThatHasMissedOneProbe(t *testing.T) {
 		time.AfterFunc(time.Millisecond, c.network.Heal)
 		start := time.Now()
 		require.Equal(t, []core.Presence{core.Present, core.Present}, c.nodes[0].Probe(t.Context(), content, 2))
-		require.Equal(t, probeRetryInterval, time.Since(start))
+		require.Equal(t, probe.ProbeRetryInterval, time.Since(start))
 	})
 }
 
@@ -59,7 +60,7 @@ func TestProbeDoesNotShareEarlierAnswer(t *testing.T) {
 		earlier := make(chan []core.Presence, 1)
 		go func() { earlier <- c.nodes[0].Probe(t.Context(), content, 2) }()
 		time.Sleep(15 * time.Millisecond) // the answer is in flight
-		require.NoError(t, c.nodes[1].store.Delete([]blob.Key{{Fingerprint: content.Fingerprint, ID: content.Replicas[1].Blob}}))
+		require.NoError(t, c.nodes[1].Store.Delete([]blob.Key{{Fingerprint: content.Fingerprint, ID: content.Replicas[1].Blob}}))
 		require.Equal(t, []core.Presence{core.Present, core.Missing}, c.nodes[0].Probe(t.Context(), content, 2))
 		require.Equal(t, []core.Presence{core.Present, core.Present}, <-earlier)
 	})

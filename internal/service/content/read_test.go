@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
@@ -46,7 +48,7 @@ func TestReadInProgressSurvives(t *testing.T) {
 					defer reader.Close()
 					if event == "delete" {
 						c.deleteContent(content)
-						time.Sleep(10 * idleTimeout)
+						time.Sleep(10 * blobrpc.IdleTimeout)
 					} else {
 						hostFaults[event](c, c.nodes[0])
 					}
@@ -54,7 +56,7 @@ func TestReadInProgressSurvives(t *testing.T) {
 					actual, err := io.ReadAll(reader)
 					require.NoError(t, err)
 					require.Equal(t, data, actual)
-					require.Less(t, time.Since(start), maxHedgeDelay)
+					require.Less(t, time.Since(start), hedge.MaxDelay)
 				})
 			})
 		}
@@ -105,7 +107,7 @@ func TestHotFileLargerThanCacheUsesOnlyAWindow(t *testing.T) {
 		content, maxSize := c.saveData(c.generateData(3*testCacheBytes)), int64(0)
 		for _, node := range c.nodes {
 			require.NoError(t, node.verifyRead(content))
-			maxSize = max(maxSize, node.cache.size)
+			maxSize = max(maxSize, node.Cache.GetSize())
 		}
 		require.Positive(t, maxSize)
 		require.Less(t, maxSize, int64(testCacheBytes/3))
@@ -179,7 +181,7 @@ func TestSwappedAddressesDoNotMakeContentMissing(t *testing.T) {
 	runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
 		c.preferSecondNode()
 		content := c.saveData(data)
-		c.updateMembers(func(index int, member *core.Member) {
+		c.UpdateMembers(func(index int, member *core.Member) {
 			if index < 2 {
 				member.Address = c.nodes[1-index].address
 			}

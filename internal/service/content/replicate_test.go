@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 )
 
 func TestReplicateAvoidsFaultyTarget(t *testing.T) {
@@ -15,11 +17,11 @@ func TestReplicateAvoidsFaultyTarget(t *testing.T) {
 			runWithEachSize(t, 4, func(t *testing.T, c *testCluster, data []byte) {
 				c.preferSecondNode()
 				content := c.saveData(data)
-				c.updateMembers(func(index int, member *core.Member) { member.Zone = []string{"a", "a", "b", "a"}[index] })
+				c.UpdateMembers(func(index int, member *core.Member) { member.Zone = []string{"a", "a", "b", "a"}[index] })
 				injectFault(c, c.nodes[2])
 				location, _, err := c.nodes[1].Replicate(t.Context(), content, content.Replicas)
 				require.NoError(t, err)
-				require.Equal(t, c.nodes[3].self, location.Node)
+				require.Equal(t, c.nodes[3].Self, location.Node)
 				c.requireReplica(location, data)
 			})
 		})
@@ -52,7 +54,7 @@ func TestLostContentIsDistinctFromUnreachableContent(t *testing.T) {
 			start := time.Now()
 			_, _, err := c.nodes[2].Replicate(t.Context(), content, content.Replicas)
 			require.ErrorIs(t, core.NewFailure(err).Err(), expected)
-			require.Less(t, time.Since(start), progressTimeout+time.Second)
+			require.Less(t, time.Since(start), blobrpc.ProgressTimeout+time.Second)
 			require.ErrorIs(t, core.NewFailure(c.nodes[2].verifyRead(content)).Err(), expected)
 			c.network.Pause(c.nodes[1].address)
 		}
@@ -66,6 +68,6 @@ func TestBackgroundReplicationIsPaced(t *testing.T) {
 		start := time.Now()
 		_, _, err := c.nodes[0].ReplicateInBackground(t.Context(), content, content.Replicas)
 		require.NoError(t, err)
-		require.InEpsilon(t, repairPolicy.fullRate, float64(content.Size)/time.Since(start).Seconds(), 0.05)
+		require.InEpsilon(t, pacing.RepairPolicy.FullRate, float64(content.Size)/time.Since(start).Seconds(), 0.05)
 	})
 }

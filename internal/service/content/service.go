@@ -1,33 +1,33 @@
-// Package content moves file bytes between nodes: it stages and seals uploads on two hosts, reads
-// and copies replicas, turns them into fragments, reads and rebuilds those, and checks that they exist.
+// Package content assembles the data plane of a node from its subpackages: upload and download move the bytes
+// of files, coding and fragment turn them into fragments and read those, probe confirms blobs, and placement
+// chooses their hosts.
 //
-// It never decides that a blob is live or dead. Every blob that it seals is pending, so one that a
+// None of them decides that a blob is live or dead. Every blob that they seal is pending, so one that a
 // failed or hedged attempt leaves behind is removed by the resolver. Bytes are hashed by the node
 // that receives them from a client, and verified by the node that consumes them.
 package content
 
 import (
-	"context"
-	"fmt"
 	"log/slog"
-	"runtime"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/coding"
+	"github.com/wutong-build/dedupvol/internal/service/content/download"
+	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
+	"github.com/wutong-build/dedupvol/internal/service/content/placement"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-const (
-	// progressTimeout ends a call, or a transfer in which no block arrives.
-	progressTimeout = 10 * time.Second
-	// stallDelay is the time after which a bulk transfer continues on another host.
-	stallDelay = time.Second
-	// A host drops the upload or the pin of a peer that is silent for idleTimeout. A live peer
-	// sends a frame every keepaliveInterval.
-	idleTimeout       = 30 * time.Second
-	keepaliveInterval = 5 * time.Second
+// The types that callers of a Service receive.
+type (
+	// Upload is a hashed body whose bytes are held but not durable.
+	Upload = upload.Upload
+	// FrameReader is the result of OpenFrames.
+	FrameReader = download.FrameReader
 )
 
 // Config holds the dependencies of a Service.
@@ -48,52 +48,29 @@ type Config struct {
 
 // Service is the data plane of one node. It is safe for concurrent use.
 type Service struct {
-	*host
-	*uploader
-	*downloader
-	*replicator
-	*coder
-	*prober
-	server *peerServer
+	*blobrpc.Host
+	*placement.Placer
+	*upload.Uploader
+	*download.Downloader
+	*coding.Coder
+	*probe.Prober
 }
 
 // New returns a Service and registers its handlers on config.Endpoint.
 func New(config Config) *Service {
-	local := newHost(config)
-	cache := newBlockCache(config.CacheBytes)
-	bulk := &bulkGate{permit: make(chan struct{}, 1)}
-	downloads := &downloader{
-		host: local, cache: cache, bulk: bulk, reconstructor: newReconstructor(),
-		decodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
-	}
-	writes := &receiver{host: local, downloader: downloads}
-	uploads := &uploader{host: local, receiver: writes, bulk: bulk, compressor: newCompressor(config.DefersCompression)}
-	server := &peerServer{
-		host: local, receiver: writes, cache: cache, redirector: newRedirector(),
-		memory: peerMemory{admission.New(peerLimits)},
-	}
-	server.registerHandlers()
-	local.group.Go(func() { cache.runExpiry(local.group.Context()) })
+	local := blobrpc.NewHost(config.Host, config.Store, config.Endpoint, config.Members, config.Logger)
+	fragments := fragment.NewClient(local)
+	downloads := download.New(local, fragments, config.CacheBytes)
+	uploads := upload.New(local, downloads, config.DefersCompression)
 	return &Service{
-		host:       local,
-		uploader:   uploads,
-		downloader: downloads,
-		replicator: &replicator{host: local, uploader: uploads},
-		coder:      newCoder(local, uploads, writes),
-		prober:     &prober{host: local, queues: map[probeQueue][]probeWaiter{}},
-		server:     server,
+		Host:       local,
+		Placer:     local.Placer,
+		Uploader:   uploads,
+		Downloader: downloads,
+		Coder:      coding.New(local, fragments, downloads, uploads),
+		Prober:     probe.New(local),
 	}
 }
 
 // Close aborts all transfers. When it returns, the Service no longer uses Config.Store.
-func (s *Service) Close() { s.group.Close() }
-
-// Delete durably removes blobs from node. It is idempotent.
-func (s *Service) Delete(ctx context.Context, node core.NodeID, keys []blob.Key) error {
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
-	defer cancel()
-	if _, err := deleteMethod.Call(ctx, s.endpoint, node, &keysRequest{Keys: keys}); err != nil {
-		return fmt.Errorf("delete %d blobs on node %s: %w", len(keys), node, err)
-	}
-	return nil
-}
+func (s *Service) Close() { s.Group.Close() }

@@ -52,7 +52,7 @@ func measureScheme(b *testing.B, size int, scheme core.Scheme) {
 	b.ReportMetric(float64(totalKiB<<10)/float64(fileCount*size), "space")
 
 	coordinator, latencies := services[len(services)-1], make([]float64, readCount)
-	coordinator.cache.capacity = 1 // routes each read, and caches none
+	coordinator.Cache.Capacity = 1 // routes each read, and caches none
 	for index := range latencies {
 		start := time.Now()
 		readWholeContent(b, coordinator, contents[index%fileCount])

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 )
 
 func TestUploadSizes(t *testing.T) {
@@ -88,9 +90,9 @@ func TestSaveSurvivesSecondHostFault(t *testing.T) {
 					require.Less(t, time.Since(start), map[int]time.Duration{smallSize: 100 * time.Millisecond, largeSize: 2 * time.Second}[len(data)])
 
 					start = time.Now()
-					require.Equal(t, c.nodes[2].self, c.saveData(data).Replicas[1].Node)
-					require.Less(t, time.Since(start), minHedgeDelay, "a later save avoids the host")
-					time.Sleep(idleTimeout + time.Second)
+					require.Equal(t, c.nodes[2].Self, c.saveData(data).Replicas[1].Node)
+					require.Less(t, time.Since(start), hedge.MinDelay, "a later save avoids the host")
+					time.Sleep(blobrpc.IdleTimeout + time.Second)
 					require.Zero(t, c.sumUsage().UploadCount)
 				})
 			})
@@ -102,9 +104,9 @@ func TestSaveIsRefusedWithoutSecondHost(t *testing.T) {
 	for name, expected := range map[string]error{"kill": core.ErrUnavailable, "pause": core.ErrUnavailable, "full": core.ErrNoSpace} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
-				c.updateMembers(func(index int, member *core.Member) {
+				c.UpdateMembers(func(index int, member *core.Member) {
 					member.Host = fmt.Sprint(index % 2)
-					c.nodes[index].name = member.Host
+					c.nodes[index].Name = member.Host
 				})
 				hostFaults[name](c, c.nodes[1])
 				start := time.Now()
@@ -114,7 +116,7 @@ func TestSaveIsRefusedWithoutSecondHost(t *testing.T) {
 					upload.Close()
 				}
 				require.ErrorIs(t, core.NewFailure(err).Err(), expected)
-				require.LessOrEqual(t, time.Since(start), progressTimeout)
+				require.LessOrEqual(t, time.Since(start), blobrpc.ProgressTimeout)
 				require.Zero(t, c.sumUsage().UploadCount)
 			})
 		})
@@ -124,13 +126,13 @@ func TestSaveIsRefusedWithoutSecondHost(t *testing.T) {
 func TestSaveBypassesLocalDisk(t *testing.T) {
 	runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
 		for _, role := range []core.Role{core.Draining, core.Active} {
-			c.updateMembers(func(index int, member *core.Member) {
+			c.UpdateMembers(func(index int, member *core.Member) {
 				if index == 0 {
 					member.Role = role
 				}
 			})
 			c.saveData(data)
-			require.Zero(t, c.nodes[0].store.GetUsage().BlobCount)
+			require.Zero(t, c.nodes[0].Store.GetUsage().BlobCount)
 			c.nodes[0].fillDisk()
 		}
 	})
@@ -156,9 +158,9 @@ func TestSealAgainAfterDeletion(t *testing.T) {
 
 func TestSlowUploadIsKeptAndSealedAtCurrentEpoch(t *testing.T) {
 	runWithEachSize(t, 2, func(t *testing.T, c *testCluster, data []byte) {
-		upload := c.stageBody(newInterruptedBody(data, len(data)/2, func() { time.Sleep(10 * idleTimeout) }), core.UnknownSize)
+		upload := c.stageBody(newInterruptedBody(data, len(data)/2, func() { time.Sleep(10 * blobrpc.IdleTimeout) }), core.UnknownSize)
 		defer upload.Close()
-		c.nodes[0].endpoint.Epochs().Observe(30)
+		c.nodes[0].Endpoint.Epochs().Observe(30)
 		_, epoch, err := upload.Seal(t.Context())
 		require.NoError(t, err)
 		require.EqualValues(t, 30, epoch)
@@ -170,8 +172,8 @@ func TestUploadOfSilentCoordinatorIsRemoved(t *testing.T) {
 		c.stageBody(bytes.NewReader(c.generateData(largeSize)), largeSize)
 		require.EqualValues(t, 2*largeSize, c.sumUsage().ContentBytes)
 		c.network.Pause(c.nodes[0].address)
-		time.Sleep(idleTimeout + time.Second)
-		require.Zero(t, c.nodes[1].store.GetUsage())
+		time.Sleep(blobrpc.IdleTimeout + time.Second)
+		require.Zero(t, c.nodes[1].Store.GetUsage())
 	})
 }
 
@@ -183,6 +185,6 @@ func TestSealWithoutProgressIsRefused(t *testing.T) {
 		start := time.Now()
 		_, _, err := upload.Seal(t.Context())
 		require.ErrorIs(t, err, core.ErrUnavailable)
-		require.LessOrEqual(t, time.Since(start), progressTimeout)
+		require.LessOrEqual(t, time.Since(start), blobrpc.ProgressTimeout)
 	})
 }

@@ -5,7 +5,10 @@ import (
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
@@ -35,17 +38,17 @@ const (
 // matchersByStep refers to the declaration of each call, so the removal of one is a compile error.
 var matchersByStep = map[Step]func(request []byte) bool{
 	StepClaim:  index.IsClaimRequest,
-	StepSeal:   content.IsPutRequest,
+	StepSeal:   upload.IsPutRequest,
 	StepCommit: index.IsCommitRequest,
-	StepProbe:  content.IsProbeRequest,
+	StepProbe:  probe.IsProbeRequest,
 	StepLink:   namespace.IsLinkRequest,
 	StepCommitAndLink: func(request []byte) bool {
 		return index.IsCommitRequest(request) || namespace.IsLinkRequest(request)
 	},
-	StepStartFragment: content.IsFragmentStart,
-	StepSealFragment:  content.IsFragmentSeal,
-	StepPinFragment:   content.IsLeaseRequest,
-	StepDelete:        content.IsDeleteRequest,
+	StepStartFragment: upload.IsFragmentStart,
+	StepSealFragment:  upload.IsFragmentSeal,
+	StepPinFragment:   fragment.IsLeaseRequest,
+	StepDelete:        blobrpc.IsDeleteRequest,
 }
 
 // Breakpoint suspends the calls of one step that name Fingerprint, for as long as it is set. A call

@@ -37,7 +37,7 @@ var (
 	// callRules match "CALLING_FILE FUNCTION" for the calls that encode or decode a message. A message
 	// that no rule reaches counts as both stored and sent.
 	callRules = []rule{
-		{regexp.MustCompile(`/(rpc|content)/\w+\.go |/shard/message\.go | .*/rpc\.`), sent},
+		{regexp.MustCompile(`/(rpc|content/\w+)/\w+\.go |/shard/message\.go | .*/rpc\.`), sent},
 		{regexp.MustCompile(` .*/shard\.(Reader|Transaction)\)`), stored | sent}, // snapshots carry all rows
 		{regexp.MustCompile(` .*/(codec|database)\.`), stored},
 	}

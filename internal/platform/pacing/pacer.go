@@ -1,0 +1,137 @@
+// Package pacing makes background and bulk transfers yield to small requests.
+package pacing
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Policy holds the rates of one kind of work on one node, in bytes per second.
+type Policy struct {
+	// CongestionControl selects a rate from MinRate to FullRate. A critical batch gets at least criticalRate.
+	MinRate, criticalRate, FullRate float64
+	// After a backlog of AgingDelay, the lowest level rises, so that the work converges on a congested node too.
+	AgingDelay time.Duration
+}
+
+var (
+	// RepairPolicy counts the bytes that rebuilds and large copies read.
+	RepairPolicy = Policy{MinRate: 20e6, criticalRate: 125e6, FullRate: 250e6, AgingDelay: 30 * time.Minute}
+	// encodingPolicy counts the content, and its fragments when they are written and when they are read back.
+	encodingPolicy = Policy{MinRate: 16e6, FullRate: 500e6, AgingDelay: time.Minute}
+	// smallRepairPolicy counts the replacements of small blobs that the node directs.
+	smallRepairPolicy = Policy{MinRate: 16e6, criticalRate: 64e6, FullRate: 500e6, AgingDelay: time.Minute}
+	// smallCopyPolicy counts the third replicas of small blobs that the node directs.
+	smallCopyPolicy = Policy{MinRate: 4e6, FullRate: 500e6, AgingDelay: time.Minute}
+)
+
+// getMaxAge returns the age at which a backlog gets FullRate.
+func (p Policy) getMaxAge() time.Duration { return 4 * p.AgingDelay }
+
+// computeRate interpolates geometrically, so that a step of level changes the rate by a constant factor.
+func (p Policy) computeRate(level float64, backlogAge time.Duration, isCritical bool) float64 {
+	level = max(level, float64(backlogAge-p.AgingDelay)/float64(p.getMaxAge()-p.AgingDelay))
+	rate := p.MinRate * math.Pow(p.FullRate/p.MinRate, level)
+	if isCritical {
+		return max(rate, p.criticalRate)
+	}
+	return rate
+}
+
+const (
+	// A transfer counts as at least 1/minTransferBlockFraction of a block, for its messages and fsyncs.
+	minTransferBlockFraction = 16
+	// A batch that is up to timerTolerance late keeps its start time. Timers would otherwise cap the rate.
+	timerTolerance = 2 * time.Millisecond
+)
+
+// Pacer spaces the background transfers of one kind evenly, so that a small request finds at most one block of
+// them ahead of it in any queue. A limit on the mean rate would still send whole stripes at once.
+// See journal/background-pacing.md.
+type Pacer struct {
+	congestion *CongestionControl
+	Policy     Policy
+	minBytes   int
+
+	// lock is first in, first out, and guards the fields below.
+	lock     chan struct{}
+	nextTime time.Time
+	// backlogAge is the busy time minus the idle time. It settles where the rate is twice that of the arrivals.
+	backlogAge time.Duration
+}
+
+// Pacers holds a pacer for each kind of work, so that no kind queues behind another.
+type Pacers struct {
+	Congestion                                    *CongestionControl
+	Bulk                                          *BulkGate
+	Repairs, Encodings, SmallRepairs, SmallCopies *Pacer
+}
+
+// NewPacers returns the pacers of a node whose blocks have blockSize bytes.
+func NewPacers(congestion *CongestionControl, blockSize int) Pacers {
+	newPacer := func(policy Policy) *Pacer {
+		return &Pacer{
+			congestion: congestion, Policy: policy,
+			minBytes: blockSize / minTransferBlockFraction, lock: make(chan struct{}, 1),
+		}
+	}
+	return Pacers{
+		Congestion:   congestion,
+		Bulk:         &BulkGate{permit: make(chan struct{}, 1)},
+		Repairs:      newPacer(RepairPolicy),
+		Encodings:    newPacer(encodingPolicy),
+		SmallRepairs: newPacer(smallRepairPolicy),
+		SmallCopies:  newPacer(smallCopyPolicy),
+	}
+}
+
+// Batch describes count concurrent transfers of size bytes each.
+type Batch struct {
+	Count, Size int
+	// Nodes holds the nodes that may take part. The pacer retains it.
+	Nodes []core.NodeID
+	// IsCritical means that the content has one replica left, or has lost several fragments.
+	IsCritical bool
+}
+
+// ScheduleBatch returns when the first transfer of batch may start.
+func (p *Pacer) ScheduleBatch(ctx context.Context, batch Batch) (*Schedule, error) {
+	select {
+	case p.lock <- struct{}{}:
+		defer func() { <-p.lock }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if idleTime := time.Since(p.nextTime); idleTime > timerTolerance {
+		p.nextTime, p.backlogAge = time.Now(), max(p.backlogAge-idleTime, 0)
+	} else if idleTime < 0 && !core.Sleep(ctx, -idleTime) {
+		return nil, ctx.Err()
+	}
+	rate := p.Policy.computeRate(p.congestion.GetLevel(), p.backlogAge, batch.IsCritical)
+	seconds := float64(max(batch.Size, p.minBytes)) / rate
+	schedule := &Schedule{start: p.nextTime, interval: time.Duration(seconds * float64(time.Second))}
+	schedule.Duration = time.Duration(batch.Count) * schedule.interval
+	p.nextTime = p.nextTime.Add(schedule.Duration)
+	p.backlogAge = min(p.backlogAge+schedule.Duration, p.Policy.getMaxAge())
+	p.congestion.watchNodes(batch.Nodes, p.nextTime)
+	return schedule, nil
+}
+
+// Schedule holds the start times of the transfers of one batch. It is safe for concurrent use.
+type Schedule struct {
+	start              time.Time
+	interval, Duration time.Duration
+	startedCount       atomic.Int64
+}
+
+// WaitForStart returns at the next unused start time, or when ctx ends.
+func (s *Schedule) WaitForStart(ctx context.Context) {
+	offset := time.Duration(s.startedCount.Add(1)-1) * s.interval
+	if delay := time.Until(s.start.Add(offset)); delay > 0 {
+		core.Sleep(ctx, delay)
+	}
+}

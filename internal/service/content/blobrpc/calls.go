@@ -1,0 +1,67 @@
+package blobrpc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/peerhealth"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+var deleteMethod = rpc.NewMethod[KeysRequest, codec.Empty]("content.Delete")
+
+// Delete durably removes blobs from node. It is idempotent.
+func (h *Host) Delete(ctx context.Context, node core.NodeID, keys []blob.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, ProgressTimeout)
+	defer cancel()
+	if _, err := deleteMethod.Call(ctx, h.Endpoint, node, &KeysRequest{Keys: keys}); err != nil {
+		return fmt.Errorf("delete %d blobs on node %s: %w", len(keys), node, err)
+	}
+	return nil
+}
+
+func (h *Host) serveDelete(_ context.Context, request *KeysRequest) (*codec.Empty, error) {
+	return &codec.Empty{}, h.Store.Delete(request.Keys)
+}
+
+// syncNode makes a healthy node sync its metadata log.
+func (h *Host) syncNode(ctx context.Context, node core.NodeID) error {
+	if h.Peers.GetStatus(node).Health != peerhealth.Healthy {
+		return core.ErrUnavailable
+	}
+	_, err := deleteMethod.Call(ctx, h.Endpoint, node, &KeysRequest{})
+	return err
+}
+
+var storedSizeMethod = rpc.NewMethod[blob.Key, storedSizeResponse]("content.GetStoredSize")
+
+// FetchStoredSize returns the size of a replica after compression.
+func (h *Host) FetchStoredSize(
+	ctx context.Context, fingerprint core.Fingerprint, replica core.Location,
+) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, ProgressTimeout)
+	defer cancel()
+	key := blob.Key{Fingerprint: fingerprint, ID: replica.Blob}
+	response, err := storedSizeMethod.Call(ctx, h.Endpoint, replica.Node, &key)
+	if err != nil {
+		// The loss of one replica must not pass for that of the content.
+		return 0, fmt.Errorf("%w: no size for blob %s on node %s (%s)",
+			core.ErrUnavailable, key, replica.Node, err.Error())
+	}
+	return response.StoredSize, nil
+}
+
+func (h *Host) serveStoredSize(_ context.Context, key *blob.Key) (*storedSizeResponse, error) {
+	reader, err := h.Store.OpenReader(*key)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return &storedSizeResponse{StoredSize: reader.GetInfo().StoredSize}, nil
+}
+
+// IsDeleteRequest reports whether frame, an encoded call to a peer, deletes blobs.
+func IsDeleteRequest(frame []byte) bool { return deleteMethod.DecodeRequest(frame) != nil }

@@ -1,0 +1,19 @@
+package blobrpc
+
+import "github.com/wutong-build/dedupvol/internal/storage/blob"
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple KeysRequest storedSizeResponse PinResponse
+
+// KeysRequest names blobs of its receiver.
+type KeysRequest struct{ Keys []blob.Key }
+
+type storedSizeResponse struct{ StoredSize int64 }
+
+// PinResponse describes a pinned blob.
+type PinResponse struct {
+	// IsCompressed means that some blocks of the blob are zstd frames.
+	IsCompressed bool
+	// IsOnDisk means that the blob is outside the data directory, and so probably on a hard disk.
+	IsOnDisk bool
+}

@@ -1,0 +1,23 @@
+package coding
+
+import "github.com/wutong-build/dedupvol/internal/core"
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple Job jobResult
+
+// Job asks a node to create fragments of Content.
+type Job struct {
+	Content core.Content
+	Scheme  core.Scheme
+	// Targets has the node for each fragment index, or zero for a fragment that is not needed.
+	Targets []core.NodeID
+}
+
+type jobResult struct {
+	Encoding core.Encoding
+	Epoch    core.Epoch
+	// IsPartial marks a keepalive, which another result follows.
+	IsPartial bool
+	// IsUncongested means that small requests hardly slow the rebuilds of the node.
+	IsUncongested bool
+}

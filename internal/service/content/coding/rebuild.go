@@ -1,0 +1,168 @@
+package coding
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/service/content/upload"
+)
+
+// minUncongestedLevel is a level of pacing.CongestionControl.
+const minUncongestedLevel = 0.75
+
+var rebuildMethod = rpc.NewStreamMethod[Job]("content.Rebuild")
+
+// Rebuild creates a verified, durable, pending blob on each node of targets, for that fragment index of
+// content.Encoding, and returns them with their lowest epoch. It copies the
+// listed fragments while they are readable, and otherwise decodes the others. The error is
+// core.ErrContentMissing only if too many fragments are definitely lost.
+func (c *Coder) Rebuild(
+	ctx context.Context, content core.Content, targets map[int]core.NodeID,
+) (map[int]core.Location, core.Epoch, error) {
+	if content.Encoding == nil || len(targets) == 0 {
+		return nil, 0, fmt.Errorf("%w: content %s has no fragment to rebuild", core.ErrInvalid, content.Fingerprint)
+	}
+	job := &Job{Content: content, Scheme: content.Encoding.Scheme}
+	for fragment := range content.Encoding.Fragments {
+		job.Targets = append(job.Targets, targets[fragment])
+	}
+	node := c.chooseRebuilder(job, targets[slices.Min(slices.Collect(maps.Keys(targets)))])
+	c.rebuildCounts.add(node, 1)
+	defer c.rebuildCounts.add(node, -1)
+	result, err := c.rebuilds.runJob(ctx, node, job)
+	if err != nil {
+		return nil, 0, fmt.Errorf("rebuild fragments of content %s on node %s: %w", content.Fingerprint, node, err)
+	}
+	c.spreadsRebuilds.Store(result.IsUncongested)
+	locations := map[int]core.Location{}
+	for fragment := range targets {
+		locations[fragment] = result.Encoding.Fragments[fragment]
+	}
+	return locations, result.Epoch, nil
+}
+
+// chooseRebuilder returns the node with the fewest rebuilds among target and the sources. A lost host has few
+// successors in its zone and placement groups, and decoding on those alone would limit the repair to their rate.
+// Spreading multiplies the lowest rate of the pacers too, so it stops during congestion. A copy stays on target,
+// and so does a long job, which the next index leader must be able to find.
+func (c *Coder) chooseRebuilder(job *Job, target core.NodeID) core.NodeID {
+	if !c.spreadsRebuilds.Load() || job.isLong(c.Store.BlockSize()) {
+		return target
+	}
+	chosen := target
+	for fragment, source := range job.Content.Encoding.Fragments {
+		switch {
+		case !c.Peers.GetStatus(source.Node).IsResponsive():
+		case job.Targets[fragment] != 0:
+			return target
+		case c.rebuildCounts.get(source.Node) < c.rebuildCounts.get(chosen):
+			chosen = source.Node
+		}
+	}
+	return chosen
+}
+
+// nodeCounter counts the rebuilds that run on each node for this one. It is safe for concurrent use.
+type nodeCounter struct {
+	mu     sync.Mutex
+	counts map[core.NodeID]int
+}
+
+func (c *nodeCounter) add(node core.NodeID, delta int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.counts == nil {
+		c.counts = map[core.NodeID]int{}
+	}
+	c.counts[node] += delta
+}
+
+func (c *nodeCounter) get(node core.NodeID) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.counts[node]
+}
+
+func (c *Coder) estimateRebuildMemory(job *Job) int64 {
+	return int64(job.Scheme.CountBlobs()) * (c.getCellCost(job) + blobrpc.StreamCost)
+}
+
+// rebuildFragments returns an encoding that lists only the new fragments.
+func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, error) {
+	r := &rebuild{}
+	r.fragments, r.pacer = c.fragments.NewSet(job.Content, job.Content.Encoding), c.Pacers.Repairs
+	r.fragments.IsBackground = true
+	layout := r.fragments.Layout
+	writer, err := c.uploader.OpenFragmentWriter(ctx, job.Targets, job.Content.Size, layout.GetFragmentSize())
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close()
+	for index, target := range job.Targets {
+		if target != 0 {
+			r.required = append(r.required, index)
+		}
+	}
+	r.sources = rand.Perm(len(job.Targets))
+	r.isCopying = !slices.ContainsFunc(r.required, r.fragments.IsAvoided)
+	r.isCritical = !r.isCopying && len(r.required) > 1
+	for stripe := range layout.CountStripes() {
+		if err := r.writeStripe(ctx, stripe, writer); err != nil {
+			return nil, err
+		}
+	}
+	locations, epoch, err := writer.SealFragments(ctx, job.Content, layout)
+	isUncongested := c.Pacers.Congestion.GetLevel() >= minUncongestedLevel
+	return &jobResult{Encoding: core.Encoding{Fragments: locations}, Epoch: epoch, IsUncongested: isUncongested}, err
+}
+
+// rebuild is the state of one job.
+type rebuild struct {
+	cellReader
+	required []int
+	// sources is in random order, so that the hosts of parity share the reads of a repair.
+	sources []int
+	// isCopying holds until a required fragment turns out to be unreadable.
+	isCopying bool
+}
+
+func (r *rebuild) writeStripe(ctx context.Context, stripe int64, writer *upload.FragmentWriter) error {
+	code, err := r.fragments.GetCode()
+	if err != nil {
+		return err
+	}
+	buffers, err := r.readStripe(ctx, stripe)
+	if err != nil {
+		return err
+	}
+	cells := buffer.ListData(buffers)
+	if err := code.RebuildCells(stripe, cells, r.required); err != nil {
+		return blobrpc.NewUnavailableError(err) // its sources were verified, so the content is not lost
+	}
+	if err := writer.AppendCells(ctx, cells, &pacing.Schedule{}); err != nil {
+		return err
+	}
+	buffer.ReleaseAll(buffers)
+	return nil
+}
+
+// readStripe returns the required cells, or enough others to compute them.
+func (r *rebuild) readStripe(ctx context.Context, stripe int64) ([]*buffer.Buffer, error) {
+	if r.isCopying {
+		cells, err := r.readCells(ctx, stripe, r.required, len(r.required))
+		if err == nil {
+			return cells, nil
+		}
+		r.isCopying = false
+	}
+	return r.readCells(ctx, stripe, r.sources, r.fragments.Layout.DataCount)
+}

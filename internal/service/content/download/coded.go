@@ -1,0 +1,187 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/erasure"
+)
+
+// wholeContentIndex is the block index under which a router tracks the reads of several blocks.
+const wholeContentIndex = math.MaxInt32
+
+// codedSource gets the verified blocks of some content from the fragments of one encoding. It is safe for
+// concurrent use.
+type codedSource struct {
+	*fragment.Set
+	state *readState
+	table erasure.Table
+	// isCold means that pinContent has found no other recent reader, so no cache has the blocks.
+	isCold bool
+
+	pageLock *semaphore.Weighted
+	// page holds the bytes of pageRange, the part of the table that was read last.
+	page      []byte
+	pageRange erasure.Range
+}
+
+// rangeReader fills destination with the bytes of the stream at offset.
+type rangeReader func(ctx context.Context, offset int64, destination []byte) error
+
+func newCodedSource(state *readState, content core.Content) *codedSource {
+	fragments := state.downloader.fragments.NewSet(content, content.Encoding)
+	fragments.IsBackground = state.isBackground
+	return &codedSource{
+		Set:      fragments,
+		state:    state,
+		pageLock: semaphore.NewWeighted(1),
+		table: erasure.Table{
+			StoredSize:   content.Encoding.StoredSize,
+			BlockCount:   state.layout.CountBlocks(),
+			MaxBlockSize: state.layout.GetDataSize(0) + blob.MaxProofSize,
+		},
+	}
+}
+
+func (s *codedSource) pinContent(ctx context.Context) (blobrpc.Pin, error) {
+	var routing sync.WaitGroup
+	defer routing.Wait()
+	routing.Go(func() { s.isCold = !s.routeBlock(ctx, wholeContentIndex).IsHot })
+	pinned, err := s.PinFragments(ctx, s.Layout.DataCount)
+	pinned.IsCompressed = s.Layout.StoredSize < s.state.layout.Size
+	return pinned, err
+}
+
+// fetchBlock relies on the hash of the block. Only after a mismatch does it have the hosts verify their
+// cells, which identifies the damaged fragment and marks it for repair.
+func (s *codedSource) fetchBlock(ctx context.Context, index int64) (*verifiedBlock, error) {
+	if block := s.fetchFromCachers(ctx, index); block != nil {
+		return block, nil
+	}
+	block, err := s.readBlock(ctx, index, s.readCachedPage, s.readUnverifiedRange)
+	if errors.Is(err, core.ErrCorrupt) {
+		return s.readBlock(ctx, index, s.readVerifiedRange, s.readVerifiedRange)
+	}
+	return block, err
+}
+
+func (s *codedSource) readBlock(
+	ctx context.Context, index int64, readPage, readData rangeReader,
+) (*verifiedBlock, error) {
+	location, err := s.locateBlock(ctx, index, readPage)
+	if err != nil {
+		return nil, err
+	}
+	// The proof fits in the spare capacity, so that a raw block stays in the size class of its data.
+	encoded := buffer.New(max(location.Length-blob.MaxProofSize, 0))
+	encoded.Data = encoded.Data[:location.Length]
+	if err := readData(ctx, location.Offset, encoded.Data); err != nil {
+		return nil, err
+	}
+	return s.state.downloader.decodeBlock(s.state.layout, index, encoded)
+}
+
+func (s *codedSource) locateBlock(ctx context.Context, index int64, readPage rangeReader) (erasure.Range, error) {
+	if s.table.BlockCount == 1 {
+		return s.table.LocateOnlyBlock(), nil
+	}
+	location := s.table.LocatePage(index)
+	page := make([]byte, location.Length)
+	if err := readPage(ctx, location.Offset, page); err != nil {
+		return erasure.Range{}, err
+	}
+	return s.table.LocateBlock(index, page)
+}
+
+func (s *codedSource) readCachedPage(ctx context.Context, offset int64, destination []byte) error {
+	if err := s.pageLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: %w", core.ErrUnavailable, err)
+	}
+	defer s.pageLock.Release(1)
+	requested := erasure.Range{Offset: offset, Length: len(destination)}
+	if requested == s.pageRange {
+		copy(destination, s.page)
+		return nil
+	}
+	if err := s.readUnverifiedRange(ctx, offset, destination); err != nil {
+		return err
+	}
+	s.page, s.pageRange = slices.Clone(destination), requested
+	return nil
+}
+
+func (s *codedSource) readUnverifiedRange(ctx context.Context, offset int64, destination []byte) error {
+	return s.forEachExtent(offset, destination, func(extent erasure.Extent, part []byte) error {
+		if s.state.isSequential && s.copyFromStripe(ctx, extent, part) {
+			return nil
+		}
+		return s.copyExtent(ctx, extent, s.ReadUnverifiedExtent, part)
+	})
+}
+
+func (s *codedSource) readVerifiedRange(ctx context.Context, offset int64, destination []byte) error {
+	return s.forEachExtent(offset, destination, func(extent erasure.Extent, part []byte) error {
+		return s.copyExtent(ctx, extent, s.ReadVerifiedExtent, part)
+	})
+}
+
+// forEachExtent calls fill concurrently with each extent of a range, and with its part of destination.
+func (s *codedSource) forEachExtent(offset int64, destination []byte, fill func(erasure.Extent, []byte) error) error {
+	var group errgroup.Group
+	for _, extent := range s.Layout.MapRange(erasure.Range{Offset: offset, Length: len(destination)}) {
+		part := destination[:extent.Length]
+		destination = destination[extent.Length:]
+		group.Go(func() error { return fill(extent, part) })
+	}
+	return group.Wait()
+}
+
+// fetchFromCachers returns block index if it is hot and a peer has it, and otherwise nil.
+func (s *codedSource) fetchFromCachers(ctx context.Context, index int64) *verifiedBlock {
+	if s.isCold || s.IsReadByCalls() {
+		return nil
+	}
+	d := s.state.downloader
+	encoded := d.requestCachedBlock(ctx, s.routeBlock(ctx, index).Cachers, s.newBlockRequest(index))
+	if encoded == nil {
+		return nil
+	}
+	block, _ := d.decodeBlock(s.state.layout, index, encoded) // after an error, the caller reads the fragments
+	return block
+}
+
+func (s *codedSource) newBlockRequest(index int64) blockRequest {
+	key := blob.Key{Fingerprint: s.Fingerprint}
+	return blockRequest{Key: key, Size: s.ContentSize, Index: index, Cacher: s.state.cacher}
+}
+
+// routeBlock asks who caches block index. No host sees all reads of a block, so its readers agree on one
+// fragment's host to route them.
+func (s *codedSource) routeBlock(ctx context.Context, index int64) blockRoute {
+	if s.state.cacher == 0 {
+		return blockRoute{}
+	}
+	router := s.Locations[s.chooseRouter(index)].Node
+	return s.state.downloader.requestRoute(ctx, router, s.newBlockRequest(index))
+}
+
+func (s *codedSource) chooseRouter(index int64) (fragment int) {
+	for step := range s.Locations {
+		if fragment = (int(index) + step) % len(s.Locations); !s.IsAvoided(fragment) {
+			break
+		}
+	}
+	return fragment
+}

@@ -1,0 +1,65 @@
+package download
+
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// sourcePin is a pin with the replica or the fragments that it holds.
+type sourcePin struct {
+	blobrpc.Pin
+	replicas  []core.Location
+	fragments *codedSource
+}
+
+// pinContent pins the nearest replica that responds, or enough fragments.
+func (f *fetcher) pinContent(ctx context.Context) (blobrpc.Pin, error) {
+	pinned, err := sourceOperation[sourcePin]{
+		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (sourcePin, error) {
+			pinned, err := f.downloader.pinBlob(ctx, node, key)
+			return sourcePin{Pin: pinned, replicas: []core.Location{{Node: node, Blob: key.ID}}}, err
+		},
+		discard: func(late sourcePin) { late.Release() },
+		attemptCoded: func(ctx context.Context, source *codedSource) (sourcePin, error) {
+			pinned, err := source.pinContent(ctx)
+			return sourcePin{Pin: pinned, fragments: source}, err
+		},
+	}.runOnSources(ctx, f)
+	f.pinned, f.isSequential, f.affinity.isEnabled = pinned.replicas, true, pinned.IsOnDisk
+	f.pinnedFragments = pinned.fragments
+	return pinned.Pin, err
+}
+
+// pinBlob returns once node has pinned the blob. The pin outlives ctx.
+func (d *Downloader) pinBlob(ctx context.Context, node core.NodeID, key blob.Key) (blobrpc.Pin, error) {
+	if !d.Group.Enter() {
+		return blobrpc.Pin{}, core.ErrStopped
+	}
+	defer d.Group.Leave()
+	if node == d.Self {
+		reader, err := d.Store.OpenReader(key)
+		if err != nil {
+			return blobrpc.Pin{}, err
+		}
+		return blobrpc.NewPin(reader.Close, blobrpc.DescribePin(reader)), nil
+	}
+	pinCtx, cancel := context.WithCancel(d.Group.Context())
+	defer context.AfterFunc(ctx, cancel)()
+	stream, err := blobrpc.OpenStream(pinCtx, d.Host, pinMethod, node, &key)
+	if err != nil {
+		cancel()
+		return blobrpc.Pin{}, err
+	}
+	var response blobrpc.PinResponse
+	err = stream.ReceiveMessage(&response)
+	go func(err error) {
+		defer cancel()
+		for err == nil && core.Sleep(pinCtx, blobrpc.KeepaliveInterval) {
+			err = stream.SendData(nil)
+		}
+	}(err)
+	return blobrpc.NewPin(cancel, response), err
+}

@@ -1,0 +1,64 @@
+package download
+
+import (
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+// verifiedBlock is a block that matches its content's hash.
+type verifiedBlock struct {
+	encoded *buffer.Buffer
+	// decoded holds the content bytes of a compressed block. Those of a raw block start encoded.
+	decoded *buffer.Buffer
+}
+
+// decodeBlock verifies encoded block index, and takes over the caller's reference to it.
+func (d *Downloader) decodeBlock(layout blob.Layout, index int64, encoded *buffer.Buffer) (*verifiedBlock, error) {
+	block := &verifiedBlock{encoded: encoded}
+	var output []byte
+	if layout.IsCompressed(index, encoded.Data) {
+		d.decodeSlots <- struct{}{}
+		defer func() { <-d.decodeSlots }()
+		block.decoded = buffer.New(layout.GetDataSize(index))
+		output = block.decoded.Data
+	}
+	if _, err := layout.DecodeBlock(index, encoded.Data, output); err != nil {
+		block.release()
+		return nil, err
+	}
+	return block, nil
+}
+
+func (b *verifiedBlock) release() {
+	b.encoded.Release()
+	b.decoded.Release()
+}
+
+// keepForm returns the encoded block, or else a buffer that starts with the content bytes. It releases
+// the other form, so that a read holds one buffer for each block.
+func (b *verifiedBlock) keepForm(isEncoded bool) *buffer.Buffer {
+	if isEncoded || b.decoded == nil {
+		b.decoded.Release()
+		return b.encoded
+	}
+	b.encoded.Release()
+	return b.decoded
+}
+
+// clone returns a copy that is not pooled, and so can be shared without references.
+func (b *verifiedBlock) clone() *verifiedBlock {
+	cloned := &verifiedBlock{encoded: &buffer.Buffer{Data: slices.Clone(b.encoded.Data)}}
+	if b.decoded != nil {
+		cloned.decoded = &buffer.Buffer{Data: slices.Clone(b.decoded.Data)}
+	}
+	return cloned
+}
+
+func (b *verifiedBlock) countBytes() int {
+	if b.decoded == nil {
+		return len(b.encoded.Data)
+	}
+	return len(b.encoded.Data) + len(b.decoded.Data)
+}

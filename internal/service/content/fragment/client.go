@@ -1,0 +1,27 @@
+// Package fragment reads cells from the fragments of an encoding, and pins those. It decodes nothing.
+package fragment
+
+import (
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+)
+
+// Client reads and pins the fragments on any node, and serves those of this one.
+type Client struct {
+	*blobrpc.Host
+	cellStreams cellStreamPool
+	// leases maps each lease on this node to the *context.CancelFunc that ends it.
+	leases sync.Map
+}
+
+// NewClient returns a Client and registers its handlers.
+func NewClient(local *blobrpc.Host) *Client {
+	c := &Client{Host: local, cellStreams: cellStreamPool{idle: map[core.NodeID][]*cellStream{}}}
+	getCellMethod.Handle(c.Endpoint, core.GuardHandler(c.Group, c.serveGetCell))
+	leaseMethod.Handle(c.Endpoint, core.GuardHandler(c.Group, c.serveLease))
+	releaseMethod.Handle(c.Endpoint, c.serveRelease)
+	blobrpc.HandleStream(local, readCellMethod, c.serveReadCell)
+	return c
+}

@@ -1,0 +1,103 @@
+package fragment
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+)
+
+// IsLeaseRequest reports whether frame, an encoded call to a peer, pins a fragment.
+func IsLeaseRequest(frame []byte) bool { return leaseMethod.DecodeRequest(frame) != nil }
+
+// A lease pins a fragment for blobrpc.IdleTimeout, or until it is released. Unlike the pin of a replica it occupies
+// no connection, of which a read would need one for each fragment.
+var (
+	leaseMethod   = rpc.NewMethod[lease, blobrpc.PinResponse]("content.Lease")
+	releaseMethod = rpc.NewMethod[lease, codec.Empty]("content.Release")
+)
+
+const leaseRenewalInterval = blobrpc.IdleTimeout / 3
+
+// PinFragments keeps count fragments readable, even if they are deleted, until the pin is released.
+func (s *Set) PinFragments(ctx context.Context, count int) (blobrpc.Pin, error) {
+	leaseCtx, cancel := context.WithCancel(s.Group.Context())
+	responses, err := Operation[*blobrpc.PinResponse]{
+		RequiredCount: count,
+		Candidates:    s.ListFragments(),
+		HedgeDelay:    s.getLeaseHedgeDelay(),
+		Attempt: func(ctx context.Context, fragment int) (*blobrpc.PinResponse, error) {
+			node, request := s.Locations[fragment].Node, &lease{Key: s.getKey(fragment), ID: core.NewShortID[uint64]()}
+			response, err := leaseMethod.Call(ctx, s.Endpoint, node, request)
+			if err == nil {
+				go s.holdLease(leaseCtx, node, request)
+			}
+			return response, s.recordResult(ctx, fragment, err)
+		},
+		Discard: func(*blobrpc.PinResponse) {},
+	}.RunOnFragments(ctx, s)
+	if err != nil {
+		cancel()
+		return blobrpc.Pin{}, err
+	}
+	isOnDisk := func(response *blobrpc.PinResponse) bool { return response != nil && response.IsOnDisk }
+	return blobrpc.Pin{Release: cancel, IsOnDisk: slices.ContainsFunc(responses, isOnDisk)}, nil
+}
+
+// holdLease renews a lease until ctx ends, and then releases it. After a failed call, the lease at worst expires.
+func (c *Client) holdLease(ctx context.Context, node core.NodeID, request *lease) {
+	for core.Sleep(ctx, leaseRenewalInterval) {
+		callLeaseMethod(c.Host, leaseMethod, node, request)
+	}
+	callLeaseMethod(c.Host, releaseMethod, node, request)
+}
+
+func callLeaseMethod[Response any](
+	h *blobrpc.Host, method rpc.Method[lease, Response], node core.NodeID, request *lease,
+) {
+	ctx, cancel := context.WithTimeout(h.Group.Context(), blobrpc.KeepaliveInterval)
+	defer cancel()
+	_, _ = method.Call(ctx, h.Endpoint, node, request)
+}
+
+// serveLease starts or renews a lease.
+func (c *Client) serveLease(_ context.Context, request *lease) (*blobrpc.PinResponse, error) {
+	reader, err := c.Store.OpenReader(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	if !c.Group.Enter() {
+		reader.Close()
+		return nil, core.ErrStopped
+	}
+	ctx, cancel := context.WithTimeout(c.Group.Context(), blobrpc.IdleTimeout)
+	if previous, isRenewal := c.leases.Swap(*request, &cancel); isRenewal {
+		(*previous.(*context.CancelFunc))()
+	}
+	context.AfterFunc(ctx, func() {
+		defer c.Group.Leave()
+		c.leases.CompareAndDelete(*request, &cancel)
+		reader.Close()
+	})
+	return new(blobrpc.DescribePin(reader)), nil
+}
+
+func (c *Client) serveRelease(_ context.Context, request *lease) (*codec.Empty, error) {
+	if cancel, exists := c.leases.Load(*request); exists {
+		(*cancel.(*context.CancelFunc))()
+	}
+	return &codec.Empty{}, nil
+}
+
+// getLeaseHedgeDelay allows for the seeks that open a fragment on a disk.
+func (c *Client) getLeaseHedgeDelay() time.Duration {
+	if c.Store.HasDisks() {
+		return hedge.MaxDelay
+	}
+	return hedge.MinDelay
+}

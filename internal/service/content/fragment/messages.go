@@ -1,0 +1,28 @@
+package fragment
+
+import "github.com/wutong-build/dedupvol/internal/storage/blob"
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple cellRequest cellResponse lease
+
+// cellRequest asks for Length bytes at Offset of one block of a fragment.
+type cellRequest struct {
+	Key    blob.Key
+	Stripe int64
+	Offset int
+	Length int
+	// Verify asks for the whole cell. The host verifies it, and so learns that its blob is corrupt.
+	Verify bool
+	// IsBackground means that no client waits for the cell.
+	IsBackground bool
+}
+
+type cellResponse struct {
+	Data []byte `msg:",zerocopy"`
+}
+
+// lease identifies one reader's pin of a fragment.
+type lease struct {
+	Key blob.Key
+	ID  uint64
+}

@@ -1,0 +1,170 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/core/ring"
+)
+
+const (
+	replicaRingCount = 8
+	maxRingCount     = 16
+	// maxExcessUtilization is how much fuller than the cluster a host may be before groups skip it.
+	// Hosts of unequal size therefore fill evenly, and stay below the threshold of rebalancing.
+	maxExcessUtilization = 0.05
+)
+
+// countRings returns the number of placement groups per host for scheme. More groups repair a host faster, and
+// let more sets of simultaneous failures lose data. Codes with little parity are the likeliest to lose some,
+// and hold few bytes in a large cluster. See journal/placement-groups.md.
+func countRings(scheme core.Scheme) int {
+	switch {
+	case !scheme.IsCoded():
+		return replicaRingCount
+	case scheme.ParityCount <= 2:
+		return 1
+	case scheme.ParityCount == 3:
+		return 4
+	}
+	return maxRingCount
+}
+
+// placementGroups is derived from one version of the membership.
+type placementGroups struct {
+	changed    <-chan struct{} // identifies that version
+	rings      *ring.Set
+	topology   *redundancy.Topology
+	countRings func(core.Scheme) int
+	// utilization is the used fraction of the space of all nodes that accept blobs.
+	utilization float64
+	copysets    map[core.NodeID][]*core.Member // guarded by placement.mu
+}
+
+func newPlacementGroups(members []core.Member) *placementGroups {
+	var total core.Member
+	for _, member := range members {
+		if member.AcceptsReplicas() {
+			total.CapacityBytes += member.CapacityBytes
+			total.FreeBytes += member.FreeBytes
+		}
+	}
+	return &placementGroups{
+		rings:       ring.NewSet(members, maxRingCount),
+		countRings:  countRings,
+		topology:    redundancy.NewTopology(members, 0), // the block size affects only the choice of a scheme
+		utilization: getUtilization(&total),
+		copysets:    map[core.NodeID][]*core.Member{},
+	}
+}
+
+func getUtilization(member *core.Member) float64 {
+	return float64(member.CapacityBytes-member.FreeBytes) / float64(max(member.CapacityBytes, 1))
+}
+
+func (p *Placer) getGroups() *placementGroups {
+	members, changed := p.members.ListMembers()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.groups == nil || p.groups.changed != changed {
+		p.groups = newPlacementGroups(members)
+		p.groups.changed = changed
+	}
+	return p.groups
+}
+
+// getCopyset returns the second node of each group that begins at anchor.
+func (p *Placer) getCopyset(anchor core.Member) []*core.Member {
+	groups := p.getGroups()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	copyset, isCached := groups.copysets[anchor.ID]
+	if !isCached {
+		copyset = groups.computeCopyset(anchor)
+		groups.copysets[anchor.ID] = copyset
+	}
+	return copyset
+}
+
+func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Member) {
+	constraints := ring.Constraints{
+		Size:           2,
+		MaxPerZone:     1,
+		GetEligibility: func(*core.Member) ring.Eligibility { return ring.Preferred },
+	}
+	findPartner := func(start ring.Start) []*core.Member {
+		return g.rings.FillGroup(start, []*core.Member{&anchor}, constraints)[1:]
+	}
+	// With no more peers than rings, the successors on the rings would repeat some peers and omit others.
+	nodes := g.topology.ListNodes(func(member core.Member) bool { return member.Role == core.Active })
+	if len(nodes)-1 <= replicaRingCount {
+		for _, node := range nodes {
+			if partner := findPartner(ring.GetStart(0, node)); len(partner) > 0 && partner[0].ID == node {
+				copyset = append(copyset, partner...)
+			}
+		}
+		return copyset
+	}
+	for index := range replicaRingCount {
+		copyset = append(copyset, findPartner(ring.GetStart(index, anchor.ID))...)
+	}
+	return copyset
+}
+
+// ChooseNodes returns the nodes that complete keep to a placement group for size bytes of content under
+// scheme. They are alive, active, on distinct hosts and not in exclude. A zone exceeds
+// Topology.GetZoneLimit only if no other host is left. The error is core.ErrNoSpace or core.ErrUnavailable.
+func (p *Placer) ChooseNodes(scheme core.Scheme, size int64, keep, exclude []core.NodeID) ([]core.NodeID, error) {
+	var kept []*core.Member
+	for _, node := range keep {
+		member, isKnown := p.members.GetMember(node)
+		if !isKnown {
+			return nil, fmt.Errorf("%w: the host of node %s is unknown", core.ErrUnavailable, node)
+		}
+		kept = append(kept, &member)
+	}
+	groups, errorClass := p.getGroups(), core.ErrUnavailable
+	constraints := ring.Constraints{Size: scheme.CountBlobs(), MaxPerZone: groups.topology.GetZoneLimit(scheme)}
+	constraints.GetEligibility = func(member *core.Member) ring.Eligibility {
+		switch {
+		case !member.AcceptsReplicas() || slices.Contains(exclude, member.ID):
+			return ring.Excluded
+		case lacksSpace(member, size/int64(scheme.DataCount)):
+			errorClass = core.ErrNoSpace
+			return ring.Excluded
+		case getUtilization(member) > groups.utilization+maxExcessUtilization || p.getPenalty(member, 0) > 0:
+			return ring.Fallback
+		}
+		return ring.Preferred
+	}
+	rings := groups.rings.SelectRings(groups.countRings(scheme))
+	group := rings.FillGroup(rings.FindStart(kept, constraints), kept, constraints)
+	if len(group) < constraints.Size {
+		return nil, fmt.Errorf("%w: %d hosts can hold a blob, expected %d", errorClass, len(group), constraints.Size)
+	}
+	var added []core.NodeID
+	for _, member := range group[len(kept):] {
+		added = append(added, member.ID)
+	}
+	return added, nil
+}
+
+func lacksSpace(member *core.Member, size int64) bool {
+	return member.CapacityBytes > 0 && member.FreeBytes < max(size, 1)
+}
+
+// chooseFurtherReplica returns the next node of the group of two or more holders, if it is healthy.
+func (p *Placer) chooseFurtherReplica(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+	var keep []core.NodeID
+	for _, holder := range holders {
+		keep = append(keep, holder.ID)
+	}
+	added, err := p.ChooseNodes(core.NewReplicaScheme(len(holders)+1), size, keep, tried)
+	if err != nil {
+		return 0, false
+	}
+	member := p.GetMember(added[0])
+	return member.ID, p.getPenalty(&member, size) == 0
+}

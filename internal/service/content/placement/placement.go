@@ -1,0 +1,172 @@
+// Package placement chooses the nodes that receive and serve blobs. It does no I/O.
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/platform/peerhealth"
+)
+
+const (
+	// maxPlacementAttempts bounds the nodes that one write tries.
+	maxPlacementAttempts = 8
+	// maxSampleCount bounds the random draws for one choice, before a scan of all members.
+	maxSampleCount = 8
+)
+
+// Placer chooses the nodes that receive and serve replicas.
+type Placer struct {
+	self    core.NodeID
+	members core.Membership
+	peers   *peerhealth.Tracker
+
+	mu     sync.Mutex
+	groups *placementGroups
+}
+
+// New returns the placement of node self.
+func New(self core.NodeID, members core.Membership, peers *peerhealth.Tracker) *Placer {
+	return &Placer{self: self, members: members, peers: peers}
+}
+
+// GetMember treats an unknown node as a removed one that is its own host.
+func (p *Placer) GetMember(node core.NodeID) core.Member {
+	if member, ok := p.members.GetMember(node); ok {
+		return member
+	}
+	return core.Member{ID: node, Host: node.String(), Role: core.Removed}
+}
+
+// GetRegisteredHost returns the host that node was started with, as far as the membership knows.
+func (p *Placer) GetRegisteredHost(node core.NodeID) string {
+	member := p.GetMember(node)
+	return cmp.Or(member.DefaultHost, member.Host)
+}
+
+// NewWriteSelector returns preferred in order, and then nodes for a blob of size bytes. Those never
+// share a host with an active attempt or with keep, and are not among excluded.
+func (p *Placer) NewWriteSelector(
+	size int64, preferred []core.NodeID, keep []core.Location, excluded ...core.NodeID,
+) hedge.Selector {
+	var tried []core.NodeID
+	return func(active []core.NodeID) (node core.NodeID, ok bool) {
+		if len(tried) < len(preferred) {
+			node, ok = preferred[len(tried)], true
+		} else if len(tried) < maxPlacementAttempts {
+			var holders []core.Member
+			for _, location := range keep {
+				holder, isKnown := p.members.GetMember(location.Node)
+				if !isKnown {
+					return 0, false // any node might share its host
+				}
+				holders = append(holders, holder)
+			}
+			for _, node := range active {
+				holders = append(holders, p.GetMember(node))
+			}
+			node, ok = p.chooseNode(size, holders, slices.Concat(tried, excluded))
+		}
+		if ok {
+			tried = append(tried, node)
+		}
+		return node, ok
+	}
+}
+
+// NewUploadSelector is NewWriteSelector with a preference for the local disk, if it is healthy.
+func (p *Placer) NewUploadSelector(size int64) hedge.Selector {
+	var preferred []core.NodeID
+	member, status := p.GetMember(p.self), p.peers.GetStatus(p.self)
+	if member.Role == core.Active && status.Health == peerhealth.Healthy && !status.IsFull {
+		preferred = append(preferred, p.self)
+	}
+	return p.NewWriteSelector(size, preferred, nil)
+}
+
+// chooseNode takes the better of two random healthy nodes from the copyset of holders[0]. That choice
+// selects a placement group, which determines the further replicas.
+func (p *Placer) chooseNode(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+	if len(holders) > 1 {
+		if node, ok := p.chooseFurtherReplica(size, holders, tried); ok {
+			return node, true
+		}
+	}
+	anchor := p.GetMember(p.self)
+	if len(holders) > 0 {
+		anchor = holders[0]
+	}
+	isAllowed := func(member *core.Member) bool {
+		return member.Role == core.Active && !slices.Contains(tried, member.ID) &&
+			!slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.Host == member.Host })
+	}
+	var choices []*core.Member
+	copyset := p.getCopyset(anchor)
+	for count := 0; count < maxSampleCount && len(choices) < 2 && len(copyset) > 0; count++ {
+		if member := copyset[rand.IntN(len(copyset))]; isAllowed(member) && p.getPenalty(member, size) == 0 {
+			choices = append(choices, member)
+		}
+	}
+	if len(choices) > 0 {
+		compareWeights := func(a, b *core.Member) int { return cmp.Compare(p.getWeight(a), p.getWeight(b)) }
+		return slices.MaxFunc(choices, compareWeights).ID, true
+	}
+	// The view may be stale, so even a node that appears to be dead or full is tried before a refusal.
+	members, _ := p.members.ListMembers()
+	for _, index := range rand.Perm(len(members)) {
+		if isAllowed(&members[index]) {
+			choices = append(choices, &members[index])
+		}
+	}
+	if len(choices) == 0 {
+		return 0, false
+	}
+	getCost := func(member *core.Member) int {
+		return 2*p.getPenalty(member, size) + countTrue(member.Zone == anchor.Zone)
+	}
+	return slices.MinFunc(choices, func(a, b *core.Member) int { return getCost(a) - getCost(b) }).ID, true
+}
+
+// getPenalty counts the reasons to expect that member fails to store size bytes. Each outweighs a slow host.
+func (p *Placer) getPenalty(member *core.Member, size int64) int {
+	status := p.peers.GetStatus(member.ID)
+	return int(status.Health) + 2*countTrue(member.Role != core.Active, status.IsFull, lacksSpace(member, size))
+}
+
+func (p *Placer) getWeight(member *core.Member) float64 {
+	return float64(member.FreeBytes+1) / float64(p.peers.GetStatus(member.ID).Load+1)
+}
+
+// NewReadSelector returns the nodes of replicas: responsive ones first, then the nearest, then the
+// least loaded.
+func (p *Placer) NewReadSelector(replicas []core.Location) hedge.Selector {
+	self := p.GetMember(p.self)
+	getCost := func(location core.Location) int {
+		member, status := p.GetMember(location.Node), p.peers.GetStatus(location.Node)
+		distance := countTrue(member.ID != self.ID, member.Host != self.Host, member.Zone != self.Zone)
+		return int(status.ReadHealth)<<24 + distance<<20 + status.Load
+	}
+	remaining := slices.Clone(replicas)
+	rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
+	return func([]core.NodeID) (core.NodeID, bool) {
+		if len(remaining) == 0 {
+			return 0, false
+		}
+		node := slices.MinFunc(remaining, func(a, b core.Location) int { return getCost(a) - getCost(b) }).Node
+		remaining = slices.DeleteFunc(remaining, func(location core.Location) bool { return location.Node == node })
+		return node, true
+	}
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,77 @@
+package upload
+
+import (
+	"runtime"
+
+	"github.com/wutong-build/dedupvol/internal/platform/compression"
+	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+)
+
+const (
+	// sampleSize is the part of a block that predicts whether compressing all of it is expensive.
+	sampleSize         = 8 << 10
+	minSampledBodySize = 16 * sampleSize
+)
+
+// compressor compresses the blocks of all the node's large uploads. It leaves a quarter of the cores,
+// and of the encoders, to small saves.
+type compressor struct {
+	slots chan struct{}
+	// Blocks that may be duplicates are compressed only while fewer than spareSlotCount slots are in use.
+	spareSlotCount int
+	isDeferred     bool
+}
+
+func newCompressor(isDeferred bool) *compressor {
+	coreCount := runtime.GOMAXPROCS(0)
+	// An upload needs about four cores to receive, hash, encrypt and write.
+	return &compressor{
+		slots: make(chan struct{}, max(coreCount*3/4, 1)), spareSlotCount: (coreCount - 4) / 2, isDeferred: isDeferred,
+	}
+}
+
+func (c *compressor) hasSpareCore() bool { return len(c.slots) < c.spareSlotCount }
+
+// startCompression waits for a slot, and then runs compressInPlace in the background. Nobody may
+// access block.data until the result is closed.
+func (c *compressor) startCompression(block *buffer.Buffer) <-chan struct{} {
+	c.slots <- struct{}{}
+	finished := make(chan struct{})
+	block.Retain()
+	go func() {
+		compressInPlace(block, compression.CompressBlock)
+		block.Release()
+		close(finished)
+		<-c.slots
+	}()
+	return finished
+}
+
+// compressBody compresses a small body, for which its save waits.
+func compressBody(body *buffer.Buffer) {
+	compress := compression.CompressBlock
+	if len(body.Data) > minSampledBodySize && hasCompressibleSample(body.Data) {
+		compress = compression.CompressParts
+	}
+	compressInPlace(body, compress)
+}
+
+// compressInPlace replaces the bytes of block with the result of compress, unless that is nil.
+func compressInPlace(block *buffer.Buffer, compress func(data, buffer []byte) []byte) {
+	output := buffer.New(len(block.Data))
+	defer output.Release()
+	if frame := compress(block.Data, output.Data); frame != nil {
+		block.Data = append(block.Data[:0], frame...)
+	}
+}
+
+// hasCompressibleSample tests the middle of data. A wrong prediction costs only time.
+func hasCompressibleSample(data []byte) bool {
+	size := min(len(data), sampleSize)
+	output := buffer.New(size)
+	defer output.Release()
+	return compression.CompressBlock(data[(len(data)-size)/2:][:size], output.Data) != nil
+}
+
+// SetSpareCoreCount overrides the number of cores that may compress possible duplicates. It must precede all uploads.
+func (u *Uploader) SetSpareCoreCount(count int) { u.compressor.spareSlotCount = count }

@@ -1,0 +1,79 @@
+package upload
+
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple pullSource putRequest putResponse uploadResponse uploadRequest uploadCommand
+
+// pullSource names the replicas from which a host copies content.
+type pullSource struct {
+	Content core.Content
+	// IsPaced makes the copy yield to client traffic.
+	IsPaced bool
+}
+
+// putRequest creates a small blob from Data or, if that is empty, from Source. The host chooses the
+// blob ID, so a duplicated request cannot bring back the ID of a deleted blob.
+type putRequest struct {
+	Fingerprint core.Fingerprint
+	Data        []byte `msg:",zerocopy"`
+	Source      pullSource
+	// ExpectedHost must be the blobrpc.Host.Name of the receiver.
+	ExpectedHost string
+	// RawSize is the size of the content. Data is a zstd frame if it is shorter.
+	RawSize int
+}
+
+type putResponse struct {
+	ID    core.BlobID
+	Epoch core.Epoch
+}
+
+type uploadResponse struct {
+	Epoch core.Epoch
+	// IsPartial marks a progress report, which another response follows.
+	IsPartial bool
+}
+
+// uploadRequest opens a stream of uploadCommands for one unsealed large blob.
+type uploadRequest struct {
+	ExpectedSize int64
+	BlockSize    int
+	// Account names the sender and its client's token. The host shares its memory between accounts.
+	Account string
+	// ExpectedHost must be the blobrpc.Host.Name of the receiver.
+	ExpectedHost string
+	IsFragment   bool
+	// IsSmallContent means that the replicas of the fragment's content are small blobs.
+	IsSmallContent bool
+}
+
+type commandKind uint8
+
+const (
+	commandPing         commandKind = iota
+	commandAppend                   // has Checkpoint, Size, IsNew and IsFinal; a stored block follows; no response
+	commandPull                     // has Source
+	commandSeal                     // has Key and Size
+	commandSealFragment             // has Key, Size, Digest and SavedBytes
+)
+
+type uploadCommand struct {
+	Kind       commandKind
+	Checkpoint [32]byte
+	Source     pullSource
+	Key        blob.Key
+	// Size counts the content bytes of the block or of the blob.
+	Size int64
+	// IsNew means that the upload is expected to be sealed.
+	IsNew bool
+	// Digest is the SHA-256 of a fragment's own bytes.
+	Digest core.Fingerprint
+	// IsFinal is that of blob.StoredBlock.
+	IsFinal bool
+	// SavedBytes is the growth of a fragment if its content were not compressed.
+	SavedBytes int64
+}

@@ -1,0 +1,92 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+)
+
+// Replicate creates one verified, durable, pending copy of content on a host that has none of keep, and
+// on none of the nodes excluded. That host pulls each block from any replica that has it intact.
+// The error is core.ErrContentMissing if every replica definitely lacks some block, and otherwise
+// core.ErrNoSpace or core.ErrUnavailable.
+func (u *Uploader) Replicate(
+	ctx context.Context, content core.Content, keep []core.Location, excluded ...core.NodeID,
+) (core.Location, core.Epoch, error) {
+	return u.replicateContent(ctx, pullSource{Content: content}, keep, excluded)
+}
+
+// ReplicateInBackground is Replicate at a rate that leaves the target's disk to client traffic.
+func (u *Uploader) ReplicateInBackground(
+	ctx context.Context, content core.Content, keep []core.Location, excluded ...core.NodeID,
+) (core.Location, core.Epoch, error) {
+	if u.IsSmall(content.Size) { // on the target, the wait would look like a slow host
+		selected, batch := u.Pacers.SmallCopies, u.receiver.describeCopy(content, int(content.Size))
+		if batch.IsCritical || len(keep) < len(content.Replicas) {
+			selected = u.Pacers.SmallRepairs
+		}
+		if _, err := selected.ScheduleBatch(ctx, batch); err != nil {
+			return core.Location{}, 0, err
+		}
+	}
+	return u.replicateContent(ctx, pullSource{Content: content, IsPaced: true}, keep, excluded)
+}
+
+func (u *Uploader) replicateContent(
+	ctx context.Context, source pullSource, keep []core.Location, excluded []core.NodeID,
+) (core.Location, core.Epoch, error) {
+	copyBlob := u.copyLargeBlob
+	if u.IsSmall(source.Content.Size) {
+		copyBlob = u.copySmallBlob
+	}
+	sealed, err := copyBlob(ctx, source, u.Placer.NewWriteSelector(source.Content.Size, nil, keep, excluded...))
+	if err != nil {
+		return core.Location{}, 0, fmt.Errorf("replicate content %s: %w", source.Content.Fingerprint, err)
+	}
+	return sealed.location, sealed.epoch, nil
+}
+
+func (u *Uploader) copySmallBlob(
+	ctx context.Context, source pullSource, selectNode hedge.Selector,
+) (sealedBlob, error) {
+	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
+	defer cancel()
+	outcomes, err := hedge.Operation[hedge.Outcome[sealedBlob]]{
+		RequiredCount: 1,
+		Delay:         hedge.MaxDelay,
+		SelectNode:    selectNode,
+		Attempt: func(ctx context.Context, node core.NodeID) (hedge.Outcome[sealedBlob], error) {
+			sealed, err := u.putBlob(ctx, node, source.Content.Fingerprint, putRequest{Source: source})
+			if core.IsLost(err) {
+				return hedge.Outcome[sealedBlob]{Err: err}, nil // final: another target would find the same
+			}
+			return hedge.Outcome[sealedBlob]{Result: sealed}, err
+		},
+	}.RunAttempts(ctx, u.Peers)
+	if err != nil {
+		return sealedBlob{}, err
+	}
+	return outcomes[0].Result, outcomes[0].Err
+}
+
+func (u *Uploader) copyLargeBlob(
+	ctx context.Context, source pullSource, selectNode hedge.Selector,
+) (sealedBlob, error) {
+	sessions, err := u.openSessions(ctx, 1, source.Content.Size, selectNode)
+	if err != nil {
+		return sealedBlob{}, err
+	}
+	defer closeSessions(sessions)
+	return sessions[0].copyBlob(ctx, source)
+}
+
+// copyBlob fills an empty session from source and seals it.
+func (s *session) copyBlob(ctx context.Context, source pullSource) (sealedBlob, error) {
+	if _, err := s.callCommand(ctx, uploadCommand{Kind: commandPull, Source: source}); err != nil {
+		return sealedBlob{}, err
+	}
+	return s.sealBlob(ctx, source.Content.Fingerprint, source.Content.Size)
+}

@@ -1,0 +1,108 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+var (
+	putMethod    = rpc.NewMethod[putRequest, putResponse]("content.Put")
+	uploadMethod = rpc.NewStreamMethod[uploadRequest]("content.Upload")
+)
+
+func (r *receiver) servePut(ctx context.Context, request *putRequest) (*putResponse, error) {
+	if err := r.checkName(request.ExpectedHost); err != nil {
+		return nil, err
+	}
+	response := putResponse{ID: core.NewID[core.BlobID]()}
+	putBlob := func(block blob.StoredBlock, _ blob.Checkpoint) (err error) {
+		key := blob.Key{Fingerprint: request.Fingerprint, ID: response.ID}
+		response.Epoch, err = r.vetoSeal(r.Store.PutBlock(key, block))
+		return err
+	}
+	if len(request.Data) > 0 {
+		r.Pacers.Congestion.RecordRequest()
+		block := blob.StoredBlock{Data: request.Data, RawSize: request.RawSize, IsFinal: true}
+		return &response, putBlob(block, blob.Checkpoint{})
+	}
+	if size := request.Source.Content.Size; !r.IsSmall(size) {
+		return nil, fmt.Errorf("%w: content of %d bytes exceeds SmallLimit %d",
+			core.ErrInvalid, size, r.Store.SmallLimit())
+	}
+	return &response, r.pullBlocks(ctx, request.Source, putBlob)
+}
+
+// serveUpload is the remote end of a session.
+func (r *receiver) serveUpload(ctx context.Context, request *uploadRequest, stream blobrpc.ServerStream) error {
+	if err := r.checkName(request.ExpectedHost); err != nil {
+		return err
+	}
+	if request.BlockSize != r.Store.BlockSize() {
+		return fmt.Errorf("%w: upload has BlockSize %d, expected %d",
+			core.ErrUnavailable, request.BlockSize, r.Store.BlockSize())
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if err := r.memory.reserveStream(ctx, request.Account, stream); err != nil {
+		return err
+	}
+	writer, err := r.createWriter(request)
+	if err != nil {
+		return err
+	}
+	defer r.closeUnsealed(writer)
+	// The next blocks are received and decrypted while this goroutine waits for the disk.
+	operations := make(chan operation, 1)
+	go func() {
+		defer close(operations)
+		for ctx.Err() == nil {
+			op, err := r.receiveOperation(ctx, request.Account, stream)
+			if err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case operations <- op:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for op := range operations {
+		if err := r.serveOperation(ctx, writer, stream, op); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (r *receiver) receiveOperation(
+	ctx context.Context, account string, stream blobrpc.ServerStream,
+) (op operation, err error) {
+	if err = stream.ReceiveMessage(&op.command); err == nil && op.command.Kind == commandAppend {
+		op.block, op.releaseMemory, err = r.memory.receiveBlock(ctx, account, stream, r.Store.BlockSize())
+	}
+	return op, err
+}
+
+func (r *receiver) serveOperation(
+	ctx context.Context, writer *blob.Writer, stream blobrpc.ServerStream, op operation,
+) error {
+	if op.block != nil {
+		defer op.releaseMemory()
+		defer op.block.Release()
+	}
+	defer stream.ExtendDeadline()
+	epoch, err := r.executeOperation(ctx, writer, &op, func() error {
+		stream.ExtendDeadline()
+		return stream.SendMessage(&uploadResponse{IsPartial: true})
+	})
+	if err != nil || op.command.Kind == commandAppend {
+		return err
+	}
+	return stream.SendMessage(&uploadResponse{Epoch: epoch})
+}
