@@ -32,6 +32,7 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
 	default:
 		call.header.Set("Accept-Encoding", wire.ZstdEncoding)
+		call.header.Set(wire.AcceptFramesHeader, "true")
 	}
 	reply, err := c.sendRequest(ctx, call)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -26,9 +27,9 @@ func ServeFile(
 	return serveRead(w, r, source, path, &fileRead{header: r.Header}, amendHeader)
 }
 
-// ServeEncodedFile is ServeFile, except that a client which accepts zstd gets compressed content as it is stored.
+// ServeEncodedFile is ServeFile, except that a client which asks for zstd frames gets content as it is stored.
 func ServeEncodedFile(w http.ResponseWriter, r *http.Request, source FileSource, path core.Path) error {
-	w.Header().Set("Vary", "Accept-Encoding")
+	w.Header().Set("Vary", "Accept-Encoding, "+wire.AcceptFramesHeader)
 	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: acceptsZstd(r.Header)}, nil)
 }
 

@@ -38,6 +38,9 @@ const BusyHeader = "X-Node-Busy"
 // ZstdEncoding is the Content-Encoding of a response that has zstd frames of up to 1 MiB of content.
 const ZstdEncoding = "zstd"
 
+// AcceptFramesHeader is "true" in the requests of a client whose zstd decoder reads beyond the first frame.
+const AcceptFramesHeader = "X-Accept-Frames"
+
 // The limits of one batch request.
 const (
 	MaxBatchOperations = 256
