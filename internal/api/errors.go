@@ -15,6 +15,7 @@ var (
 	ErrIncompleteBody      = errors.New("incomplete request body")
 	ErrRangeNotSatisfiable = errors.New("range not satisfiable")
 	ErrMethodNotAllowed    = errors.New("method not allowed")
+	ErrFailedDependency    = errors.New("failed dependency")
 )
 
 // ErrorClass is the HTTP form of a class of errors. A 4xx or 507 Status means that nothing changed.
@@ -33,6 +34,7 @@ var errorClasses = []struct {
 	{ErrIncompleteBody, ErrorClass{http.StatusBadRequest, "incomplete_body"}},
 	{ErrRangeNotSatisfiable, ErrorClass{http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable"}},
 	{ErrMethodNotAllowed, ErrorClass{http.StatusMethodNotAllowed, "method_not_allowed"}},
+	{ErrFailedDependency, ErrorClass{http.StatusFailedDependency, "failed_dependency"}},
 	{volume.ErrHashRequired, ErrorClass{http.StatusPreconditionRequired, "hash_required"}},
 	{core.ErrUnavailable, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
 	{core.ErrInvalid, ErrorClass{http.StatusBadRequest, "invalid_argument"}},
@@ -71,11 +73,10 @@ func ClassifyError(err error) ErrorClass {
 // succeed. The caller then writes the status and a body in its protocol's format.
 func PrepareError(w http.ResponseWriter, err error) ErrorClass {
 	RecordError(w, err)
-	class := ClassifyError(err)
-	if class.Status == http.StatusServiceUnavailable || class.Status == http.StatusTooManyRequests {
+	if IsTransient(err) {
 		w.Header().Set("Retry-After", "1")
 	}
-	return class
+	return ClassifyError(err)
 }
 
 // ErrorBody is the body of an error response under /v1/.

@@ -26,6 +26,8 @@ type Volume interface {
 	// Copy links the content of source at the target that chooseTarget returns, and moves no
 	// bytes. chooseTarget runs again if source changes meanwhile; its error ends the copy.
 	Copy(ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error)) (volume.SaveResult, error)
+	// RecallSave returns the result of an earlier attempt with the idempotency key of target, or else refusal.
+	RecallSave(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error)
 	// Concatenate saves the bytes of parts, in order, as one file. If the same part contents were
 	// concatenated before, or are being concatenated, it links the result and reads nothing.
 	Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error)

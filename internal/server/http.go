@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -27,11 +28,14 @@ func newHTTPServer(
 	limits := gateway.Limits{MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections}
 	handler := newHandler(ctx, tasks, local, limits, logger)
 	connections := newConnectionTable(ctx, config.MaxConnections)
+	newConnContext := func(ctx context.Context, conn net.Conn) context.Context {
+		return connections.addConnection(attachCallerProbe(ctx, conn), conn)
+	}
 	return &http.Server{
 		Handler:           connections.trackRequests(limitStalls(batchResponses(handler), api.BodyStallTimeout)),
 		TLSConfig:         tlsConfig,
 		ConnState:         connections.recordState,
-		ConnContext:       connections.addConnection,
+		ConnContext:       newConnContext,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

@@ -58,6 +58,10 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	order, err := planBatchOrder(requests)
+	if err != nil {
+		return err
+	}
 	concurrency, err := reserveOperations(r.Context(), len(body), requests)
 	if err != nil {
 		return err
@@ -65,14 +69,20 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
 	results, failures := make([]batchResult, len(requests)), make([]error, len(requests))
 	var group errgroup.Group
 	group.SetLimit(concurrency)
-	for index, request := range requests {
-		request.idempotency = idempotency
-		group.Go(func() error {
-			results[index].saveBody, failures[index] = h.applyWrite(r.Context(), request)
-			return nil
-		})
+	for _, stage := range order.stages {
+		for _, index := range stage {
+			failures[index] = order.checkPredecessors(index, func(index int) error { return failures[index] })
+			if failures[index] != nil {
+				continue
+			}
+			requests[index].idempotency = idempotency
+			group.Go(func() error {
+				results[index].saveBody, failures[index] = h.applyWrite(r.Context(), requests[index])
+				return nil
+			})
+		}
+		_ = group.Wait() // The errors are in failures.
 	}
-	_ = group.Wait() // The errors are in failures.
 	for index, err := range failures {
 		switch result := &results[index]; {
 		case err != nil:
@@ -111,7 +121,6 @@ func reserveOperations(ctx context.Context, bodySize int, requests []*writeReque
 // parseBatch decodes a batch body. White space between operations is ignored.
 func parseBatch(body []byte) ([]*writeRequest, error) {
 	var requests []*writeRequest
-	seenPaths := map[string]bool{}
 	for {
 		if body = bytes.TrimLeft(body, " \t\r\n"); len(body) == 0 {
 			return requests, nil
@@ -120,13 +129,9 @@ func parseBatch(body []byte) ([]*writeRequest, error) {
 			return nil, errBatchTooLarge
 		}
 		request, remainder, err := parseOperation(body)
-		if err == nil && seenPaths[request.Path] {
-			err = fmt.Errorf("path %.80q occurs twice", request.Path)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: operation %d: %w", core.ErrInvalid, len(requests)+1, err)
 		}
-		seenPaths[request.Path] = true
 		requests, body = append(requests, request), remainder
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -21,7 +22,7 @@ type writeRequest struct {
 	body         io.Reader
 	// expectsContinue means that the client withholds body until the server asks for it.
 	expectsContinue bool
-	// trailed, if not nil, is the request whose trailer declares the hash of body.
+	// trailed, if not nil, is the request whose trailer may declare the hash of body.
 	trailed *http.Request
 }
 
@@ -57,6 +58,7 @@ func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBo
 		result, err = h.copyFile(ctx, request.Source, target)
 	} else {
 		result, err = h.saveContent(ctx, request, target)
+		result, err = api.RecallUpload(ctx, h.volume, target, result, err)
 	}
 	if err != nil {
 		return nil, err
@@ -111,7 +113,7 @@ func (h handler) copyFile(ctx context.Context, sourceText string, target volume.
 	if err != nil {
 		return volume.SaveResult{}, fmt.Errorf("copy source: %w", err)
 	}
-	return h.volume.Copy(ctx, source, func(file core.File) (volume.Target, error) {
+	result, err := h.volume.Copy(ctx, source, func(file core.File) (volume.Target, error) {
 		chosen := target
 		if chosen.Attributes.ContentType == "" {
 			chosen.Attributes.ContentType = file.Attributes.ContentType
@@ -121,4 +123,5 @@ func (h handler) copyFile(ctx context.Context, sourceText string, target volume.
 		}
 		return chosen, nil
 	})
+	return api.RecallCopy(ctx, h.volume, target, result, err)
 }

@@ -29,6 +29,8 @@ type authorization struct {
 	signedHeaders string
 	payloadHash   string
 	signature     string
+	// signedAt is zero for a presigned URL, whose time of signing is not that of the request.
+	signedAt time.Time
 }
 
 // parseAuthorization reads the Authorization header or the parameters of a presigned URL, and
@@ -64,6 +66,7 @@ func parseHeaderAuthorization(header http.Header, fields string, now time.Time) 
 		}
 	}
 	signed, err := parsed.validateFields()
+	parsed.signedAt = signed
 	switch {
 	case err != nil:
 	case parsed.payloadHash == "":

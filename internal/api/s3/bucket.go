@@ -42,6 +42,7 @@ func (c *call) createBucket() error {
 		}
 	}
 	target := volume.Target{Path: bucketMarkerPrefix + c.path, Precondition: core.Precondition{MustNotExist: true}}
+	target.Idempotency = c.getIdempotency(target.Path, 0)
 	_, err := api.SaveMarker(c.ctx, c.Volume, target)
 	if err != nil && !errors.Is(err, core.ErrPrecondition) {
 		return err
@@ -60,7 +61,9 @@ func (c *call) deleteBucket() error {
 	} else if hasObjects {
 		return bucketNotEmpty.errorf("bucket %q is not empty", c.bucket)
 	}
-	if err := c.Volume.Delete(c.ctx, volume.DeleteRequest{Path: bucketMarkerPrefix + c.path}); err != nil {
+	marker := bucketMarkerPrefix + c.path
+	deletion := volume.DeleteRequest{Path: marker, Idempotency: c.getIdempotency(marker, 0)}
+	if err := c.Volume.Delete(c.ctx, deletion); err != nil {
 		return c.translateMarkerError(err)
 	}
 	c.writer.WriteHeader(http.StatusNoContent)

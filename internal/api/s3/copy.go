@@ -77,6 +77,7 @@ func (c *call) copyObject(requested volume.Target) error {
 	case source == c.path && directive != "REPLACE":
 		return invalidRequest.errorf("a copy of an object to itself requires X-Amz-Metadata-Directive: REPLACE")
 	}
+	requested.Idempotency = c.getIdempotency(requested.Path, 0)
 	result, err := c.Volume.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
 		target := requested
 		target.Attributes = core.Attributes{ContentType: file.Attributes.ContentType, Metadata: file.Attributes.Metadata}
@@ -85,7 +86,7 @@ func (c *call) copyObject(requested volume.Target) error {
 		}
 		return target, c.checkCopyConditions(file)
 	})
-	if err != nil {
+	if result, err = api.RecallCopy(c.ctx, c.Volume, requested, result, err); err != nil {
 		return err
 	}
 	return c.writeResult("CopyObjectResult", summarizeFile(result.File))

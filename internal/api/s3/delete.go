@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 
 	"github.com/wutong-build/dedupvol/internal/api"
@@ -34,14 +35,23 @@ func (c *call) deleteObject() error {
 // deletePath deletes path under the conditions in header. As in S3, an absent path is a success
 // whatever the conditions are.
 func (c *call) deletePath(path core.Path, header http.Header) error {
+	deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
 	if header["If-Match"] != nil || header["If-None-Match"] != nil {
-		file, err := c.Volume.Stat(c.ctx, path)
-		if err != nil {
-			return api.IgnoreNotFound(err)
+		switch file, err := c.Volume.Stat(c.ctx, path); {
+		case errors.Is(err, core.ErrNotFound):
+			// This delete removes nothing, but records the result for other attempts.
+			deletion.Precondition.MustNotExist = true
+			if err := c.Volume.Delete(c.ctx, deletion); !errors.Is(err, core.ErrPrecondition) {
+				return api.IgnoreNotFound(err)
+			}
+			return nil
+		case err != nil:
+			return err
+		default:
+			replaceETags(header, file)
+			deletion.Precondition = api.ParsePrecondition(header)
 		}
-		replaceETags(header, file)
 	}
-	deletion := volume.DeleteRequest{Path: path, Precondition: api.ParsePrecondition(header)}
 	return api.IgnoreNotFound(c.Volume.Delete(c.ctx, deletion))
 }
 

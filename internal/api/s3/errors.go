@@ -60,6 +60,7 @@ var codesByClass = map[string]errorCode{
 	"incomplete_body":       incompleteBody,
 	"invalid_argument":      invalidArgument,
 	"invalid_path":          {http.StatusBadRequest, "InvalidURI"},
+	"key_expired":           requestTimeout,
 	"no_space":              {http.StatusInsufficientStorage, "InsufficientStorage"},
 	"not_found":             {http.StatusNotFound, "NoSuchKey"},
 	"outcome_unknown":       serviceUnavailable,

@@ -156,9 +156,13 @@ func (f *fixture) sendSigned(method, resource, body string, headers ...string) (
 }
 
 func (f *fixture) newSignedRequest(method, resource, body string, headers ...string) *http.Request {
+	return f.signRequestAt(time.Now(), method, resource, body, headers...)
+}
+
+func (f *fixture) signRequestAt(signedAt time.Time, method, resource, body string, headers ...string) *http.Request {
 	request := f.newRequest(method, f.server.URL+resource, body, append([]string{"X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD"}, headers...)...)
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	require.NoError(f, signer.SignHTTP(f.Context(), f.getCredentials(), request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "any-region", time.Now()))
+	require.NoError(f, signer.SignHTTP(f.Context(), f.getCredentials(), request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "any-region", signedAt))
 	return request
 }
 

@@ -47,6 +47,7 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 	if err != nil {
 		return core.File{}, nil, err
 	}
+	target.Idempotency = c.getIdempotency(target.Path, body.size)
 	hasher := volume.NewMD5Hasher(c.ctx)
 	defer hasher.Release()
 	request := volume.PutRequest{
@@ -57,6 +58,7 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 		request.AmendAttributes = body.storeChecksums
 	}
 	result, err := c.Volume.Put(c.ctx, request)
+	result, err = api.RecallUpload(c.ctx, c.Volume, target, result, err)
 	if errors.Is(err, core.ErrHashMismatch) && c.request.Header.Get(sha256Algorithm.metadataKey) != "" {
 		err = badDigest.errorf("%v", err)
 	}

@@ -34,6 +34,8 @@ type identity struct {
 	chain signatureChain
 	// hasUnsignedHash means that the holder of a presigned URL, not its signer, chose payloadHashHeader.
 	hasUnsignedHash bool
+	// signedAt is zero for a presigned URL.
+	signedAt time.Time
 }
 
 func newVerifier(tokens auth.TokenSource) *verifier {
@@ -74,7 +76,7 @@ func (v *verifier) authenticateRequest(r *http.Request, query url.Values, now ti
 	}
 	hash := r.Header.Get(payloadHashHeader)
 	hasUnsignedHash := hash != "" && hash != parsed.payloadHash && !parsed.isHeaderSigned(payloadHashHeader)
-	return identity{token: token, chain: chain, hasUnsignedHash: hasUnsignedHash}, nil
+	return identity{token: token, chain: chain, hasUnsignedHash: hasUnsignedHash, signedAt: parsed.signedAt}, nil
 }
 
 func deriveSigningKey(secret, scope string) []byte {

@@ -162,8 +162,9 @@ func (c *call) uploadPart() error {
 	}
 	target := volume.Target{Path: open.getPartPath(number), Attributes: core.Attributes{Expires: open.Attributes.Expires}}
 	if c.request.Header[copySourceHeader] != nil {
+		target.Idempotency = c.getIdempotency(target.Path, core.UnknownSize)
 		result, err := c.copyPart(target, open.getAlgorithm())
-		if err != nil {
+		if result, err = api.RecallCopy(c.ctx, c.Volume, target, result, err); err != nil {
 			return err
 		}
 		if err := c.confirmOpen(open); err != nil {

@@ -14,8 +14,8 @@ const MaxKeyLifetime = 7 * 24 * time.Hour
 // Idempotency makes all attempts of a write one operation (safety rule 11). The zero value opts out.
 type Idempotency struct {
 	Key string
-	// Expires must be the same in every attempt.
-	Expires core.Timestamp
+	// Expires must be the same in every attempt, or be the AlternateExpires of the other attempts.
+	Expires, AlternateExpires core.Timestamp
 }
 
 // Target describes the link that a save creates.

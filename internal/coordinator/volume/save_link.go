@@ -78,6 +78,9 @@ func (s *save) completeMD5() {
 // sendLink carries the epoch of s.entry and never the current one, which would vouch for an entry or
 // for blobs that may be gone. core.ErrFenced means that the link never applies.
 func (s *save) sendLink(ctx context.Context, ref core.RefID, evidence namespace.Evidence) (err error) {
+	if err := core.CheckCaller(ctx); err != nil {
+		return err
+	}
 	file := core.File{Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: ref, Attributes: s.target.Attributes}
 	file.Modified = s.target.Modified
 	if !s.target.omitsMD5 {

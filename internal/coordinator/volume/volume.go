@@ -84,6 +84,9 @@ func (v *Volume) Delete(ctx context.Context, request DeleteRequest) error {
 		return err
 	}
 	header := request.Idempotency.buildHeader("delete", request.Path, v.epochs.Now())
+	if err := core.CheckCaller(ctx); err != nil {
+		return err
+	}
 	for range maxAttempts {
 		// A delete names no ref or blob, so each attempt may take the current epoch.
 		header.Epoch = v.epochs.Now()
@@ -124,5 +127,8 @@ func (i Idempotency) buildHeader(operation string, path core.Path, epoch core.Ep
 		return shard.Header{Key: shard.Key(path), Epoch: epoch, ID: core.NewID[core.CommandID]()}
 	}
 	digest := sha256.Sum256([]byte(operation + ":" + i.Key))
-	return shard.Header{Key: shard.Key(path), Epoch: epoch, ID: core.CommandID(digest[:16]), Expires: i.Expires}
+	return shard.Header{
+		Key: shard.Key(path), Epoch: epoch, ID: core.CommandID(digest[:16]),
+		Expires: i.Expires, AlternateExpires: i.AlternateExpires,
+	}
 }

@@ -1152,8 +1152,8 @@ func (z *message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, z.Code)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Payload)
@@ -1173,6 +1173,12 @@ func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsSpeculative)
+	o, err = z.AlternateExpires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AlternateExpires")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsResultQuery)
 	return
 }
 
@@ -1245,6 +1251,22 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.AlternateExpires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AlternateExpires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsResultQuery, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsResultQuery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1259,7 +1281,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *operation) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize + z.AlternateExpires.Msgsize() + msgp.BoolSize
 	return
 }
 

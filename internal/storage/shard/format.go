@@ -126,6 +126,9 @@ type operation struct {
 	// IsSpeculative occurs only in the logs of format 2. A command with the same ID and without this flag
 	// replaces the rejection of one that has it.
 	IsSpeculative bool
+
+	AlternateExpires core.Timestamp
+	IsResultQuery    bool
 }
 
 type result struct {

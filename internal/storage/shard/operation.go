@@ -19,6 +19,10 @@ type Header struct {
 	// Expires, if nonzero, keeps the result until that time, whatever the epoch of a repeat.
 	// After it the command fails with core.ErrOutcomeUnknown, since an earlier attempt may have applied.
 	Expires core.Timestamp
+	// AlternateExpires, if nonzero, is the other value of Expires that an attempt of the command may have.
+	AlternateExpires core.Timestamp
+	// IsResultQuery keeps the command from running. Without a recorded result, it fails with core.ErrFenced.
+	IsResultQuery bool
 }
 
 // Call is one operation of a batch and, after CallBatch, its outcome.
@@ -107,6 +111,7 @@ func (c caller[Request, Response]) CallAllShards(
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
 	return &routedCall{isCommand: c.isCommand, isStale: c.isStale, operation: operation{
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
+		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery,
 		Payload: codec.Encode(codec.AsMessage(request)),
 	}}
 }

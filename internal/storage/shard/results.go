@@ -25,12 +25,19 @@ func (a *application) applyOnce(command *operation) result {
 	}
 	var recorded result
 	isRecorded := a.replica.results.addRow(&a.Reader, row) && a.Get(row, &recorded)
+	if !isRecorded && command.AlternateExpires != 0 {
+		alternate := row
+		alternate.Partition = uint64(command.AlternateExpires / expiryPeriod)
+		isRecorded = a.Get(alternate, &recorded)
+	}
 	switch {
 	case isRecorded && (command.IsSpeculative || !recorded.IsProvisional):
 		coverage.Mark("repeated command got its recorded result")
 	case row.Partition < prunedBelow:
 		coverage.Mark("command refused after its result was pruned")
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age", core.ErrOutcomeUnknown))
+	case command.IsResultQuery:
+		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the command has no recorded result", core.ErrFenced))
 	case command.Epoch < a.state.Floor:
 		coverage.Mark("command refused below the floor")
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))

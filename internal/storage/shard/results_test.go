@@ -33,6 +33,24 @@ func TestRepeatedCommandGetsRecordedResultUntilPruned(t *testing.T) {
 	})
 }
 
+func TestResultIsFoundUnderEitherExpiry(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		first := c.newHeader("a")
+		first.Expires = core.NewTimestamp(time.Now().Add(time.Minute))
+		first.AlternateExpires = first.Expires.Add(time.Minute)
+		second := first
+		second.Expires, second.AlternateExpires = first.AlternateExpires, first.Expires
+		query := first
+		query.IsResultQuery = true
+
+		c.requireIncrement(query, 0, core.ErrFenced)
+		for _, header := range []Header{second, first, query} {
+			c.requireIncrement(header, 1, nil)
+		}
+		c.requireCounter("a", 1)
+	})
+}
+
 func TestExpiringResultOutlivesEpochsAndOneWrongClock(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		header := c.newHeader("a")

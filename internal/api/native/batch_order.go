@@ -1,0 +1,65 @@
+package native
+
+import (
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// batchOrder keeps a copy and the write of its source in the order of the request. Other operations are independent.
+type batchOrder struct {
+	// stages lists the indexes of the operations that may run together.
+	stages [][]int
+	// predecessors lists the operations that must succeed before the one at an index runs.
+	predecessors map[int][]int
+}
+
+// planBatchOrder refuses a path that is written twice, or deleted before it is copied.
+func planBatchOrder(requests []*writeRequest) (batchOrder, error) {
+	order := batchOrder{predecessors: map[int][]int{}}
+	writers, readers := make(map[string]int, len(requests)), map[string][]int{}
+	stageIndexes := make([]int, len(requests))
+	for index, request := range requests {
+		if _, isWritten := writers[request.Path]; isWritten {
+			return order, fmt.Errorf("%w: operation %d: path %.80q occurs twice", core.ErrInvalid, index+1, request.Path)
+		}
+		predecessors := readers[request.Path]
+		if request.Kind == wire.Copy {
+			if writer, isWritten := writers[request.Source]; isWritten {
+				if requests[writer].Kind == wire.Delete {
+					return order, fmt.Errorf("%w: operation %d copies %.80q, which operation %d has deleted",
+						core.ErrInvalid, index+1, request.Source, writer+1)
+				}
+				predecessors = append(predecessors, writer)
+			}
+			readers[request.Source] = append(readers[request.Source], index)
+		}
+		writers[request.Path] = index
+		for _, predecessor := range predecessors {
+			stageIndexes[index] = max(stageIndexes[index], stageIndexes[predecessor]+1)
+			order.predecessors[index] = predecessors
+		}
+		if stageIndexes[index] == len(order.stages) {
+			order.stages = append(order.stages, nil)
+		}
+		order.stages[stageIndexes[index]] = append(order.stages[stageIndexes[index]], index)
+	}
+	return order, nil
+}
+
+// checkPredecessors returns the error of the operation at index if it must not run. A client repeats it together
+// with a predecessor whose failure is transient.
+func (o *batchOrder) checkPredecessors(index int, getError func(index int) error) (err error) {
+	for _, predecessor := range o.predecessors[index] {
+		switch failure := getError(predecessor); {
+		case failure == nil:
+		case api.IsTransient(failure):
+			err = fmt.Errorf("%w: operation %d must succeed first", core.ErrUnavailable, predecessor+1)
+		default:
+			return fmt.Errorf("%w: operation %d must succeed first", api.ErrFailedDependency, predecessor+1)
+		}
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+package s3
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// invocationHeader has the same random value in all attempts of one call of an AWS SDK.
+	invocationHeader = "Amz-Sdk-Invocation-Id"
+
+	// minRetrySpan is the time within which the attempts of a write are one operation. It doubles for a body of
+	// retrySpanSize bytes, and with each further doubling, so that it covers an upload at 5 kB/s.
+	minRetrySpan          = 15 * time.Minute
+	retrySpanSize         = 4 << 20
+	maxRetrySpanDoublings = 7
+)
+
+// getIdempotency makes the attempts of this request one write to path. bodySize may be core.UnknownSize.
+//
+// The attempts share no expiry, and each has its own time of signing. That time is therefore rounded to a window
+// of two retry spans. Any attempt within one span is in the same window or in the nearer adjacent one.
+func (c *call) getIdempotency(path core.Path, bodySize int64) volume.Idempotency {
+	invocation := c.request.Header.Get(invocationHeader)
+	if invocation == "" || c.signedAt.IsZero() {
+		return volume.Idempotency{}
+	}
+	span := minRetrySpan << min(bits.Len64(uint64(bodySize)/retrySpanSize), maxRetrySpanDoublings)
+	computeExpiry := func(signedAt time.Time) core.Timestamp {
+		windowEnd := signedAt.Truncate(2 * span).Add(2 * span)
+		return core.NewTimestamp(windowEnd.Add(span + maxClockSkew))
+	}
+	idempotency := volume.Idempotency{
+		Key:              c.token.ID + "\x00s3\x00" + string(path) + "\x00" + invocation,
+		Expires:          computeExpiry(c.signedAt),
+		AlternateExpires: computeExpiry(c.signedAt.Add(span)),
+	}
+	if idempotency.AlternateExpires == idempotency.Expires {
+		idempotency.AlternateExpires = computeExpiry(c.signedAt.Add(-span))
+	}
+	return idempotency
+}
