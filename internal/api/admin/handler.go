@@ -61,6 +61,7 @@ func NewHandler(config Config) *Handler {
 	h.addRoute("GET /v1/find", auth.Read, respondWithJSON(h.findContent))
 	h.addRoute("GET /v1/usage", auth.Read, respondWithJSON(h.getUsage))
 	h.addRoute("GET /v1/usage/metrics", auth.Read, http.HandlerFunc(h.serveUsageMetrics))
+	h.addRoute("GET /v1/immutable", auth.Read, respondWithJSON(h.listImmutablePrefixes))
 	h.addRoute("GET /v1/trash", auth.Read, respondWithJSON(h.listTrash))
 	h.addRoute("POST /v1/trash/restore", auth.Write, respondWithJSON(h.restoreTrashed))
 	for pattern, serve := range map[string]func(*http.Request) (any, error){

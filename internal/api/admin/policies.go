@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/common/model"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 )
+
+// immutableRefreshTimeout keeps the recursive commands, which ask for the immutable prefixes, independent of control.
+const immutableRefreshTimeout = time.Second
 
 // listPolicies returns the current policies that hasPart accepts.
 func (h *Handler) listPolicies(ctx context.Context, hasPart func(*core.Policy) bool) (core.Policies, error) {
@@ -110,4 +114,25 @@ func (h *Handler) listProtections(r *http.Request) (any, error) {
 		}
 	}
 	return list, err
+}
+
+// listImmutablePrefixes reveals nothing outside the parameter prefix. Without control it uses the node's copy.
+func (h *Handler) listImmutablePrefixes(r *http.Request) (any, error) {
+	prefix, err := authorizeListing(r)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), immutableRefreshTimeout)
+	defer cancel()
+	_ = h.config.Mirror.Refresh(ctx)
+	policies, list := h.config.Mirror.ListPolicies(), schema.ImmutablePrefixList{Prefixes: []string{}}
+	if policies.FindProtection(prefix).ImmutablePolicy != nil {
+		return schema.ImmutablePrefixList{Prefixes: []string{string(prefix)}}, nil
+	}
+	for _, policy := range policies {
+		if policy.IsImmutable && policy.Prefix.HasPrefix(prefix) {
+			list.Prefixes = append(list.Prefixes, string(policy.Prefix))
+		}
+	}
+	return list, nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"strings"
@@ -29,14 +30,35 @@ func runCopy(ctx context.Context, command *cli.Command, remote *client.Client) e
 			return err
 		}
 		source, target := formatDirectoryPrefix(source), formatDirectoryPrefix(target)
+		if err := checkCopyTarget(ctx, remote, source, target); err != nil {
+			return err
+		}
+		if err := checkCopyConflicts(ctx, command, remote, source, target); err != nil {
+			return err
+		}
 		files := counters.expectFiles(listTree(ctx, remote, source))
 		return runTransfers(ctx, command, transferWorker{remote: remote, progress: counters}, files, func(_ context.Context, worker *transferWorker, file client.File) error {
-			copyPath := target + strings.TrimPrefix(file.Path, source)
-			if strings.HasPrefix(copyPath, source) {
-				return fmt.Errorf("the copy %q would be inside the source %q", copyPath, source)
-			}
-			worker.batch.Copy(file.Path, copyPath)
+			worker.batch.Copy(file.Path, target+strings.TrimPrefix(file.Path, source))
 			return nil
 		})
 	})
+}
+
+// checkCopyTarget refuses prefixes for which a copy would be inside the source, where it could replace a file that
+// is still to be copied.
+func checkCopyTarget(ctx context.Context, remote *client.Client, source, target string) error {
+	// The files under affected would be copied to below source.
+	affected := source
+	if rest, isTargetAbove := strings.CutPrefix(source, target); isTargetAbove {
+		affected += rest
+	} else if !strings.HasPrefix(target, source) {
+		return nil
+	}
+	switch err := checkTree(ctx, remote, affected); {
+	case err == nil:
+		return fmt.Errorf("the copy of %q would be inside the source %q", affected, source)
+	case !errors.Is(err, client.ErrNotFound):
+		return err
+	}
+	return nil
 }

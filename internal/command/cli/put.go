@@ -68,6 +68,9 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 		case !command.Bool("recursive"):
 			return fmt.Errorf("%q is a directory; use -r", local)
 		}
+		if err := checkPutConflicts(ctx, command, remote, local, formatDirectoryPrefix(path), options); err != nil {
+			return err
+		}
 		return runTransfers(ctx, command, worker, walkTree(local, counters), func(ctx context.Context, worker *transferWorker, file localFile) error {
 			if file.info.Mode().Type()&^fs.ModeSymlink != 0 {
 				_, err := fmt.Fprintf(command.Root().ErrWriter, "skipped %q: not a regular file or a symbolic link\n", file.name)

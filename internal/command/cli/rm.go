@@ -28,6 +28,11 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 	if path == "" {
 		return errEmptyPath
 	}
+	if command.Bool("recursive") {
+		if err := checkTreeRemoval(ctx, remote, formatDirectoryPrefix(path)); err != nil {
+			return err
+		}
+	}
 	if command.Bool("dry-run") {
 		return previewRemoval(ctx, command, remote)
 	}
@@ -66,6 +71,9 @@ func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Cl
 		totals.addSave(client.SaveResult{File: file}, 0)
 	}
 	file, err := remote.Stat(ctx, path)
+	if err == nil {
+		err = checkFileRemoval(ctx, remote, path)
+	}
 	if err == nil {
 		printFile(file)
 	}

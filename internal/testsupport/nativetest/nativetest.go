@@ -1,4 +1,4 @@
-// Package nativetest serves the native API of an in-process cluster on loopback, for tests.
+// Package nativetest serves the native and administration APIs of an in-process cluster on loopback, for tests.
 package nativetest
 
 import (
@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wutong-build/dedupvol/internal/api/admin"
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -16,10 +17,15 @@ import (
 // Start returns a cluster of three nodes and their URLs.
 func Start(t testing.TB) (cluster *nodetest.Cluster, urls []string) {
 	cluster = nodetest.Start(t, 3)
+	logger := slog.New(slog.DiscardHandler)
 	for _, node := range cluster.Nodes {
 		server := httptest.NewServer(gateway.New(gateway.Config{
 			Native: native.NewHandler(node.Volume, node.Mirror), CheckReady: node.CheckReady,
-			Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+			Admin: admin.NewHandler(admin.Config{
+				Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume,
+				Logger: logger,
+			}),
+			Registry: prometheus.NewRegistry(), Logger: logger,
 		}))
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
