@@ -40,3 +40,18 @@ lost could confirm its copy to a coordinator that had been cut off too (`TestSta
 | Every message carries the number of losses | A forced recovery can lower it, which would stop all saves. |
 | Each namespace shard stores the retired nodes | Exact, but a row read in every `Link` on every replica. |
 | `Link` names the confirming nodes, and its leader compares them with its own members | Kept. `declare-lost` reaches every node that is alive, which a leader with a quorum is. |
+
+## A link whose blobs the index refuses
+
+The index's refusal came too late for the link. A coordinator with stale members sealed on two retired nodes, and `Link`
+replaced an acknowledged file by one whose entry listed nothing. The save answered "outcome unknown", but the old file
+was gone and the new one unreadable (`TestLinkToRetiredNodesKeepsTheOldFile`).
+
+| Option | Verdict |
+|---|---|
+| The leader also withholds the acknowledgement for a retiring node | The first guess. It changes nothing: that save was never acknowledged, and its link has applied. |
+| The leader checks its members before it proposes | Its view can be stale too. |
+| Each namespace shard stores the retired nodes, and fences such a link | Kept. The objection above no longer holds, because a shard now caches its setting. Duplicates do not look at it. |
+
+A shard does not record this refusal as the command's result. A save with an idempotency key keeps its command ID when it
+seals again, and would get the refusal back until the key expired.

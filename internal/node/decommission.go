@@ -12,14 +12,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // A removal has three steps, so that no entry lists a removed node however late a command arrives:
 //
 //  1. The member becomes core.Retiring. That cannot be undone, because step 2 cannot.
-//  2. The member stops sealing. Once the watermark has passed its last seal, so that the index knows all
-//     its linked blobs, every index shard starts to refuse further ones.
+//  2. The member stops sealing, and every namespace shard starts to refuse links to its new blobs. Once the
+//     watermark has passed the earlier links, so that the index knows all linked blobs of the member, every
+//     index shard starts to refuse further ones.
 //  3. The member becomes core.Removed once nothing lists it. Until then it serves the blobs that were
 //     listed before step 2, and repair moves them.
 //
@@ -72,7 +74,7 @@ func (n *Node) expelFormerMember(ctx context.Context, id core.NodeID) error {
 	if err := n.Control.SetRole(ctx, id, core.Removed); err != nil {
 		return err
 	}
-	if err := index.NewClient(n.Router).RetireNodes(ctx, []core.NodeID{id}); err != nil {
+	if err := n.retireNodes(ctx, []core.NodeID{id}); err != nil {
 		return err
 	}
 	return n.checkUnreferenced(ctx, id)
@@ -151,34 +153,42 @@ func (n *Node) retireMembers(ctx context.Context, members []core.Member, isRetir
 	if len(nodes) == 0 {
 		return nil
 	}
-	if slices.ContainsFunc(members, isRetiring) {
-		if err := n.fenceSeals(ctx, members); err != nil {
-			return err
-		}
-	}
-	err := index.NewClient(n.Router).RetireNodes(ctx, nodes)
+	n.stopSeals(ctx, members)
+	err := n.retireNodes(ctx, nodes)
 	for _, node := range nodes {
 		isRetired[node] = err == nil
 	}
 	return err
 }
 
-// fenceSeals returns once the blobs of the retiring members are listed, or can no longer be linked. A
-// member that does not answer counts as a lost disk: the index leaves out what it seals later.
-func (n *Node) fenceSeals(ctx context.Context, members []core.Member) error {
+// retireNodes returns once each blob on nodes is listed, or can be neither linked nor listed anymore.
+func (n *Node) retireNodes(ctx context.Context, nodes []core.NodeID) error {
+	if err := namespace.NewClient(n.Router).RetireNodes(ctx, nodes); err != nil {
+		return err
+	}
+	// The blobs of a removed node count as lost, so only those of a retiring one are worth the wait.
+	if members, _ := n.Mirror.ListMembers(); slices.ContainsFunc(members, isRetiring) {
+		// The responses have raised the local epoch to that of every link which the shards had accepted.
+		if err := n.watermark.WaitUntilAbove(ctx, n.Endpoint.Epochs().Now()); err != nil {
+			return err
+		}
+	}
+	return index.NewClient(n.Router).RetireNodes(ctx, nodes)
+}
+
+// stopSeals tells the retiring members their role, so that few saves are refused for sealing on them.
+func (n *Node) stopSeals(ctx context.Context, members []core.Member) {
 	var calls sync.WaitGroup
 	for _, member := range members {
 		if isRetiring(member) {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 				defer cancel()
-				// The response raises the local epoch to the member's.
 				_, _ = refreshMethod.Call(ctx, n.Endpoint, member.ID, &codec.Empty{})
 			})
 		}
 	}
 	calls.Wait()
-	return index.NewClient(n.Router).FenceShards(ctx, n.watermark, n.Endpoint.Epochs().Now(), 0)
 }
 
 func (n *Node) serveRefresh(ctx context.Context, _ *codec.Empty) (*codec.Empty, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -136,5 +137,48 @@ func TestDrainMovesContentWithoutRefs(t *testing.T) {
 		require.NoError(t, staying.DrainMember(t.Context(), leaving.ID()))
 		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), leaving.ID()) })
 		requireUnlisted(t, staying, leaving.ID(), []byte("a/0"))
+	})
+}
+
+// sealOn seals data on each of hosts, as a coordinator with stale members may.
+func sealOn(t *testing.T, data []byte, hosts ...*node.Node) namespace.Evidence {
+	evidence := namespace.Evidence{IsSealed: true}
+	for _, host := range hosts {
+		key := blob.Key{Fingerprint: sha256.Sum256(data), ID: core.NewID[core.BlobID]()}
+		_, err := host.Blobs.PutBlock(key, blob.NewRawBlock(data))
+		require.NoError(t, err)
+		evidence.Blobs = append(evidence.Blobs, core.Location{Node: host.ID(), Blob: key.ID})
+	}
+	return evidence
+}
+
+func TestLinkToRetiredNodesKeepsTheOldFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 5, func(config *node.Config) { config.Balance.SplitRows = 8 })
+		staying, leaving := cluster.Nodes[0], cluster.Nodes[3:]
+		for _, member := range leaving {
+			require.NoError(t, staying.DrainMember(t.Context(), member.ID()))
+			cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), member.ID()) })
+		}
+		// Neither a split nor a new set of protections may drop the retired nodes.
+		saveFiles(t, staying, "a")
+		time.Sleep(30 * time.Second)
+		client := namespace.NewClient(staying.Router)
+		getPolicies := func() (core.Policies, core.PolicyVersion) { return nil, core.PolicyVersion{Sequence: 1} }
+		require.NoError(t, client.InstallProtections(t.Context(), getPolicies, ""))
+
+		data := []byte("replacement")
+		header := shard.Header{Key: "a/9", ID: core.NewID[core.CommandID](), Epoch: staying.Endpoint.Epochs().Now()}
+		linkBlobs := func(evidence namespace.Evidence) error {
+			file := core.File{Fingerprint: sha256.Sum256(data), Size: int64(len(data)), Ref: core.NewID[core.RefID]()}
+			_, err := client.Link(t.Context(), header, file, evidence, core.Precondition{})
+			return err
+		}
+		err := linkBlobs(sealOn(t, data, leaving...))
+		time.Sleep(time.Second)
+		requireFiles(t, staying, "a")
+		require.ErrorIs(t, err, core.ErrFenced)
+		require.ErrorIs(t, linkBlobs(sealOn(t, data, staying, leaving[0])), core.ErrFenced)
+		require.NoError(t, linkBlobs(sealOn(t, data, cluster.Nodes[:2]...)), "a keyed save keeps its command ID")
 	})
 }

@@ -12,6 +12,9 @@ import (
 type linkWriter struct{ usage *usageIndexes }
 
 func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+	if err := checkNotRetired(&tx.Reader, request.Blobs); err != nil {
+		return linkResult{}, err
+	}
 	current, file := getLink(&tx.Reader, key), &request.File
 	if err := request.Precondition.Check(current); err != nil {
 		return linkResult{}, err

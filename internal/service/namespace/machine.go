@@ -32,6 +32,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},
 	}
+	retireCommand.Handle(machine, applyRetire)
 	linkCommand.Handle(machine, linkWriter{usage}.applyLink)
 	linkCommand.WaitForOutbox(machine)
 	linkCommand.CheckSuccess(machine, config.checkConfirmers)

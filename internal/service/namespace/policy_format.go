@@ -10,6 +10,7 @@ import (
 
 //go:generate go tool msgp -file policy_format.go -o policy_gen.go -io=false -tests=false -unexported
 //msgp:vartuple protectionSet TrashedFile Usage Child usageRequest usageResponse trashRequest trashResponse
+//msgp:vartuple shardSetting retireRequest
 
 const (
 	// trashTable maps the path and ref ID of each trashed link to a TrashedFile.
@@ -22,6 +23,7 @@ var (
 	// protectCommand returns the end of the shard.
 	protectCommand    = shard.NewCommand[protectionSet, shard.Key](shard.Namespace, 40)
 	recordReadCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 41)
+	retireCommand     = shard.NewCommand[retireRequest, shard.Key](shard.Namespace, 39)
 
 	purgeCommand     = shard.NewCommand[core.RefID, codec.Empty](shard.Namespace, 42)
 	findTrashedQuery = shard.NewQuery[core.RefID, Resolution](shard.Namespace, 43)
@@ -34,7 +36,19 @@ var (
 	newestQuery     = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
 )
 
-// protectionSet is the setting of a shard: all policies of the cluster that protect a prefix.
+// shardSetting is the setting of a shard. It begins with the fields of protectionSet.
+type shardSetting struct {
+	Version  core.PolicyVersion
+	Policies core.Policies
+	// RetiredNodes are those on which no further link may have sealed a blob.
+	RetiredNodes []core.NodeID
+}
+
+type retireRequest struct {
+	Nodes []core.NodeID
+}
+
+// protectionSet holds all policies of the cluster that protect a prefix.
 type protectionSet struct {
 	Version  core.PolicyVersion
 	Policies core.Policies

@@ -4,6 +4,7 @@ package namespace
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -290,6 +291,166 @@ func (z *protectionSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *protectionSet) Msgsize() (s int) {
 	s = 1 + z.Version.Msgsize() + z.Policies.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *retireRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0001 := range z.Nodes {
+		o, err = z.Nodes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Nodes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *retireRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nodes")
+			return
+		}
+		if cap(z.Nodes) >= int(zb0002) {
+			z.Nodes = (z.Nodes)[:zb0002]
+		} else {
+			z.Nodes = make([]core.NodeID, zb0002)
+		}
+		for za0001 := range z.Nodes {
+			bts, err = z.Nodes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *retireRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Nodes {
+		s += z.Nodes[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *shardSetting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Policies.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policies")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RetiredNodes)))
+	for za0001 := range z.RetiredNodes {
+		o, err = z.RetiredNodes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RetiredNodes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *shardSetting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Policies.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetiredNodes")
+			return
+		}
+		if cap(z.RetiredNodes) >= int(zb0002) {
+			z.RetiredNodes = (z.RetiredNodes)[:zb0002]
+		} else {
+			z.RetiredNodes = make([]core.NodeID, zb0002)
+		}
+		for za0001 := range z.RetiredNodes {
+			bts, err = z.RetiredNodes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetiredNodes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *shardSetting) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Policies.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.RetiredNodes {
+		s += z.RetiredNodes[za0001].Msgsize()
+	}
 	return
 }
 

@@ -47,7 +47,7 @@ func (source PolicySource) followProtections(ctx context.Context, leader *shard.
 		if _, version := source(); version == confirmed {
 			continue
 		}
-		var installed protectionSet
+		var installed shardSetting
 		current := source.getProtections()
 		err := leader.Read(func(reader *shard.Reader) { reader.GetSetting(&installed) })
 		switch {
@@ -63,38 +63,40 @@ func (source PolicySource) followProtections(ctx context.Context, leader *shard.
 }
 
 func applyProtect(tx *shard.Transaction, _ shard.Key, protections *protectionSet) (shard.Key, error) {
-	var installed protectionSet
+	var installed shardSetting
 	if tx.GetSetting(&installed); protections.Version.IsAfter(installed.Version) {
-		tx.SetSetting(protections)
+		installed.Version, installed.Policies = protections.Version, protections.Policies
+		tx.SetSetting(&installed)
 	}
 	return getShardEnd(&tx.Reader), nil
 }
 
 // mergeProtections is the shard.Machine's MergeSetting.
 func mergeProtections(tx *shard.Transaction, rightSetting []byte) {
-	var right protectionSet
+	var right shardSetting
 	tx.Decode(rightSetting, &right)
-	_, _ = applyProtect(tx, "", &right) // never fails
+	_, _ = applyProtect(tx, "", &protectionSet{Version: right.Version, Policies: right.Policies}) // never fails
 }
 
-// lastDecoded spares each delete the decoding of the protections, which are the same in nearly all shards.
-var lastDecoded atomic.Pointer[decodedProtections]
+// lastDecoded spares each command the decoding of the setting, which is the same in nearly all shards.
+var lastDecoded atomic.Pointer[decodedSetting]
 
-// decodedProtections is a codec.Message that only decodes.
-type decodedProtections struct {
+// decodedSetting is a codec.Message that only decodes.
+type decodedSetting struct {
 	codec.Empty
-	encoded  []byte
-	policies core.Policies
+	encoded      []byte
+	policies     core.Policies
+	retiredNodes []core.NodeID
 }
 
-func (d *decodedProtections) UnmarshalMsg(encoded []byte) ([]byte, error) {
+func (d *decodedSetting) UnmarshalMsg(encoded []byte) ([]byte, error) {
 	cached := lastDecoded.Load()
 	if cached == nil || !bytes.Equal(cached.encoded, encoded) {
-		var protections protectionSet
-		if err := codec.Decode(encoded, &protections); err != nil {
+		var setting shardSetting
+		if err := codec.Decode(encoded, &setting); err != nil {
 			return nil, err
 		}
-		cached = &decodedProtections{encoded: bytes.Clone(encoded), policies: protections.Policies}
+		cached = &decodedSetting{encoded: bytes.Clone(encoded), policies: setting.Policies, retiredNodes: setting.RetiredNodes}
 		lastDecoded.Store(cached)
 	}
 	*d = *cached
@@ -108,7 +110,7 @@ func findProtection(reader *shard.Reader, file *core.File) core.Protection {
 	if file.Attributes.Expires != 0 || isLayer && file.Size == 0 {
 		return core.Protection{}
 	}
-	var protections decodedProtections
+	var protections decodedSetting
 	reader.GetSetting(&protections)
 	protection := protections.policies.FindProtection(file.Path)
 	if isLayer {

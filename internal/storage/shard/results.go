@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +44,9 @@ func (a *application) applyOnce(command *operation) result {
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))
 	default:
 		recorded = a.runCommand(command)
+		if errors.Is(recorded.Failure.Err(), core.ErrFenced) {
+			break // A fence is permanent without a record, and a keyed save repeats its ID with new evidence.
+		}
 		recorded.IsProvisional = command.IsSpeculative && recorded.Failure != core.Failure{}
 		a.Set(row, &recorded)
 	}
