@@ -10,7 +10,7 @@ import (
 // This file declares everything that the package stores or sends.
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple identity declareLostRequest declareLostResponse processLocation diskRoleRequest
+//msgp:vartuple identity declareLostRequest declareLostResponse processLocation diskRoleRequest lossList
 
 type identity struct {
 	Node    core.NodeID
@@ -27,6 +27,11 @@ type processLocation struct {
 type diskRoleRequest struct {
 	Disk disk.ID
 	Role core.Role
+}
+
+// lossList holds nodes that a forced recovery has declared lost, and that control has not recorded as such.
+type lossList struct {
+	Nodes []core.NodeID
 }
 
 type declareLostRequest struct {

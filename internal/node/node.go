@@ -73,6 +73,7 @@ func Open(config Config) (*Node, error) {
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
 	confirmOnlyVoterMethod.Handle(n.Endpoint, n.serveConfirmOnlyVoter)
 	checkLossMethod.Handle(n.Endpoint, n.serveCheckLoss)
+	clearLossMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveClearLoss))
 	refreshMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveRefresh))
 	setDiskRoleMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveSetDiskRole))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
@@ -152,7 +153,7 @@ func (n *Node) openServices() (err error) {
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
 	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
 	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
-	c.Maintenance.RefreshMembers = n.Mirror.Refresh
+	c.Maintenance.RefreshMembers, c.Maintenance.GetSuspensionVersion = n.Mirror.Refresh, n.Mirror.GetSuspensionVersion
 	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")

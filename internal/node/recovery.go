@@ -5,14 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -25,10 +21,7 @@ const (
 	maxFailedRounds = 5
 )
 
-var (
-	declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("node.declare-lost")
-	checkLossMethod   = rpc.NewMethod[codec.Empty, codec.Empty]("node.check-loss")
-)
+var declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("node.declare-lost")
 
 // ForceRecovery declares that the disks of the lost nodes are gone, and continues every shard on its
 // surviving replicas. It needs no quorum. Acknowledged metadata may be lost, so it first suspends
@@ -79,64 +72,6 @@ func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]co
 	return suspended, total.Descriptors, nil
 }
 
-// ResumeReclamation ends the suspension by ForceRecovery. If that did not complete, it fails with
-// core.ErrPrecondition unless the nodes that were to be declared lost run again.
-func (n *Node) ResumeReclamation(ctx context.Context) error {
-	if err := n.checkLossesRecorded(ctx); err != nil {
-		return err
-	}
-	if err := n.Maintenance.RestoreRefs(ctx); err != nil {
-		return fmt.Errorf("restore the refs of all links: %w", err)
-	}
-	if err := n.Control.ResumeReclamation(ctx); err != nil {
-		return err
-	}
-	// The status report shows any node that misses this and stays suspended.
-	_, _, _ = n.broadcastLoss(ctx, n.listMembersExcept(nil), &declareLostRequest{}, suspendTimeout)
-	return nil
-}
-
-// checkLossesRecorded keeps the members from forgetting a loss that control has not recorded. The lost
-// nodes could otherwise return with the old quorum of a shard that has continued without them.
-func (n *Node) checkLossesRecorded(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*suspendTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	for _, id := range n.listMembersExcept(nil) {
-		calls.Go(func() error {
-			_, err := checkLossMethod.Call(ctx, n.Endpoint, id, &codec.Empty{})
-			if errors.Is(err, core.ErrPrecondition) {
-				return err
-			}
-			return nil // A member that is down keeps its list.
-		})
-	}
-	return calls.Wait()
-}
-
-func (n *Node) serveCheckLoss(ctx context.Context, _ *codec.Empty) (*codec.Empty, error) {
-	if len(n.Mirror.ListUnrecordedLosses()) > 0 {
-		_ = n.Mirror.Refresh(ctx) // a stale mirror errs toward the refusal
-	}
-	lost := n.Mirror.ListUnrecordedLosses()
-	silentIDs := make([]string, len(lost))
-	var calls sync.WaitGroup
-	for index, id := range lost {
-		calls.Go(func() {
-			if _, err := n.locateProcess(ctx, &id); err != nil {
-				silentIDs[index] = id.String()
-			}
-		})
-	}
-	calls.Wait()
-	silentIDs = slices.DeleteFunc(silentIDs, func(id string) bool { return id == "" })
-	if len(silentIDs) > 0 {
-		return nil, fmt.Errorf("%w: the forced recovery is incomplete; run `dedupvol recover declare-lost %s` again",
-			core.ErrPrecondition, strings.Join(silentIDs, " "))
-	}
-	return &codec.Empty{}, nil
-}
-
 func (n *Node) listMembersExcept(excluded []core.NodeID) []core.NodeID {
 	var ids []core.NodeID
 	members, _ := n.Mirror.ListMembers()
@@ -177,9 +112,6 @@ func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *
 }
 
 func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest) (*declareLostResponse, error) {
-	if len(request.Lost) == 0 {
-		return &declareLostResponse{}, n.Mirror.ClearLosses()
-	}
 	if err := n.Mirror.DeclareLost(request.Lost); err != nil {
 		return nil, err
 	}

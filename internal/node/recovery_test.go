@@ -97,3 +97,59 @@ func TestResumeRefusesAnIncompleteRecovery(t *testing.T) {
 		require.ErrorContains(t, survivor.Mirror.CheckAdmission(lost[0]), "declared lost")
 	})
 }
+
+// callHook runs the function in hook, if any, before each call.
+type callHook struct {
+	rpc.Transport
+	hook *atomic.Pointer[func(request []byte) error]
+}
+
+func (h callHook) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	if hook := h.hook.Load(); hook != nil {
+		if err := (*hook)(request); err != nil {
+			return nil, err
+		}
+	}
+	return h.Transport.Call(ctx, address, request)
+}
+
+// startSuspended returns a cluster of 3 nodes whose reclamation is suspended, and the hook of their calls.
+func startSuspended(t *testing.T) (*nodetest.Cluster, *atomic.Pointer[func([]byte) error]) {
+	hook := new(atomic.Pointer[func([]byte) error])
+	cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Transport = callHook{config.Transport, hook} })
+	require.NoError(t, cluster.Nodes[0].Control.RecordLoss(t.Context(), nil))
+	return cluster, hook
+}
+
+func TestResumeKeepsTheLossesOfAMemberThatMissedTheCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, hook := startSuspended(t)
+		returning, lost := cluster.Nodes[1], []core.NodeID{77}
+		require.NoError(t, returning.Mirror.DeclareLost(lost))
+		hook.Store(new(func(request []byte) error {
+			if bytes.Contains(request, []byte("node.check-loss")) {
+				return core.ErrUnavailable
+			}
+			return nil
+		}))
+		err := cluster.Nodes[0].ResumeReclamation(t.Context())
+		require.Equal(t, lost, returning.Mirror.ListUnrecordedLosses())
+		require.ErrorContains(t, err, "dedupvol recover declare-lost "+lost[0].String())
+	})
+}
+
+func TestResumeDoesNotEndALaterSuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, hook := startSuspended(t)
+		hook.Store(new(func(request []byte) error {
+			if bytes.Contains(request, []byte("node.check-loss")) && hook.Swap(nil) != nil {
+				return cluster.Nodes[1].Control.RecordLoss(t.Context(), []core.NodeID{77})
+			}
+			return nil
+		}))
+		require.ErrorIs(t, cluster.Nodes[0].ResumeReclamation(t.Context()), core.ErrPrecondition)
+		require.True(t, cluster.Nodes[0].Control.IsReclaimSuspended())
+		require.NoError(t, cluster.Nodes[0].ResumeReclamation(t.Context()))
+		require.False(t, cluster.Nodes[0].Control.IsReclaimSuspended())
+	})
+}

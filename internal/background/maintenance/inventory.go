@@ -21,9 +21,11 @@ const fenceDelayEpochs = 18
 // auditInventory compares the local blobs with the index's list for this node, in both directions,
 // after every start and then at intervals. An old disk differs in both.
 func (s *Service) auditInventory(ctx context.Context) {
-	for isDue := true; isDue; isDue = s.WaitForAudit(ctx) {
+	for isDue := true; isDue; {
+		version := s.config.GetSuspensionVersion()
 		s.retryAuditStep(ctx, s.reportMissingBlobs)
 		s.retryAuditStep(ctx, s.removeUnlistedBlobs)
+		isDue = s.waitForAuditAfter(ctx, version)
 	}
 }
 

@@ -2,6 +2,8 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
@@ -19,10 +21,9 @@ func (s *Service) resolveRefs(ctx context.Context, refs []index.Ref) []index.Ref
 	return fence.Select(refs, outcomes, fence.Present)
 }
 
-// auditRefs is the task that resolves all refs. It finds something only after a
-// forced recovery has lost links.
+// auditRefs is the task that resolves all refs. It finds something only if metadata is damaged.
 func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
-	for isDue := s.waitForFirstAudit(ctx); isDue; isDue = s.WaitForAudit(ctx) {
+	for s.WaitForAudit(ctx) {
 		index.VisitRefs(ctx, leader, func(ctx context.Context, refs []index.Ref) {
 			s.resolveRefs(ctx, refs)
 			core.Sleep(ctx, auditPause)
@@ -30,14 +31,22 @@ func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
 	}
 }
 
-// RestoreRefs gives the index the ref of every link. A forced recovery can lose refs, lose or revive
-// acquisitions, and lower floors, so reclamation must not resume before this has returned nil.
-func (s *Service) RestoreRefs(ctx context.Context) error {
+// ReconcileRefs gives the index the ref of every link, and no other. A forced recovery can lose links and refs,
+// lose or revive acquisitions, and lower floors, so reclamation must not resume before this has returned nil.
+func (s *Service) ReconcileRefs(ctx context.Context) error {
 	// From here on no link can use an answer from before the recovery, and the floors of the namespace
 	// are above every watermark that a node remembers.
 	if err := s.config.Watermark.WaitUntilAbove(ctx, s.epochs.Now()); err != nil {
 		return err
 	}
+	if err := s.restoreRefs(ctx); err != nil {
+		return err
+	}
+	// This comes second, because restoreRefs may restore the ref of a link that is deleted meanwhile.
+	return s.releaseOrphanedRefs(ctx)
+}
+
+func (s *Service) restoreRefs(ctx context.Context) error {
 	for links, err := range namespace.NewClient(s.config.Router).ScanLinks(ctx) {
 		if err != nil {
 			return err
@@ -46,9 +55,24 @@ func (s *Service) RestoreRefs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// The audit that follows the resumption releases the ref of a link that is deleted meanwhile.
 		if err := s.index.RestoreRefs(ctx, missing); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// releaseOrphanedRefs runs while reclamation is suspended, so a release removes no content yet. If a further
+// forced recovery revives a link, the next ReconcileRefs restores its ref.
+func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
+	for refs, err := range s.index.ScanRefs(ctx, false) {
+		if err != nil {
+			return err
+		}
+		outcomes := namespace.RefResolver.Resolve(ctx, s.config.Router, index.ListRefItems(refs))
+		isReleased := s.index.ReleaseRefs(ctx, fence.Select(refs, outcomes, fence.Absent))
+		if slices.Contains(outcomes, fence.Unknown) || slices.Contains(isReleased, false) {
+			return fmt.Errorf("%w: a shard did not answer for some refs", core.ErrUnavailable)
 		}
 	}
 	return nil

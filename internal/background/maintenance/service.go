@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -50,6 +51,8 @@ type Config struct {
 	RefreshMembers func(context.Context) error
 	// IsReclaimSuspended stops the removal of refs, entries and blobs while it returns true.
 	IsReclaimSuspended func() bool
+	// GetSuspensionVersion reveals a suspension that has begun and ended since an earlier call.
+	GetSuspensionVersion func() control.SuspensionVersion
 }
 
 // Service is the background work of one node.
@@ -60,8 +63,6 @@ type Service struct {
 	index  *index.Client
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
-	// suspendedAt is the last time at which reclamation was found suspended.
-	suspendedAt atomic.Pointer[time.Time]
 	// These hold the receivers of outbox rows whose last delivery failed.
 	failingNodes  circuitBreaker[core.NodeID]
 	failingShards circuitBreaker[shard.ID]
@@ -137,25 +138,15 @@ func (s *Service) getEpochBefore(count core.Epoch) core.Epoch {
 // WaitForAudit returns true after a random interval, which spreads a cluster's audits over time,
 // or when reclamation resumes after a forced recovery. It returns false if ctx ends.
 func (s *Service) WaitForAudit(ctx context.Context) bool {
-	return s.waitForAuditAt(ctx, time.Now().Add(s.config.AuditInterval/2+rand.N(s.config.AuditInterval)))
+	return s.waitForAuditAfter(ctx, s.config.GetSuspensionVersion())
 }
 
-// waitForFirstAudit is WaitForAudit for a new leader. After a recent resumption it does not wait, because
-// the previous leader may not have finished its audit.
-func (s *Service) waitForFirstAudit(ctx context.Context) bool {
-	const maxAuditDuration = time.Hour
-	if suspendedAt := s.suspendedAt.Load(); suspendedAt != nil && time.Since(*suspendedAt) < maxAuditDuration {
-		return s.waitForAuditAt(ctx, time.Now())
-	}
-	return s.WaitForAudit(ctx)
-}
-
-func (s *Service) waitForAuditAt(ctx context.Context, deadline time.Time) bool {
+// waitForAuditAfter is WaitForAudit for a caller whose last audit began at the version audited.
+func (s *Service) waitForAuditAfter(ctx context.Context, audited control.SuspensionVersion) bool {
+	deadline := time.Now().Add(s.config.AuditInterval/2 + rand.N(s.config.AuditInterval))
 	for {
-		if s.config.IsReclaimSuspended() {
-			deadline = time.Now()
-			s.suspendedAt.Store(new(deadline))
-		} else if !time.Now().Before(deadline) {
+		isDue := !time.Now().Before(deadline) || s.config.GetSuspensionVersion() != audited
+		if isDue && !s.config.IsReclaimSuspended() {
 			return true
 		}
 		if !core.Sleep(ctx, core.ComputeTickDelay(min(s.config.AuditInterval, time.Second))) {

@@ -63,8 +63,3 @@ func (s *Service) RemoveDisplaced(ctx context.Context, node core.NodeID) error {
 func (s *Service) RecordLoss(ctx context.Context, nodes []core.NodeID) error {
 	return submitCommand(ctx, s, declareLostCommand, &nodeList{Nodes: nodes})
 }
-
-// ResumeReclamation ends the suspension that RecordLoss began.
-func (s *Service) ResumeReclamation(ctx context.Context) error {
-	return submitCommand(ctx, s, putCommand, &record{Name: reclaimSuspendedName})
-}

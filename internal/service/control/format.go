@@ -16,7 +16,7 @@ import (
 
 //msgp:vartuple record DirectoryEntry policyUpdate cursor changes memberList nodeList roleChange
 //msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
-//msgp:vartuple subtreeUpdate subtreeRequest addressHint
+//msgp:vartuple subtreeUpdate subtreeRequest addressHint SuspensionVersion
 
 // departure is the reason why a member has the role core.Removed.
 type departure uint8
@@ -62,6 +62,12 @@ type policyUpdate struct {
 // cursor is a position in the history of the control state.
 type cursor struct {
 	// Lineage grows with each forced recovery of the control shard, which may reuse versions.
+	Lineage uint64
+	Version uint64
+}
+
+// SuspensionVersion is the cursor of the record that suspends or resumes reclamation.
+type SuspensionVersion struct {
 	Lineage uint64
 	Version uint64
 }

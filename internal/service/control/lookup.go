@@ -104,11 +104,12 @@ func (m *Mirror) DeclareLost(nodes []core.NodeID) error {
 	return m.saveLostNodes(combined)
 }
 
-// ClearLosses durably empties the list of the nodes given to DeclareLost.
-func (m *Mirror) ClearLosses() error {
+// ClearLosses durably undoes DeclareLost for nodes.
+func (m *Mirror) ClearLosses(nodes []core.NodeID) error {
 	m.lostNodesMu.Lock()
 	defer m.lostNodesMu.Unlock()
-	return m.saveLostNodes(nil)
+	isCleared := func(node core.NodeID) bool { return slices.Contains(nodes, node) }
+	return m.saveLostNodes(slices.DeleteFunc(m.ListUnrecordedLosses(), isCleared))
 }
 
 func (m *Mirror) saveLostNodes(nodes []core.NodeID) error {

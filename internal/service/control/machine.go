@@ -40,6 +40,7 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, setSlowCommand, applySetSlow)
 	handleCommand(machine, setRoleCommand, applySetRole)
 	handleCommand(machine, declareLostCommand, applyDeclareLost)
+	handleCommand(machine, resumeCommand, applyResume)
 	handleCommand(machine, publishCommand, applyPublish)
 	handleCommand(machine, initializeCommand, applyInitialize)
 	handleCommand(machine, putCommand, applyPut)

@@ -92,7 +92,7 @@ func TestDeclareLostAddsToUnrecordedLosses(t *testing.T) {
 	}
 	mirror = openTestMirror(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	require.Equal(t, []core.NodeID{7, 8, 9}, mirror.ListUnrecordedLosses())
-	require.NoError(t, mirror.ClearLosses())
+	require.NoError(t, mirror.ClearLosses([]core.NodeID{7, 8, 9}))
 	require.False(t, mirror.isReclaimSuspended())
 }
 

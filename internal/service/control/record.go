@@ -74,10 +74,12 @@ func scanRecords(reader *shard.Reader, first shard.Row) iter.Seq[*record] {
 	}
 }
 
+// getLineage counts the forced recoveries of the shard, each of which adds 1<<16 to its generation.
+func getLineage(reader *shard.Reader) uint64 { return reader.Descriptor().Generation >> 16 }
+
 // readChanges returns the first page of the control shard's records after since.
 func readChanges(reader *shard.Reader, since cursor) changes {
-	// A forced recovery adds 1<<16 to the generation.
-	return buildPage(reader.Descriptor().Generation>>16, since, func(firstVersion uint64) iter.Seq[*record] {
+	return buildPage(getLineage(reader), since, func(firstVersion uint64) iter.Seq[*record] {
 		return scanRecords(reader, makeVersionRow(firstVersion))
 	})
 }
