@@ -24,9 +24,24 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	creator := getToken(r)
+	if creator.Expires != 0 && (token.Expires == 0 || token.Expires > creator.Expires) {
+		return nil, fmt.Errorf("%w: token %s expires at %s, so it can only create tokens whose expires_in ends by then",
+			core.ErrForbidden, creator.ID, formatExpiry(creator))
+	}
+	// The command may apply even if the call fails, so the log line precedes it.
+	h.config.Logger.Info("creating token", "token", creator.ID, "target", token.ID, "name", token.Name,
+		"grants", token.Grants.String(), "prefixes", token.Prefixes, "expires", formatExpiry(&token))
 	created := describeToken(token)
 	created.Secret, created.Bearer = token.Secret, token.FormatBearer()
 	return created, h.config.Control.CreateToken(r.Context(), token)
+}
+
+func formatExpiry(token *auth.Token) string {
+	if token.Expires == 0 {
+		return "never"
+	}
+	return token.Expires.Time().Format(time.RFC3339)
 }
 
 func buildToken(request schema.TokenRequest, now time.Time) (auth.Token, error) {

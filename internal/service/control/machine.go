@@ -31,7 +31,7 @@ var (
 
 // NewMachine returns the control state machine, whose leader receives the heartbeats and runs tasks.
 func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
-	machine := &shard.Machine{Kind: shard.Control, Tasks: append(tasks, s.runLeader, s.callSilentMembers)}
+	machine := &shard.Machine{Kind: shard.Control, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens)}
 	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
 	handleCommand(machine, registerCommand, applyRegister)
 	handleCommand(machine, removeDisplacedCommand, applyRemoveDisplaced)
