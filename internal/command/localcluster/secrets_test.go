@@ -24,3 +24,15 @@ func TestSecretsStayOutOfLogsAndArguments(t *testing.T) {
 		require.NotContains(t, exposed, secret)
 	}
 }
+
+func TestEnvironmentFileOverridesAnotherCluster(t *testing.T) {
+	s := newShell(t)
+	s.requireSuccess("dedupvol cluster up --nodes 2 --base-port $PORT")
+	variables := s.requireSuccess(`echo DVPRODUCTION.secret >production
+		export DEDUPVOL_TOKEN_FILE=production DEDUPVOL_CA_FILE=production AWS_PROFILE=production
+		export AWS_SESSION_TOKEN=production AWS_ENDPOINT_URL_S3=production
+		. .dedupvol/env
+		dedupvol token ls >/dev/null
+		env | grep -e ^DEDUPVOL_ -e ^AWS_`)
+	require.NotContains(t, variables, "production")
+}

@@ -120,7 +120,10 @@ func (c *Cluster) saveState() error {
 	for number := 1; number <= c.NodeCount; number++ {
 		urls = append(urls, c.GetURL(number))
 	}
-	environment := fmt.Appendf(nil, `export DEDUPVOL_ENDPOINTS=%s
+	// The unset variables would override the exported ones, or add another cluster's credentials to them.
+	environment := fmt.Appendf(nil, `unset DEDUPVOL_TOKEN_FILE DEDUPVOL_CA_FILE DEDUPVOL_PREFER_ZONE
+unset AWS_PROFILE AWS_DEFAULT_PROFILE AWS_SESSION_TOKEN AWS_SECURITY_TOKEN AWS_ENDPOINT_URL_S3
+export DEDUPVOL_ENDPOINTS=%s
 export DEDUPVOL_TOKEN=%s
 export AWS_ENDPOINT_URL=%s
 export AWS_ACCESS_KEY_ID=%s
