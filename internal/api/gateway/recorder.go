@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -52,6 +54,9 @@ func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.C
 		r.Trailer = http.Header{} // net/http would otherwise give undeclared trailers to r, but not to its copy.
 	}
 	ctx, admitted := controller.StartRequest(r.Context(), record, estimateOverhead(r))
+	if r.Header.Get(wire.KeepLastReadHeader) == "true" {
+		ctx = volume.KeepLastRead(ctx)
+	}
 	record.request, record.admitted = *r.WithContext(ctx), admitted
 	if r.Body != http.NoBody {
 		record.body = countingBody{ReadCloser: r.Body, record: record}

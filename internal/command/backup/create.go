@@ -29,6 +29,7 @@ type creator struct {
 // Create adds a backup to the store. If the cluster has lost some content, it commits a backup of the
 // rest, and returns both its summary and an error.
 func Create(ctx context.Context, remote *client.Client, options Options) (*Summary, error) {
+	ctx = client.KeepLastRead(ctx)
 	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC()}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1

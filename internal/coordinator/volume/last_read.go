@@ -19,6 +19,13 @@ const (
 	recordReadTimeout   = 2 * time.Second
 )
 
+type keepLastReadKey struct{}
+
+// KeepLastRead returns a context under which RecordRead does nothing.
+func KeepLastRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, keepLastReadKey{}, true)
+}
+
 // RecordRead extends the life of file, if its retention rule counts reads. Stat and Get call it for a user's
 // path. It returns core.ErrNotFound if the file was deleted first.
 //
@@ -27,7 +34,7 @@ const (
 // therefore delete a file soon after a client has seen it.
 func (v *Volume) RecordRead(ctx context.Context, file core.File) error {
 	rule := v.config.ListPolicies().FindRetention(file.Path)
-	if rule == nil || !rule.IsSinceRead {
+	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
 		return nil
 	}
 	age := v.config.Clock().Sub(file.GetLastUse().Time()).Abs() // a clock that is behind must not hide reads
