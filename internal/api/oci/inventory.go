@@ -35,6 +35,8 @@ type manifestNode struct {
 	subject           *manifestNode
 	referrers         []*manifestNode
 	referrerTags      []*tagNode
+	// isRemoved marks the record that retention has left of a deleted manifest. Its file is zero.
+	isRemoved bool
 }
 
 // tagNode is a tag in an inventory. Its file has no attributes.
@@ -42,7 +44,7 @@ type tagNode struct {
 	name     string
 	file     core.File
 	manifest *manifestNode
-	// subject is set if name matches referrerTagPattern, and the repository has that manifest.
+	// subject is set if name matches referrerTagPattern, and the inventory has that manifest, which is not the tag's.
 	subject *manifestNode
 }
 
@@ -50,7 +52,7 @@ type tagNode struct {
 func (r repository) loadInventory(ctx context.Context, memory *admission.Reservation) (inventory, error) {
 	graph := inventory{}
 	var format1Indexes []core.File
-	// The listing's order is the required one: manifests, parents, referrers, tags.
+	// The listing's order is the required one: manifests, parents, referrers, removed, tags.
 	for file, err := range walkFiles(ctx, r.volume, core.ListRequest{Prefix: r.joinPath(), After: r.joinPath("manifests")}) {
 		if err == nil {
 			err = memory.Grow(ctx, inventoryItemSize)
@@ -109,6 +111,8 @@ func (graph inventory) addFile(file core.File) {
 	switch owner := graph[ownerDigest]; {
 	case directory == "manifests":
 		graph[ownerDigest] = &manifestNode{digest: ownerDigest, file: file}
+	case directory == "removed" && owner == nil:
+		graph[ownerDigest] = &manifestNode{digest: ownerDigest, isRemoved: true}
 	case owner == nil: // It was deleted, or pushed during the listing.
 	case directory == "parents":
 		owner.addChild(graph[digest.Digest(name)])
@@ -118,8 +122,8 @@ func (graph inventory) addFile(file core.File) {
 		}
 	case directory == "tags":
 		tag := &tagNode{name: name, file: file, manifest: owner}
-		owner.tags = append(owner.tags, tag)
-		if match := referrerTagPattern.FindStringSubmatch(name); match != nil {
+		owner.tags, owner.isRemoved = append(owner.tags, tag), false
+		if match := referrerTagPattern.FindStringSubmatch(name); match != nil && match[1] != ownerDigest.Encoded() {
 			tag.subject = graph[digest.NewDigestFromEncoded(digest.SHA256, match[1])]
 		}
 		if tag.subject != nil {
@@ -138,7 +142,8 @@ func (n *manifestNode) addChild(child *manifestNode) {
 
 // listNodes returns the manifests in the order of their digests.
 func (graph inventory) listNodes() []*manifestNode {
-	return slices.SortedFunc(maps.Values(graph), func(a, b *manifestNode) int {
+	nodes := slices.SortedFunc(maps.Values(graph), func(a, b *manifestNode) int {
 		return strings.Compare(string(a.digest), string(b.digest))
 	})
+	return slices.DeleteFunc(nodes, func(node *manifestNode) bool { return node.isRemoved })
 }

@@ -51,7 +51,7 @@ func (p *retentionPass) applyRule(ctx context.Context) error {
 			items = append(items, expiredItem{tag.file, p.deleteIfUnused})
 		}
 		for _, node := range ready.manifests {
-			items = append(items, expiredItem{node.file, p.expireManifest})
+			items = append(items, expiredItem{node.file, p.chooseManifestDelete(node)})
 		}
 		if len(items) == 0 {
 			return nil
@@ -61,6 +61,23 @@ func (p *retentionPass) applyRule(ctx context.Context) error {
 				return err
 			}
 		}
+	}
+}
+
+// chooseManifestDelete makes the delete of a manifest with referrer tags leave a record. If this pass then fails,
+// the next can tell those tags from the ones whose subject is in another repository.
+func (p *retentionPass) chooseManifestDelete(node *manifestNode) func(context.Context, core.File) error {
+	if !p.rule.IsUntaggedOnly || len(node.referrerTags) == 0 {
+		return p.expireManifest
+	}
+	return func(ctx context.Context, listed core.File) error {
+		record := volume.Target{Path: p.joinPath("removed", node.digest.String()), Attributes: core.Attributes{
+			Metadata: map[string]string{keyDigest: node.digest.String()}, Expires: computeExpiry(leaseLifetime),
+		}}
+		if _, err := api.SaveMarker(ctx, p.volume, record); err != nil {
+			return err
+		}
+		return p.expireManifest(ctx, listed)
 	}
 }
 

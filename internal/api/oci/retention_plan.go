@@ -26,7 +26,12 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 		// Reads are recorded on the manifest, and a rewrite of it replaces that record with a later write.
 		file := tag.file
 		file.LastRead = tag.manifest.file.GetLastUse()
-		if rule.IsUntaggedOnly || rule.ComputeExpiry(&file) > now {
+		isKept := rule.ComputeExpiry(&file) > now
+		if rule.IsUntaggedOnly {
+			// A referrer tag stays only with its subject. One that has none may belong to another repository.
+			isKept = tag.subject == nil
+		}
+		if isKept {
 			kept.addTag(tag)
 		}
 	}
@@ -95,7 +100,9 @@ func selectNewest[Item any](items []Item, count int, getFile func(Item) *core.Fi
 // takeReady removes and returns the part of the plan whose holders are all deleted. So if one delete is
 // refused, for example because of a concurrent push, everything that its item reaches stays too.
 func (p *retentionPlan) takeReady(isDeleted map[core.Path]bool) (ready retentionPlan) {
-	isManifestStored := func(node *manifestNode) bool { return node != nil && !isDeleted[node.file.Path] }
+	isManifestStored := func(node *manifestNode) bool {
+		return node != nil && !node.isRemoved && !isDeleted[node.file.Path]
+	}
 	isTagStored := func(tag *tagNode) bool { return !isDeleted[tag.file.Path] }
 	var waiting retentionPlan
 	for _, tag := range p.tags {
