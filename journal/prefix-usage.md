@@ -49,3 +49,19 @@ None of the alternatives was built.
 | **Each node polls one collector** | One message per node and second. Its loss leaves the figures stale. |
 
 A stale figure that refuses would make `rm` followed by `put` fail, so a refusal waits for a new measurement.
+
+## Uploads and the trash
+
+Parts, chunks and blob leases are temporary links, which no sum counted, so a team could store any amount for a day or
+a week. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Check each upload alone against the free quota | A thousand parts that each fit are still accepted. |
+| Count all temporary links in the logical bytes | A lease outlives the push by a day, so every new image would count twice, and a completion would need room for its parts, their concatenation and the object. |
+| Give temporary links a second allowance of one quota | The leases of deleted images would block pushes for a day, although `du` shows room. |
+| **Mark uploaded bytes, and clear the mark when a manifest references them** | Exact. It costs a manifest push one read for each layer, and one write for each uploaded layer. |
+
+S3 parts moved from `data/ID/` to a path that starts with their object's, so that their sum is a range. The trash is a
+second table with the same keys, and shares the blocks: a scan on request would read 13 million rows at each scrape, for
+50 deletes a second and three days.

@@ -131,6 +131,7 @@ func TestQuotaOnAllFrontEnds(t *testing.T) {
 		digest := f.team.pushImage("v1", "first")
 		f.team.pushConfig("second")
 		f.team.requireSuccess("PUT /team/logs/a", "123")
+		upload, completion := f.team.uploadPart("/team/b", "1")
 		imageBytes := len(formatManifest("first")) + len("first")
 		f.root.requireSuccess(fmt.Sprint("PUT /v1/quotas?prefix=team/&quota_bytes=", imageBytes+3), "")
 		time.Sleep(time.Second)
@@ -139,12 +140,12 @@ func TestQuotaOnAllFrontEnds(t *testing.T) {
 		f.team.requireRefusal(status, "quota_exceeded", "PUT /v1/files/team/b", "1")
 		f.team.requireRefusal(status, "quota_exceeded", "PUT /v1/files/team/b", "", "X-Copy-Source", "team/logs/a")
 		f.team.requireRefusal(status, "QuotaExceeded", "PUT /team/logs/a", "1234")
-		upload, completion := f.team.uploadPart("/team/b", "1")
 		f.team.requireRefusal(status, "QuotaExceeded", "POST "+upload, completion)
 		f.team.requireRefusal(status, "DENIED", "PUT /v2/team/app/manifests/v2", formatManifest("second"))
 		f.team.requireSuccess("PUT /v2/team/app/manifests/stable", formatManifest("first"))
 
-		require.JSONEq(t, fmt.Sprintf(`{"prefix": "team/", "file_count": 1, "logical_bytes": %d, "quota_bytes": %[1]d, "children": [
+		require.JSONEq(t, fmt.Sprintf(`{"prefix": "team/", "file_count": 1, "logical_bytes": %d, "quota_bytes": %[1]d,
+			"upload_bytes": 7, "children": [
 			{"prefix": "team/app/", "file_count": 0, "logical_bytes": %d},
 			{"prefix": "team/logs/", "file_count": 1, "logical_bytes": 3}]}`, imageBytes+3, imageBytes),
 			f.team.requireSuccess("GET /v1/usage?prefix=team/", ""))

@@ -55,7 +55,10 @@ func (h *Handler) measurePolicies(ctx context.Context, policies core.Policies) (
 }
 
 func (h *Handler) describeUsage(prefix core.Path, usage namespace.Usage) schema.Usage {
-	described := schema.Usage{Prefix: string(prefix), FileCount: usage.FileCount, LogicalBytes: usage.LogicalBytes}
+	described := schema.Usage{
+		Prefix: string(prefix), FileCount: usage.FileCount, LogicalBytes: usage.LogicalBytes,
+		TrashBytes: usage.TrashBytes, UploadBytes: usage.UploadBytes,
+	}
 	for policy := range h.config.Mirror.ListPolicies().Match(prefix) {
 		if policy.Prefix == prefix {
 			described.QuotaBytes = policy.QuotaBytes
@@ -100,6 +103,7 @@ func writeUsageMetrics(metrics chan<- prometheus.Metric, usages []schema.Usage) 
 		}
 		writeGauge("files", "Paths under the prefix.", usage.FileCount)
 		writeGauge("logical_bytes", "Sum of the sizes of the files and images under the prefix.", usage.LogicalBytes)
+		writeGauge("trash_bytes", "Sum of the sizes of the trashed versions under the prefix.", usage.TrashBytes)
 		if usage.QuotaBytes > 0 {
 			writeGauge("quota_bytes", "Limit of the logical bytes under the prefix.", usage.QuotaBytes)
 		}

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/opencontainers/go-digest"
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 // leaseLifetime is how long a blob that no manifest references stays in its repository.
@@ -28,6 +31,27 @@ func (r repository) newLeaseTarget(blobDigest digest.Digest, precondition core.P
 		Attributes:   core.Attributes{Expires: computeExpiry(leaseLifetime)},
 		Precondition: precondition,
 	}
+}
+
+// inheritUploadMark keeps the bytes of source in the quotas if no manifest has referenced them yet.
+func inheritUploadMark(lease volume.Target, source core.File) volume.Target {
+	if namespace.HasUploadMark(&source) {
+		namespace.SetUploadMark(&lease.Attributes)
+	}
+	return lease
+}
+
+// clearUploadMarks follows the push of m, whose pins now count its blobs. The leases keep their times.
+func (r repository) clearUploadMarks(ctx context.Context, m *manifest) error {
+	return runParallel(m.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
+		lease, err := r.volume.Stat(ctx, r.getLeasePath(blob.Digest))
+		if err != nil || !namespace.HasUploadMark(&lease) {
+			return api.IgnoreNotFound(err)
+		}
+		target := r.newLeaseTarget(blob.Digest, core.Precondition{Ref: lease.Ref})
+		target.Modified, target.Attributes.Expires = lease.Modified, lease.Attributes.Expires
+		return ignoreConflict(r.linkContent(ctx, target, lease))
+	})
 }
 
 // newLinkListing lists a blob's lease and pins, in small pages because the first usually decides.
@@ -59,7 +83,7 @@ func (r repository) renewLease(ctx context.Context, blobDigest digest.Digest, li
 	if !hasShortRule && link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
 		return nil
 	}
-	err := r.linkContent(ctx, r.newLeaseTarget(blobDigest, unlessTombstone), link)
+	err := r.linkContent(ctx, inheritUploadMark(r.newLeaseTarget(blobDigest, unlessTombstone), link), link)
 	if errors.Is(err, core.ErrPrecondition) {
 		return nil
 	}

@@ -10,6 +10,8 @@
 //	NAME:referrers/SUBJECT/DIGEST/GENERATION
 //	NAME:tags/TAG                       empty; its metadata names the digest
 //	NAME:claims/CLIENT/FINGERPRINT      a claim that a HEAD took; expires
+//	NAME:claims/tags/TAG                a push of an immutable tag in progress; expires
+//	NAME:removed/DIGEST                 empty; retention is deleting a manifest that has referrer tags; expires
 //	NAME:restores/ID                    a trashed manifest while its restore reads it; expires
 //	NAME:upgraded                       empty; all indexes have their parent entries; expires
 //	:aliases/DIGEST                     the fingerprint for a digest other than SHA-256; expires

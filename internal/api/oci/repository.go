@@ -54,8 +54,11 @@ func openRepository(volume api.Volume, name string) (repository, error) {
 }
 
 func (r repository) authorizeToken(token *auth.Token, grants auth.Grant) error {
-	return token.Authorize(grants, core.Path(r.name+"/"))
+	return token.Authorize(grants, r.getPolicyPath())
 }
+
+// getPolicyPath returns the path against which the prefixes of tokens and policies are matched.
+func (r repository) getPolicyPath() core.Path { return core.Path(r.name + "/") }
 
 // joinPath returns a hidden path of the repository. No name contains the separating colon.
 func (r repository) joinPath(elements ...string) core.Path {
@@ -69,9 +72,15 @@ func (r repository) formatURL(elements ...string) string {
 
 // putPlaceholder saves an expiring marker that readers treat as an absent file.
 func (r repository) putPlaceholder(ctx context.Context, path core.Path, precondition core.Precondition) (core.File, error) {
+	return r.putExpiringPlaceholder(ctx, path, precondition, leaseLifetime)
+}
+
+func (r repository) putExpiringPlaceholder(
+	ctx context.Context, path core.Path, precondition core.Precondition, lifetime time.Duration,
+) (core.File, error) {
 	attributes := core.Attributes{
 		Metadata: map[string]string{keyPlaceholder: "true"},
-		Expires:  computeExpiry(leaseLifetime),
+		Expires:  computeExpiry(lifetime),
 	}
 	return api.SaveMarker(ctx, r.volume, volume.Target{Path: path, Precondition: precondition, Attributes: attributes})
 }

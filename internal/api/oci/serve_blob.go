@@ -79,7 +79,7 @@ func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceNa
 		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
 	}
 	if err == nil {
-		target := c.newLeaseTarget(blobDigest, core.Precondition{})
+		target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
 		_, err = c.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, CanUpload: true})
 	}
 	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {

@@ -97,10 +97,16 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.ensureManifest(ctx, m); err != nil {
-		return err
-	}
-	if err := c.addTags(ctx, tags, m.digest); err != nil {
+	err = c.runWithTagClaims(ctx, tags, m.digest, func() error {
+		if err := c.ensureManifest(ctx, m); err != nil {
+			return err
+		}
+		if err := c.clearUploadMarks(ctx, m); err != nil {
+			api.RecordError(c.response, err) // the marks expire with their leases
+		}
+		return c.addTags(ctx, tags, m.digest)
+	})
+	if err != nil {
 		return err
 	}
 	c.response.Header()["OCI-Tag"] = tagParameters

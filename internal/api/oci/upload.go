@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 	uploadLifetime = 24 * time.Hour
 	maxChunkCount  = 10_000
 	// uploadPrefix holds the uploads of all repositories, so that one listing sweeps them.
-	uploadPrefix = rootPrefix + ":uploads/"
+	uploadPrefix = namespace.ChunkPrefix
 	// wholeSuffix makes the concatenation of an upload sort right after its chunks.
 	wholeSuffix = "0"
 )
@@ -149,7 +150,10 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 	if err := u.verifyDigest(ctx, whole, blobDigest); err != nil {
 		return err
 	}
-	if err := u.linkContent(ctx, u.newLeaseTarget(blobDigest, core.Precondition{}), whole); err != nil {
+	// The lease takes over the bytes of the chunks, which the quotas have accepted.
+	lease := u.newLeaseTarget(blobDigest, core.Precondition{})
+	namespace.SetUploadMark(&lease.Attributes)
+	if err := u.linkContent(ctx, lease, whole); err != nil {
 		return err
 	}
 	return u.deleteSession(ctx, true)
@@ -168,8 +172,10 @@ func (u *upload) putWholeBlob(ctx context.Context, blobDigest digest.Digest, bod
 	return err
 }
 
-// putRenewingClaims saves request.Body and meanwhile reports the upload's progress to its claims.
+// putRenewingClaims saves request.Body as uploaded bytes, and meanwhile reports the upload's progress to its claims.
 func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
+	request.UploadOwner = u.getPolicyPath()
+	namespace.SetUploadMark(&request.Attributes)
 	request.HeldClaims, request.UploadOffset = map[core.Fingerprint]string{}, u.size
 	for encoded, claimant := range u.claims {
 		fingerprint, err := core.ParseFingerprint(encoded)

@@ -95,7 +95,7 @@ func runSimulation(t *testing.T, test func(s *simulation)) {
 		s.upload = s.appendParts(s.createUpload("key", "", ""), uploadContent)
 		test(s)
 		require.Empty(t, s.hooks, "hooks that never ran")
-		require.Empty(t, s.listHiddenFiles("data/"))
+		require.Empty(t, s.listHiddenFiles("parts/"))
 	})
 }
 
@@ -144,7 +144,7 @@ func TestRetryAfterFailedCleanupKeepsLaterWrite(t *testing.T) {
 			return nil
 		}
 		require.NoError(s, s.completeUpload(s.upload))
-		require.Len(s, s.listHiddenFiles("data/"), 2)
+		require.Len(s, s.listHiddenFiles("parts/"), 2)
 		s.putObject("key", []byte("later"))
 		time.Sleep(10 * time.Minute)
 		require.NoError(s, s.completeUpload(s.upload))
@@ -168,16 +168,16 @@ func TestSweepDeletesOnlyUnreachableData(t *testing.T) {
 		s.hooks[step] = func() error { return core.ErrUnavailable }
 		s.requireCode("ServiceUnavailable", s.completeUpload(s.upload))
 		sweepUploads()
-		require.NotEmpty(s, s.listHiddenFiles("data/"))
+		require.NotEmpty(s, s.listHiddenFiles("parts/"))
 		time.Sleep(2 * time.Minute)
 		sweepUploads()
 		if step != "publish" {
 			s.hooks["list"] = func() error { return core.ErrUnavailable }
 			require.NoError(s, s.abortUpload(s.upload))
-			require.NotEmpty(s, s.listHiddenFiles("data/"))
+			require.NotEmpty(s, s.listHiddenFiles("parts/"))
 			sweepUploads()
 		}
-		require.Empty(s, s.listHiddenFiles("data/"))
+		require.Empty(s, s.listHiddenFiles("parts/"))
 		s.requireCode("NoSuchUpload", s.completeUpload(s.upload))
 		s.requireAbsent("key")
 	})
@@ -230,7 +230,7 @@ func TestAbandonedUploadExpires(t *testing.T) {
 func TestCompletionUsesAListedPartWithoutCommit(t *testing.T) {
 	runSimulation(t, func(s *simulation) {
 		const content = "saved by a node that died"
-		part := s.listHiddenFiles("data/")[0]
+		part := s.listHiddenFiles("parts/")[0]
 		request := volume.PutRequest{Body: strings.NewReader(content), Size: int64(len(content))}
 		request.Path, request.Attributes.Expires = part.Path, part.Attributes.Expires
 		_, err := s.cluster.NewCommitDroppingVolume().Put(s.Context(), request)

@@ -14,19 +14,24 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 // A multipart upload consists of these hidden files, all of which expire:
 //
-//	upload/BUCKET/KEY \x01 ID    the marker: an empty file with the object's attributes and the state
-//	data/ID/part/NUMBER          a part
-//	data/ID/whole/LIST_HASH      the concatenation of a list of parts
+//	upload/BUCKET/KEY \x01 ID                        the marker: empty, with the object's attributes and the state
+//	parts/BUCKET/KEY \x01 ID \xfe part/NUMBER        a part
+//	parts/BUCKET/KEY \x01 ID \xfe whole/LIST_HASH    the concatenation of a list of parts
+//
+// An upload from disk format 2 has the last two under "data/ID/", where no quota counts them.
 //
 // Every change of state is conditional on the marker's File.Ref, so of a concurrent completion and
 // abort exactly one succeeds.
 const (
 	uploadMarkerPrefix = statePrefix + "upload/"
-	uploadDataPrefix   = statePrefix + "data/"
+	format2DataPrefix  = statePrefix + "data/"
+	// dataPrefixEnd is not valid UTF-8, so no key contains it.
+	dataPrefixEnd = "\xfe"
 	// uploadIDSeparator is the lowest byte of any path, so that markers sort by key and then by ID.
 	uploadIDSeparator = "\x01"
 	// An upload ID is a creation time of 12 hexadecimal digits, then 32 random ones.
@@ -44,6 +49,8 @@ const (
 	uploadStatePrefix     = "upload-"
 	uploadAlgorithmKey    = uploadStatePrefix + "checksum-algorithm"
 	uploadChecksumTypeKey = uploadStatePrefix + "checksum-type"
+	// uploadLayoutKey is absent in disk format 2.
+	uploadLayoutKey = uploadStatePrefix + "layout"
 	// Only a committed upload has the hash of its part list, and the values for its response.
 	uploadListHashKey = uploadStatePrefix + "list-hash"
 	uploadETagKey     = uploadStatePrefix + "etag"
@@ -58,7 +65,21 @@ type upload struct{ core.File }
 func (u upload) getID() string     { return string(u.Path[len(u.Path)-uploadIDLength:]) }
 func (u upload) isCommitted() bool { return u.Attributes.Metadata[uploadListHashKey] != "" }
 
-func (u upload) getDataPrefix() core.Path { return uploadDataPrefix + core.Path(u.getID()) + "/" }
+func (u upload) getDataPrefix() core.Path {
+	if u.Attributes.Metadata[uploadLayoutKey] == "" {
+		return formatFormat2DataPrefix(u.Path)
+	}
+	return formatDataPrefix(u.Path)
+}
+
+func formatDataPrefix(marker core.Path) core.Path {
+	return namespace.PartPrefix + marker[len(uploadMarkerPrefix):] + dataPrefixEnd
+}
+
+func formatFormat2DataPrefix(marker core.Path) core.Path {
+	return format2DataPrefix + marker[len(marker)-uploadIDLength:] + "/"
+}
+
 func (u upload) getPartPrefix() core.Path { return u.getDataPrefix() + "part/" }
 
 func (u upload) getPartPath(number int) core.Path {
@@ -110,6 +131,7 @@ func (c *call) createUpload() error {
 	if err := c.selectUploadChecksum(&attributes); err != nil {
 		return err
 	}
+	setMetadata(&attributes, uploadLayoutKey, "3")
 	now := time.Now()
 	attributes.Expires = core.NewTimestamp(now.Add(uploadLifetime))
 	id := fmt.Sprintf("%012x%x", now.UnixMilli(), core.NewID[[16]byte]())
@@ -160,7 +182,9 @@ func (c *call) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	target := volume.Target{Path: open.getPartPath(number), Attributes: core.Attributes{Expires: open.Attributes.Expires}}
+	target := volume.Target{Path: open.getPartPath(number), UploadOwner: c.path}
+	target.Attributes.Expires = open.Attributes.Expires
+	namespace.SetUploadMark(&target.Attributes)
 	if c.request.Header[copySourceHeader] != nil {
 		target.Idempotency = c.getIdempotency(target.Path, core.UnknownSize)
 		result, err := c.copyPart(target, open.getAlgorithm())
@@ -221,15 +245,19 @@ func (c *call) deleteUploadData(finished upload) {
 
 // SweepUploads runs uploads.Layout.Sweep for the multipart uploads.
 func SweepUploads(ctx context.Context, config Config) error {
+	current := newUploadLayout(namespace.PartPrefix, dataPrefixEnd, formatDataPrefix)
+	format2 := newUploadLayout(format2DataPrefix, "/", formatFormat2DataPrefix)
+	return errors.Join(current.Sweep(ctx, config.Volume), format2.Sweep(ctx, config.Volume))
+}
+
+func newUploadLayout(root core.Path, delimiter string, formatPrefix func(marker core.Path) core.Path) uploads.Layout {
 	return uploads.Layout{
 		MarkerListing: core.ListRequest{Prefix: uploadMarkerPrefix},
-		DataListing:   core.ListRequest{Prefix: uploadDataPrefix, Delimiter: "/"},
-		ParsePath: func(marker core.Path) (core.Path, bool) {
-			return upload{core.File{Path: marker}}.getDataPrefix(), true
-		},
+		DataListing:   core.ListRequest{Prefix: root, Delimiter: delimiter},
+		ParsePath:     func(marker core.Path) (core.Path, bool) { return formatPrefix(marker), true },
 		// The marker must go too. Without its data it would tell a retry that the object was linked.
 		IsAbandoned: func(marker core.File) bool {
 			return upload{marker}.isCommitted() && time.Since(marker.Modified.Time()).Abs() >= interruptedCompletionAge
 		},
-	}.Sweep(ctx, config.Volume)
+	}
 }

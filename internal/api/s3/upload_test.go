@@ -78,7 +78,7 @@ func TestMultipartFingerprintIsIndependentOfParts(t *testing.T) {
 			require.Equal(f, checksumType, output.ChecksumType)
 			require.Equal(f, map[string]string{"build": "7"}, output.Metadata)
 		}
-		require.Empty(f, f.listHiddenFiles("data/"))
+		require.Empty(f, f.listHiddenFiles("parts/"))
 	})
 }
 
@@ -160,6 +160,6 @@ func TestListUploadsAndParts(t *testing.T) {
 	require.Equal(t, []int64{1, 2, 3}, sizes)
 
 	require.NoError(t, f.abortUpload(upload))
-	require.Empty(t, f.listHiddenFiles("data/"))
+	require.Empty(t, f.listHiddenFiles("parts/"))
 	f.requireCode("NoSuchUpload", f.completeUpload(upload))
 }

@@ -23,8 +23,9 @@ func (k policyKind) listPolicies(ctx context.Context, remote *client.Client, pre
 	var response map[string][]policy
 	err := remote.CallJSON(ctx, http.MethodGet, k.route, nil, &response)
 	for _, p := range response[k.name] { // A quota comes with its usage.
-		delete(p, "file_count")
-		delete(p, "logical_bytes")
+		for _, field := range []string{"file_count", "logical_bytes", "trash_bytes", "upload_bytes"} {
+			delete(p, field)
+		}
 	}
 	return selectPolicies(response[k.name], prefix), err
 }

@@ -42,13 +42,21 @@ func runUsage(ctx context.Context, command *cli.Command, remote *client.Client) 
 }
 
 func printUsages(w io.Writer, usages []schema.Usage) {
-	fmt.Fprintln(w, "SIZE\tFILES\tQUOTA\tPREFIX")
+	fmt.Fprintln(w, "SIZE\tFILES\tQUOTA\tTRASH\tUPLOADS\tPREFIX")
 	for _, usage := range usages {
 		quota := "-"
 		if usage.QuotaBytes > 0 {
 			percentage := 100 * float64(usage.LogicalBytes) / float64(usage.QuotaBytes)
 			quota = fmt.Sprintf("%.0f%% of %s", percentage, formatSize(usage.QuotaBytes))
 		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%q\n", formatSize(usage.LogicalBytes), usage.FileCount, quota, usage.Prefix)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%q\n", formatSize(usage.LogicalBytes), usage.FileCount, quota,
+			formatOptionalSize(usage.TrashBytes), formatOptionalSize(usage.UploadBytes), usage.Prefix)
 	}
+}
+
+func formatOptionalSize(byteCount int64) string {
+	if byteCount == 0 {
+		return "-"
+	}
+	return formatSize(byteCount)
 }

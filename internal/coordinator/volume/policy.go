@@ -9,11 +9,20 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/quota"
 )
 
+// buildCharge returns what the quotas see of a save of size bytes at t.
+func (t *Target) buildCharge(size int64) quota.Charge {
+	if t.Attributes.Expires != 0 && t.UploadOwner == "" {
+		size = 0 // any other temporary file repeats bytes that are counted elsewhere
+	}
+	return quota.Charge{Path: t.Path, Size: size, UploadOwner: t.UploadOwner}
+}
+
 // checkQuota refuses an upload before its bytes are stored. size may be core.UnknownSize.
-func (v *Volume) checkQuota(ctx context.Context, path core.Path, size int64) error {
-	reservation, err := v.config.Quotas.Reserve(ctx, path, size)
+func (v *Volume) checkQuota(ctx context.Context, target *Target, size int64) error {
+	reservation, err := v.config.Quotas.Reserve(ctx, target.buildCharge(size))
 	reservation.Finish(false)
 	return err
 }
@@ -22,10 +31,7 @@ func (v *Volume) checkQuota(ctx context.Context, path core.Path, size int64) err
 func (v *Volume) linkWithinQuota(
 	ctx context.Context, target *Target, size int64, link func() (namespace.Linked, error),
 ) (core.File, error) {
-	if target.Attributes.Expires != 0 {
-		size = 0 // a temporary file has no logical bytes
-	}
-	reservation, err := v.config.Quotas.Reserve(ctx, target.Path, size)
+	reservation, err := v.config.Quotas.Reserve(ctx, target.buildCharge(size))
 	if err != nil {
 		return core.File{}, err
 	}

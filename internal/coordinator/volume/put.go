@@ -19,7 +19,7 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	if err := v.validateTarget(&request.Target); err != nil {
 		return SaveResult{}, err
 	}
-	if err := v.checkQuota(ctx, request.Path, request.Size); err != nil {
+	if err := v.checkQuota(ctx, &request.Target, request.Size); err != nil {
 		return SaveResult{}, err
 	}
 	if !request.PrefixHash.IsZero() {
@@ -82,7 +82,7 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 			core.ErrHashMismatch, request.Fingerprint, upload.Size(), fingerprint)
 	}
 	if request.Size == core.UnknownSize {
-		if err := v.checkQuota(ctx, request.Path, upload.Size()); err != nil {
+		if err := v.checkQuota(ctx, &request.Target, upload.Size()); err != nil {
 			return SaveResult{}, err
 		}
 	}

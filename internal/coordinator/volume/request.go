@@ -26,6 +26,8 @@ type Target struct {
 	Idempotency  Idempotency
 	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
 	Modified core.Timestamp
+	// UploadOwner, if not empty, is the path whose quotas apply to a temporary link with an upload mark.
+	UploadOwner core.Path
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise
 	// tell a token without the link grant that the content was stored before.
 	omitsMD5 bool

@@ -87,6 +87,7 @@ func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *li
 func (w linkWriter) retireLink(tx *shard.Transaction, file *core.File, trashAge time.Duration) {
 	if trashAge > 0 {
 		moveToTrash(tx, file, trashAge)
+		w.usage.recordChange(tx, file, summarizeTrashed)
 	} else {
 		releaseRef(tx, file)
 	}

@@ -49,7 +49,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 
 	protectCommand.Handle(machine, applyProtect)
 	recordReadCommand.Handle(machine, applyRecordRead)
-	purgeCommand.Handle(machine, applyPurge)
+	purgeCommand.Handle(machine, linkWriter{usage}.applyPurge)
 	purgeCommand.WaitForOutbox(machine)
 	findTrashedQuery.Handle(machine, serveFindTrashed)
 	listTrashQuery.Handle(machine, serveListTrash)

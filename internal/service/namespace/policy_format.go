@@ -78,6 +78,10 @@ type trashResponse struct {
 type Usage struct {
 	FileCount    int64
 	LogicalBytes int64
+	// TrashBytes is the logical size that the trashed links had.
+	TrashBytes int64
+	// UploadBytes is the size of the links with an upload mark. A Child has none.
+	UploadBytes int64
 }
 
 // Child is a directory or a file directly under a prefix. A query sets either Usage or Modified.

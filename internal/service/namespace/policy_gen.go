@@ -17,10 +17,11 @@ func (z *Child) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Path")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Usage.FileCount)
-	o = msgp.AppendInt64(o, z.Usage.LogicalBytes)
+	o, err = z.Usage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
 	o, err = z.Modified.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Modified")
@@ -46,36 +47,10 @@ func (z *Child) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Usage.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Usage")
 			return
-		}
-		for zb0002 > 0 {
-			z.Usage.FileCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Usage", "FileCount")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Usage.LogicalBytes, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Usage", "LogicalBytes")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -102,7 +77,7 @@ func (z *Child) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Child) Msgsize() (s int) {
-	s = 1 + z.Path.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + z.Modified.Msgsize()
+	s = 1 + z.Path.Msgsize() + z.Usage.Msgsize() + z.Modified.Msgsize()
 	return
 }
 
@@ -181,12 +156,14 @@ func (z *TrashedFile) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Usage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.FileCount)
 	o = msgp.AppendInt64(o, z.LogicalBytes)
+	o = msgp.AppendInt64(o, z.TrashBytes)
+	o = msgp.AppendInt64(o, z.UploadBytes)
 	return
 }
 
@@ -215,6 +192,22 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrashBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UploadBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -228,8 +221,8 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Usage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+func (z *Usage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -730,15 +723,28 @@ func (z *usageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Total.FileCount)
-	o = msgp.AppendInt64(o, z.Total.LogicalBytes)
+	o, err = z.Total.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Total")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
 	for za0001 := range z.Children {
-		o, err = z.Children[za0001].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Children[za0001].Path.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Children", za0001)
+			err = msgp.WrapError(err, "Children", za0001, "Path")
+			return
+		}
+		o, err = z.Children[za0001].Usage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Children", za0001, "Usage")
+			return
+		}
+		o, err = z.Children[za0001].Modified.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Children", za0001, "Modified")
 			return
 		}
 	}
@@ -759,56 +765,64 @@ func (z *usageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Total.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Total")
 			return
 		}
-		for zb0002 > 0 {
-			z.Total.FileCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Total", "FileCount")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Total.LogicalBytes, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Total", "LogicalBytes")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Children")
 			return
 		}
-		if cap(z.Children) >= int(zb0003) {
-			z.Children = (z.Children)[:zb0003]
+		if cap(z.Children) >= int(zb0002) {
+			z.Children = (z.Children)[:zb0002]
 		} else {
-			z.Children = make([]Child, zb0003)
+			z.Children = make([]Child, zb0002)
 		}
 		for za0001 := range z.Children {
-			bts, err = z.Children[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Children", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Children[za0001].Path.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Children", za0001, "Path")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Children[za0001].Usage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Children", za0001, "Usage")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Children[za0001].Modified.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Children", za0001, "Modified")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -836,9 +850,9 @@ func (z *usageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageResponse) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Total.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Children {
-		s += z.Children[za0001].Msgsize()
+		s += 1 + z.Children[za0001].Path.Msgsize() + z.Children[za0001].Usage.Msgsize() + z.Children[za0001].Modified.Msgsize()
 	}
 	s += z.ShardEnd.Msgsize()
 	return

@@ -68,13 +68,14 @@ func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
 }
 
 // applyPurge may be repeated at any time, because a ref enters the trash only once.
-func applyPurge(tx *shard.Transaction, key shard.Key, ref *core.RefID) (codec.Empty, error) {
+func (w linkWriter) applyPurge(tx *shard.Transaction, key shard.Key, ref *core.RefID) (codec.Empty, error) {
 	var trashed TrashedFile
 	if row := makeTrashRow(key, *ref); tx.Get(row, &trashed) {
 		coverage.Mark("trashed link purged")
 		tx.Delete(row)
 		tx.Delete(trashed.makeExpiryRow())
 		releaseRef(tx, &trashed.File)
+		w.usage.recordChange(tx, &trashed.File, summarizePurge)
 	}
 	return codec.Empty{}, nil
 }

@@ -33,6 +33,7 @@ func (c Client) measurePrefixes(ctx context.Context, query usageQuery, prefixes 
 	bounds := []int{0}
 	for _, prefix := range prefixes {
 		ranges = append(ranges, listCoveredRanges(prefix)...)
+		ranges = append(ranges, listUploadRanges(prefix)...)
 		bounds = append(bounds, len(ranges))
 	}
 	responses, errs := c.queryUsage(ctx, query, usageRequest{}, ranges...)

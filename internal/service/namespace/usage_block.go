@@ -18,9 +18,11 @@ const (
 func (u *Usage) Add(other Usage) {
 	u.FileCount += other.FileCount
 	u.LogicalBytes += other.LogicalBytes
+	u.TrashBytes += other.TrashBytes
+	u.UploadBytes += other.UploadBytes
 }
 
-// summary describes a set of links or, with negative counts, their removal.
+// summary describes a set of links and trashed links or, with negative counts, their removal.
 type summary struct {
 	Usage
 	rowCount int
@@ -34,17 +36,30 @@ func countDepth(path core.Path) int { return strings.Count(string(path), "/") }
 func summarizeLink(file *core.File) summary {
 	depth := countDepth(file.Path)
 	link := summary{rowCount: 1, minDepth: depth, maxDepth: depth, maxModified: file.Modified}
-	if !file.Path.IsHidden() {
+	switch _, _, isInRepository := file.Path.SplitRepository(); {
+	case !file.Path.IsHidden():
 		link.Usage = Usage{FileCount: 1, LogicalBytes: file.Size}
-	} else if _, _, isInRepository := file.Path.SplitRepository(); isInRepository && !isTemporary(file.Path, &file.Attributes) {
+	case HasUploadMark(file):
+		link.UploadBytes = file.Size
+	case isInRepository && !isTemporary(file.Path, &file.Attributes):
 		link.LogicalBytes = file.Size
 	}
 	return link
 }
 
-func summarizeRemoval(file *core.File) summary {
+func summarizeTrashed(file *core.File) summary {
 	link := summarizeLink(file)
-	return summary{Usage: Usage{FileCount: -link.FileCount, LogicalBytes: -link.LogicalBytes}, rowCount: -1}
+	link.Usage, link.maxModified = Usage{TrashBytes: link.LogicalBytes}, 0
+	return link
+}
+
+func summarizeRemoval(file *core.File) summary { return negateSummary(summarizeLink(file)) }
+func summarizePurge(file *core.File) summary   { return negateSummary(summarizeTrashed(file)) }
+
+func negateSummary(s summary) summary {
+	return summary{rowCount: -s.rowCount, Usage: Usage{
+		FileCount: -s.FileCount, LogicalBytes: -s.LogicalBytes, TrashBytes: -s.TrashBytes, UploadBytes: -s.UploadBytes,
+	}}
 }
 
 func (s *summary) addSummary(other summary) {
@@ -80,17 +95,54 @@ func scanRange(reader *shard.Reader, keys keyRange) iter.Seq[*core.File] {
 	}
 }
 
-// scanBlocks reads the links in keys, and returns consecutive blocks that cover exactly that range.
+func scanTrashRange(reader *shard.Reader, keys keyRange) iter.Seq2[core.Path, summary] {
+	return func(yield func(core.Path, summary) bool) {
+		first, end := shard.Row{Table: trashTable, Key: keys.start}, shard.Row{Table: trashTable, Key: keys.end}
+		for _, value := range reader.ScanUntil(first, end) {
+			var trashed TrashedFile
+			if reader.Decode(value, &trashed); !yield(trashed.File.Path, summarizeTrashed(&trashed.File)) {
+				return
+			}
+		}
+	}
+}
+
+// scanSummaries yields the summary of each link and each trashed link in keys, in path order.
+func scanSummaries(reader *shard.Reader, keys keyRange) iter.Seq2[core.Path, summary] {
+	return func(yield func(core.Path, summary) bool) {
+		pullTrashed, stop := iter.Pull2(scanTrashRange(reader, keys))
+		defer stop()
+		path, trashed, hasTrashed := pullTrashed()
+		yieldTrashBefore := func(end core.Path) bool {
+			for ; hasTrashed && path < end; path, trashed, hasTrashed = pullTrashed() {
+				if !yield(path, trashed) {
+					return false
+				}
+			}
+			return true
+		}
+		for file := range scanRange(reader, keys) {
+			if !yieldTrashBefore(file.Path) || !yield(file.Path, summarizeLink(file)) {
+				return
+			}
+		}
+		yieldTrashBefore(core.Path(keys.end))
+	}
+}
+
+// scanBlocks reads the rows in keys, and returns consecutive blocks that cover exactly that range.
 func scanBlocks(reader *shard.Reader, keys keyRange) []block {
 	var blocks []block
 	current := block{keyRange: keys}
-	for file := range scanRange(reader, keys) {
-		if current.rowCount == blockRowCount {
-			current.end = shard.Key(file.Path)
+	var previous core.Path
+	for path, row := range scanSummaries(reader, keys) {
+		if current.rowCount >= blockRowCount && path != previous { // the versions of a path share a block
+			current.end = shard.Key(path)
 			blocks = append(blocks, current)
 			current = block{keyRange: keyRange{current.end, keys.end}}
 		}
-		current.addSummary(summarizeLink(file))
+		current.addSummary(row)
+		previous = path
 	}
 	return append(blocks, current)
 }

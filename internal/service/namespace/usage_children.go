@@ -60,7 +60,8 @@ func (c Client) measureRepositories(ctx context.Context, prefix core.Path) (chil
 		}
 		for _, child := range page {
 			after = child.Path
-			if name := after[len(core.RegistryPrefix) : len(after)-1]; child.Usage.LogicalBytes > 0 {
+			if name := after[len(core.RegistryPrefix) : len(after)-1]; child.Usage.LogicalBytes+child.Usage.TrashBytes > 0 {
+				child.Usage.UploadBytes = 0 // lacks the chunks
 				directories.addParts(Child{Path: name + "/", Usage: child.Usage})
 			}
 		}
@@ -109,9 +110,9 @@ func (u *usageIndexes) serveChildren(
 			directories.addParts(Child{Path: directory, Usage: next.Usage})
 			continue
 		}
-		for file := range scanRange(reader, next.keyRange) {
-			if directory, isInDirectory := findChild(prefix, file.Path); isInDirectory {
-				directories.addParts(Child{Path: directory, Usage: summarizeLink(file).Usage})
+		for path, row := range scanSummaries(reader, next.keyRange) {
+			if directory, isInDirectory := findChild(prefix, path); isInDirectory {
+				directories.addParts(Child{Path: directory, Usage: row.Usage})
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func (u *usageIndexes) withIndex(reader *shard.Reader, use func(*usageIndex)) {
 	}
 }
 
-// recordChange must be called for every link that enters or leaves linkTable.
+// recordChange must be called for every link that enters or leaves linkTable or trashTable.
 func (u *usageIndexes) recordChange(tx *shard.Transaction, file *core.File, summarize func(*core.File) summary) {
 	u.withIndex(&tx.Reader, func(index *usageIndex) {
 		change := usageChange{shard.Key(file.Path), summarize(file)}

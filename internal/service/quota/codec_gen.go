@@ -9,12 +9,17 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *measurement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendMapHeader(o, uint32(len(z.BytesByPrefix)))
 	for za0001, za0002 := range z.BytesByPrefix {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendInt64(o, za0002)
+	}
+	o = msgp.AppendMapHeader(o, uint32(len(z.UploadBytesByPrefix)))
+	for za0003, za0004 := range z.UploadBytesByPrefix {
+		o = msgp.AppendString(o, za0003)
+		o = msgp.AppendInt64(o, za0004)
 	}
 	return
 }
@@ -60,6 +65,36 @@ func (z *measurement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadBytesByPrefix")
+			return
+		}
+		if z.UploadBytesByPrefix == nil {
+			z.UploadBytesByPrefix = make(map[string]int64, zb0003)
+		} else if len(z.UploadBytesByPrefix) > 0 {
+			clear(z.UploadBytesByPrefix)
+		}
+		for zb0003 > 0 {
+			var za0004 int64
+			zb0003--
+			var za0003 string
+			za0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadBytesByPrefix")
+				return
+			}
+			za0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadBytesByPrefix", za0003)
+				return
+			}
+			z.UploadBytesByPrefix[za0003] = za0004
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -79,6 +114,13 @@ func (z *measurement) Msgsize() (s int) {
 		for za0001, za0002 := range z.BytesByPrefix {
 			_ = za0002
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
+	s += msgp.MapHeaderSize
+	if z.UploadBytesByPrefix != nil {
+		for za0003, za0004 := range z.UploadBytesByPrefix {
+			_ = za0004
+			s += msgp.StringPrefixSize + len(za0003) + msgp.Int64Size
 		}
 	}
 	return

@@ -19,9 +19,10 @@ func (g *Guard) RegisterCollector(machine *shard.Machine) {
 	measurements := newRounds(measureTimeout, func(ctx context.Context) {
 		// The status reports an unavailable shard.
 		totals, _ := g.namespace.PollUsage(ctx, g.listPolicies().Select((*core.Policy).HasQuota))
-		measured := &measurement{BytesByPrefix: map[string]int64{}}
+		measured := &measurement{BytesByPrefix: map[string]int64{}, UploadBytesByPrefix: map[string]int64{}}
 		for prefix, total := range totals {
 			measured.BytesByPrefix[string(prefix)] = total.LogicalBytes
+			measured.UploadBytesByPrefix[string(prefix)] = total.UploadBytes
 		}
 		latest.Store(measured)
 	})

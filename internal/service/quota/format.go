@@ -1,5 +1,8 @@
 // Package quota limits the logical bytes under a prefix, without a message on the path of a save.
 //
+// The bytes of unfinished uploads must fit beside the logical bytes. They do not count against other saves, because
+// an upload's own completion is one, and an abandoned upload should not block a team.
+//
 // Each node learns the usage of all prefixes with a quota once per pollInterval, and adds its own saves to
 // that. A quota can therefore be exceeded by what the other nodes have accepted since. The leader of the first
 // namespace shard does the measuring, so that its cost does not grow with the number of nodes.
@@ -18,5 +21,6 @@ var measureQuery = shard.NewQuery[codec.Empty, measurement](shard.Namespace, 50)
 // measurement was taken after its request arrived.
 type measurement struct {
 	// BytesByPrefix omits a prefix of which a shard did not answer.
-	BytesByPrefix map[string]int64
+	BytesByPrefix       map[string]int64
+	UploadBytesByPrefix map[string]int64
 }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,15 +33,26 @@ type Guard struct {
 	accounts map[core.Path]*account
 }
 
-// account is the node's estimate of the usage of a prefix, in bytes. It counts a save twice if that
-// overlapped the last poll.
+// account is the node's estimate of the usage of a prefix.
 type account struct {
-	wasPolled bool
-	measured  int64
+	wasPolled        bool
+	logical, uploads meter
+}
+
+// meter estimates a number of bytes. It counts a save twice if that overlapped the last poll.
+type meter struct {
+	measured int64
 	// added is the growth from the saves that have ended since the poll of measured began.
 	added int64
 	// reserved is the size of the saves in progress.
 	reserved int64
+}
+
+func (m meter) estimateBytes() int64 { return m.measured + m.added + m.reserved }
+
+// applyMeasurement takes the result of a poll that began when m was before.
+func (m *meter) applyMeasurement(measured int64, before meter) {
+	m.measured, m.added = measured, m.added-before.added
 }
 
 // NewGuard returns a Guard for the quotas among the result of listPolicies.
@@ -60,34 +72,64 @@ func (g *Guard) Run(ctx context.Context) {
 // Reservation holds bytes of the quotas that cover one save. The zero value holds none.
 type Reservation struct {
 	guard     *Guard
-	accounts  []*account
+	meters    []*meter
 	byteCount int64
 }
 
-// Reserve makes room for a file of size bytes at path, or returns core.ErrQuotaExceeded. It refuses only after
-// a new measurement, so a delete makes room at once. If the usage cannot be measured, the last figure applies.
-func (g *Guard) Reserve(ctx context.Context, path core.Path, size int64) (Reservation, error) {
-	reservation, refused := g.tryReserve(path, size)
+// Charge is a save as the quotas see it.
+type Charge struct {
+	Path core.Path
+	Size int64
+	// UploadOwner, if not empty, means that Path is a temporary link with an upload mark. The quotas that cover
+	// UploadOwner apply to it.
+	UploadOwner core.Path
+}
+
+// Reserve makes room for a save, or returns core.ErrQuotaExceeded. It refuses only after a new measurement, so a
+// delete makes room at once. If the usage cannot be measured, the last figure applies.
+func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error) {
+	reservation, refused := g.tryReserve(charge, 0)
 	if refused == nil {
 		return reservation, nil
 	}
-	replaced, err := g.namespace.Resolve(ctx, path)
-	if err != nil && !errors.Is(err, core.ErrNotFound) {
+	replacedSize, ownerSize, err := g.measureReplaced(ctx, charge)
+	if err != nil {
 		return Reservation{}, err
 	}
-	growth := size - replaced.File.GetLogicalSize()
+	charge.Size -= replacedSize
 	for pollCount := 0; ; pollCount++ {
-		if reservation, refused = g.tryReserve(path, growth); refused == nil {
+		if reservation, refused = g.tryReserve(charge, ownerSize); refused == nil {
 			return reservation, nil
 		}
 		if pollCount == maxPollCount || pollCount > 0 && refused.isMeasured {
-			return Reservation{}, fmt.Errorf("%w: prefix %q holds %d of at most %d bytes, and the save needs %d more",
-				core.ErrQuotaExceeded, refused.policy.Prefix, refused.usedBytes, refused.policy.QuotaBytes, growth)
+			return Reservation{}, refused.buildError(charge.Size)
 		}
 		if err := g.polls.awaitRound(ctx); err != nil {
 			return Reservation{}, err
 		}
 	}
+}
+
+// measureReplaced returns the counted bytes that a save replaces, and those that the completion of its upload will.
+func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacedSize, ownerSize int64, _ error) {
+	replaced, err := g.findFile(ctx, charge.Path)
+	if err != nil || charge.UploadOwner == "" {
+		return replaced.GetLogicalSize(), 0, err
+	}
+	if namespace.HasUploadMark(&replaced) {
+		replacedSize = replaced.Size
+	}
+	owner, err := g.findFile(ctx, charge.UploadOwner)
+	return replacedSize, owner.Size, err
+}
+
+// findFile returns the zero value for an absent path.
+func (g *Guard) findFile(ctx context.Context, path core.Path) (core.File, error) {
+	resolved, err := g.namespace.Resolve(ctx, path)
+	if errors.Is(err, core.ErrNotFound) {
+		return core.File{}, nil
+	}
+	return resolved.File, err
 }
 
 // Finish ends the reservation. mayHaveLinked keeps its bytes counted until the next measurement.
@@ -97,7 +139,7 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 	}
 	r.guard.mu.Lock()
 	defer r.guard.mu.Unlock()
-	for _, charged := range r.accounts {
+	for _, charged := range r.meters {
 		charged.reserved -= r.byteCount
 		if mayHaveLinked {
 			charged.added += r.byteCount
@@ -107,35 +149,53 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 
 // refusal names a quota that a save does not fit.
 type refusal struct {
-	policy    *core.Policy
-	usedBytes int64
+	policy                    *core.Policy
+	logicalBytes, uploadBytes int64
 	// isMeasured means that the save does not fit even without the node's recent saves.
 	isMeasured bool
 }
 
-// tryReserve decides by the node's estimates, and refuses a prefix that was never polled.
-func (g *Guard) tryReserve(path core.Path, byteCount int64) (Reservation, *refusal) {
+func (r *refusal) buildError(growth int64) error {
+	uploads := ""
+	if r.uploadBytes > 0 {
+		uploads = fmt.Sprintf(" plus %d in unfinished uploads", r.uploadBytes)
+	}
+	return fmt.Errorf("%w: prefix %q holds %d of at most %d bytes%s, and the save needs %d more",
+		core.ErrQuotaExceeded, r.policy.Prefix, r.logicalBytes, r.policy.QuotaBytes, uploads, growth)
+}
+
+// tryReserve decides by the node's estimates, and refuses a prefix that was never polled. The charge may exceed
+// each quota by credit.
+func (g *Guard) tryReserve(charge Charge, credit int64) (Reservation, *refusal) {
 	var quotas []*core.Policy
-	for policy := range g.listPolicies().Match(path) {
+	for policy := range g.listPolicies().Match(cmp.Or(charge.UploadOwner, charge.Path)) {
 		if policy.HasQuota() {
 			quotas = append(quotas, policy)
 		}
 	}
-	if len(quotas) == 0 || byteCount <= 0 {
+	if len(quotas) == 0 || charge.Size <= 0 {
 		return Reservation{}, nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	reservation := Reservation{guard: g, byteCount: byteCount}
+	reservation := Reservation{guard: g, byteCount: charge.Size}
 	for _, policy := range quotas {
-		usage, limit := g.getAccount(policy.Prefix), policy.QuotaBytes-byteCount
-		if used := usage.measured + usage.added + usage.reserved; used > limit || !usage.wasPolled {
-			return Reservation{}, &refusal{policy: policy, usedBytes: used, isMeasured: usage.measured > limit}
+		usage := g.getAccount(policy.Prefix)
+		charged, uploads := &usage.logical, meter{}
+		if charge.UploadOwner != "" {
+			charged, uploads = &usage.uploads, usage.uploads
 		}
-		reservation.accounts = append(reservation.accounts, usage)
+		limit := policy.QuotaBytes - charge.Size
+		if usage.logical.estimateBytes()+uploads.estimateBytes()-credit > limit || !usage.wasPolled {
+			return Reservation{}, &refusal{
+				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
+				isMeasured: usage.logical.measured+uploads.measured-credit > limit,
+			}
+		}
+		reservation.meters = append(reservation.meters, charged)
 	}
-	for _, charged := range reservation.accounts {
-		charged.reserved += byteCount
+	for _, charged := range reservation.meters {
+		charged.reserved += charge.Size
 	}
 	return reservation, nil
 }
@@ -149,8 +209,8 @@ func (g *Guard) getAccount(prefix core.Path) *account {
 }
 
 func (g *Guard) pollUsage(ctx context.Context) {
-	addedBefore, newQuotas := g.resetAccounts()
-	if len(addedBefore) == 0 {
+	accountsBefore, newQuotas := g.resetAccounts()
+	if len(accountsBefore) == 0 {
 		return
 	}
 	// The collector may not know of a new quota yet. The status reports an unavailable shard.
@@ -158,30 +218,31 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	response, _ := measureQuery.Call(ctx, g.router, shard.Header{}, &codec.Empty{})
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for prefix, added := range addedBefore {
+	for prefix, before := range accountsBefore {
 		polled := g.accounts[prefix]
 		polled.wasPolled = true
 		if measured, isMeasured := response.BytesByPrefix[string(prefix)]; isMeasured {
-			polled.measured, polled.added = measured, polled.added-added
+			polled.logical.applyMeasurement(measured, before.logical)
+			polled.uploads.applyMeasurement(response.UploadBytesByPrefix[string(prefix)], before.uploads)
 		} else if total, isNew := newTotals[prefix]; isNew {
-			polled.measured = total.LogicalBytes
+			polled.logical.measured, polled.uploads.measured = total.LogicalBytes, total.UploadBytes
 		}
 	}
 }
 
-// resetAccounts keeps an account for exactly the prefixes with a quota. It returns account.added of each, and
+// resetAccounts keeps an account for exactly the prefixes with a quota. It returns a copy of each, and
 // the quotas whose first poll a save is waiting for.
-func (g *Guard) resetAccounts() (added map[core.Path]int64, newQuotas core.Policies) {
+func (g *Guard) resetAccounts() (copies map[core.Path]account, newQuotas core.Policies) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	accounts, added := map[core.Path]*account{}, map[core.Path]int64{}
+	accounts, copies := map[core.Path]*account{}, map[core.Path]account{}
 	for _, policy := range g.listPolicies().Select((*core.Policy).HasQuota) {
 		if awaited := g.accounts[policy.Prefix]; awaited != nil && !awaited.wasPolled {
 			newQuotas = append(newQuotas, policy)
 		}
 		accounts[policy.Prefix] = g.getAccount(policy.Prefix)
-		added[policy.Prefix] = accounts[policy.Prefix].added
+		copies[policy.Prefix] = *accounts[policy.Prefix]
 	}
 	g.accounts = accounts
-	return added, newQuotas
+	return copies, newQuotas
 }

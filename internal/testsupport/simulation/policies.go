@@ -135,7 +135,7 @@ func (s *simulation) checkImmutability() {
 func checkPrefixes(ctx context.Context, n *node.Node) error {
 	listing, listErr := n.Volume.List(ctx, core.ListRequest{})
 	measured, measureErr := namespace.NewClient(n.Router).MeasureUsage(ctx, "")
-	var listed namespace.Usage
+	listed := namespace.Usage{TrashBytes: measured.TrashBytes} // the trash expires during the check
 	for _, file := range listing.Files {
 		listed.Add(namespace.Usage{FileCount: 1, LogicalBytes: file.Size})
 	}

@@ -7,6 +7,10 @@ type Usage struct {
 	Prefix       string `json:"prefix"`
 	FileCount    int64  `json:"file_count"`
 	LogicalBytes int64  `json:"logical_bytes"`
+	// TrashBytes is the logical size of the versions in the trash.
+	TrashBytes int64 `json:"trash_bytes,omitempty"`
+	// UploadBytes is the size of the parts and blobs that belong to no file or image yet. Children omit it.
+	UploadBytes int64 `json:"upload_bytes,omitempty"`
 	// QuotaBytes is the quota of exactly this prefix.
 	QuotaBytes int64 `json:"quota_bytes,omitempty"`
 }

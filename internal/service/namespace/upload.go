@@ -1,0 +1,47 @@
+package namespace
+
+import (
+	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// Uploaded bytes that are not yet part of a file or an image are in temporary links with an upload mark. Those
+// links sort by the path that they are for, so Usage.UploadBytes of a prefix is a sum over ranges.
+const (
+	// PartPrefix is followed by the path of an S3 object, and ChunkPrefix by "NAME:" of a repository. The upload
+	// of a whole blob is in the repository's own range.
+	PartPrefix  = core.HiddenPrefix + "s3/parts/"
+	ChunkPrefix = core.RegistryPrefix + ":uploads/"
+
+	uploadMarkKey = "upload"
+)
+
+// SetUploadMark makes a temporary link with attributes count in Usage.UploadBytes.
+func SetUploadMark(attributes *core.Attributes) {
+	if attributes.Metadata == nil {
+		attributes.Metadata = map[string]string{}
+	}
+	attributes.Metadata[uploadMarkKey] = "true"
+}
+
+// HasUploadMark reports whether file counts in Usage.UploadBytes.
+func HasUploadMark(file *core.File) bool {
+	return isTemporary(file.Path, &file.Attributes) && file.Attributes.Metadata[uploadMarkKey] != ""
+}
+
+// listUploadRanges returns the ranges of the uploads for prefix that listCoveredRanges does not have.
+func listUploadRanges(prefix core.Path) []keyRange {
+	if prefix.IsHidden() {
+		return nil
+	}
+	ranges := []keyRange{makePrefixRange(PartPrefix + prefix)}
+	if prefix == "" || !mayCoverRepositories(prefix) {
+		return ranges
+	}
+	ranges = append(ranges, makePrefixRange(ChunkPrefix+prefix))
+	if name, isDirectory := strings.CutSuffix(string(prefix), "/"); isDirectory {
+		ranges = append(ranges, makePrefixRange(ChunkPrefix+core.Path(name)+":"))
+	}
+	return ranges
+}
