@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
@@ -55,6 +56,7 @@ type Handler struct {
 // NewHandler returns a Handler.
 func NewHandler(config Config) *Handler {
 	h := &Handler{config: config, namespace: namespace.NewClient(config.Router), mux: http.NewServeMux()}
+	h.mux.Handle("GET "+schema.ClusterRoute, respondWithJSON(h.identifyCluster))
 	h.addRoute("GET /v1/endpoints", 0, respondWithJSON(h.listEndpoints))
 	h.addRoute("GET /v1/token", 0, respondWithJSON(describeOwnToken))
 	h.addRoute("GET /v1/images", auth.Read, respondWithJSON(h.listImages))

@@ -93,10 +93,10 @@ func TestRoundTrip(t *testing.T) {
 		require.NoError(t, source.remote.CallJSON(ctx, http.MethodPut, route, nil, nil))
 	}
 
-	t.Setenv("AWS_ACCESS_KEY_ID", source.RootToken.ID)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", source.RootToken.Secret)
+	storage := startCluster(t)
+	endpoint := storage.serveS3(storage.handler.ServeHTTP)
 	for _, target := range []string{t.TempDir(), "s3://backups/nightly"} {
-		store, err := OpenStore(target, source.url)
+		store, err := OpenStore(target, endpoint)
 		require.NoError(t, err)
 		options, warnings := newOptions(store)
 		options.Parallelism = 8

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/compare"
 )
 
 // maxReadAttempts bounds the versions of one path or tag that a backup tries to read.
@@ -33,7 +36,8 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC()}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
-	for _, step := range []func(context.Context) error{c.copyPolicies, c.copyFiles, c.copyImages, c.segments.flushSegment} {
+	steps := []func(context.Context) error{c.checkTarget, c.copyPolicies, c.copyFiles, c.copyImages, c.segments.flushSegment}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -47,6 +51,19 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 		return summary, fmt.Errorf("the backup lacks %d files or images whose bytes the cluster has lost", summary.LostCount)
 	}
 	return summary, nil
+}
+
+// checkTarget refuses a store that the cluster itself serves, under whatever address.
+func (c *creator) checkTarget(ctx context.Context) error {
+	target, err := c.Store.identifyCluster(ctx)
+	if err != nil || target.IDHash == "" {
+		return err
+	}
+	var source schema.ClusterIdentity
+	if err := c.remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &source); err != nil || source != target {
+		return err
+	}
+	return errors.New("the S3 endpoint is this cluster, so the backup would be lost with it; name another with --s3-endpoint")
 }
 
 func (c *creator) copyFiles(ctx context.Context) error {
@@ -101,13 +118,11 @@ func (c *creator) copyFile(ctx context.Context, file *client.File) (err error) {
 
 // completeAttributes adds what only a listing returns, unless the path has changed once more.
 func (c *creator) completeAttributes(ctx context.Context, file client.File) (client.File, error) {
-	for entry, err := range c.remote.List(ctx, client.ListOptions{Prefix: file.Path}) {
-		if err != nil || entry.Path == file.Path && entry.SHA256 == file.SHA256 {
-			return entry.File, err
-		}
-		break
+	current, err := compare.StatWithHeaders(ctx, c.remote, file.Path)
+	if err == nil && current.SHA256 == file.SHA256 {
+		return current, nil
 	}
-	return file, nil
+	return file, ignoreAbsence(err)
 }
 
 // copyContent makes the store hold expected, or else whatever open yields, which it then returns.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -16,10 +16,20 @@ import (
 // policyKind is a route of the administration API. A GET returns the policies in the field name.
 type policyKind struct{ name, route string }
 
-// policyKinds has retention last, so that no restored rule runs before the protection that limits it.
-var policyKinds = []policyKind{{"protections", "/v1/protections"}, {"quotas", "/v1/quotas"}, {"rules", "/v1/retention"}}
+var (
+	protectionKind = policyKind{"protections", "/v1/protections"}
+	ruleKind       = policyKind{"rules", "/v1/retention"}
+	// policyKinds is in the order of a restore.
+	policyKinds = []policyKind{protectionKind, {"quotas", "/v1/quotas"}, ruleKind}
+)
 
+// listPolicies returns the cluster's policies for the paths under prefix.
 func (k policyKind) listPolicies(ctx context.Context, remote *client.Client, prefix string) ([]policy, error) {
+	policies, err := k.fetchPolicies(ctx, remote)
+	return k.selectPolicies(policies, prefix), err
+}
+
+func (k policyKind) fetchPolicies(ctx context.Context, remote *client.Client) ([]policy, error) {
 	var response map[string][]policy
 	err := remote.CallJSON(ctx, http.MethodGet, k.route, nil, &response)
 	for _, p := range response[k.name] { // A quota comes with its usage.
@@ -27,11 +37,44 @@ func (k policyKind) listPolicies(ctx context.Context, remote *client.Client, pre
 			delete(p, field)
 		}
 	}
-	return selectPolicies(response[k.name], prefix), err
+	return response[k.name], err
 }
 
-func selectPolicies(policies []policy, prefix string) []policy {
-	return slices.DeleteFunc(slices.Clone(policies), func(p policy) bool { return !strings.HasPrefix(p.getField("prefix"), prefix) })
+// selectPolicies returns those of policies, which are sorted, that are under prefix. The protections of shorter
+// prefixes become one of prefix itself, so that they guard the selected paths and no others.
+func (k policyKind) selectPolicies(policies []policy, prefix string) (selected []policy) {
+	inherited := policy{}
+	for _, p := range policies {
+		switch {
+		case k == protectionKind && strings.HasPrefix(prefix, p.getPrefix()):
+			// As in core.Policies.FindProtection, any prefix makes a path immutable, and the longest sets its trash.
+			isImmutable := inherited.getField("immutable") == "true"
+			maps.Copy(inherited, p)
+			if isImmutable {
+				inherited["immutable"] = json.RawMessage("true")
+			}
+		case strings.HasPrefix(p.getPrefix(), prefix):
+			selected = append(selected, p)
+		}
+	}
+	if len(inherited) == 0 {
+		return selected
+	}
+	inherited["prefix"], _ = json.Marshal(prefix) // never fails for a string
+	return slices.Insert(selected, 0, inherited)
+}
+
+func (p policy) getPrefix() string { return p.getField("prefix") }
+
+func (p policy) hasSamePrefix(other policy) bool { return p.getPrefix() == other.getPrefix() }
+
+func (p policy) isEqual(other policy) bool {
+	return p.hasSamePrefix(other) && p.formatQuery() == other.formatQuery()
+}
+
+// overlaps reports whether some path is under both policies.
+func (p policy) overlaps(other policy) bool {
+	return havePathInCommon(p.getPrefix(), other.getPrefix())
 }
 
 // getField returns a string field unquoted, and any other as JSON.
@@ -65,35 +108,5 @@ func (c *creator) copyPolicies(ctx context.Context) error {
 		}
 	}
 	c.segments.summary.Policies = policies
-	return nil
-}
-
-func (r *restorer) restorePolicies(ctx context.Context, kind policyKind, policies []policy) error {
-	if policies = selectPolicies(policies, r.Prefix); len(policies) == 0 {
-		return nil
-	}
-	if !r.isAdmin {
-		r.OnWarning(fmt.Errorf("%d %s are left out, because the token lacks the admin grant", len(policies), kind.name))
-		return nil
-	}
-	existing, err := kind.listPolicies(ctx, r.remote, r.Prefix)
-	if err != nil {
-		return err
-	}
-	existingQueries := map[string]string{}
-	for _, p := range existing {
-		existingQueries[p.getField("prefix")] = p.formatQuery()
-	}
-	for _, p := range policies {
-		prefix, query := p.getField("prefix"), p.formatQuery()
-		if current := existingQueries[prefix]; current != "" && current != query && !r.mode.Overwrites {
-			r.reportFailure(prefix, fmt.Errorf("%s: %w", kind.name, errDiffers))
-			continue
-		}
-		if err := r.remote.CallJSON(ctx, http.MethodPut, kind.route+"?"+query, nil, nil); err != nil {
-			return err
-		}
-		r.result.PolicyCount++
-	}
 	return nil
 }

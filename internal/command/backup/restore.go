@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/command/compare"
 )
 
 var errDiffers = errors.New("the cluster has another version, which stays without --overwrite")
@@ -61,16 +62,18 @@ func Restore(
 	if summary.LostCount > 0 {
 		options.OnWarning(fmt.Errorf("the backup lacks %d lost files or images, which an earlier one may have", summary.LostCount))
 	}
+	plan, err := r.planPolicies(ctx, summary)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.setPolicies(ctx, plan.beforeData); err != nil {
+		return nil, err
+	}
 	if err := r.visitSegments(ctx, summary, r.restoreSegment); err != nil {
 		return nil, err
 	}
-	// Policies come last, so that no quota or retention rule acts on a partial restore.
-	if !mode.SkipsPolicies {
-		for _, kind := range policyKinds {
-			if err := r.restorePolicies(ctx, kind, summary.Policies[kind.name]); err != nil {
-				return nil, err
-			}
-		}
+	if err := r.setPolicies(ctx, plan.afterData); err != nil {
+		return nil, err
 	}
 	if r.result.FailedCount = r.failureCount; r.failureCount > 0 {
 		return &r.result, fmt.Errorf("the restore left out %d items", r.failureCount)
@@ -155,11 +158,17 @@ func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
 	if !errors.Is(err, client.ErrPrecondition) {
 		return err
 	}
-	existing, err := r.remote.Stat(ctx, file.Path)
-	if err == nil && existing.SHA256 != file.SHA256 {
-		return errDiffers
+	existing, err := compare.StatWithHeaders(ctx, r.remote, file.Path)
+	if err != nil {
+		return err
 	}
-	return err
+	if !r.isAdmin { // This token restores no headers.
+		existing.Headers = file.Headers
+	}
+	if difference := compare.FindDifference(&existing, file); difference != "" {
+		return fmt.Errorf("%w: its %s differs", errDiffers, difference)
+	}
+	return nil
 }
 
 // saveFile links a duplicate, which spares the store two requests.

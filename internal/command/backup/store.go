@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 // Store holds immutable objects under slash-separated names. An absent one is fs.ErrNotExist.
@@ -18,6 +20,8 @@ type Store interface {
 	openObject(ctx context.Context, name string) (object, error)
 	// listNames returns the base names of the objects in directory, sorted.
 	listNames(ctx context.Context, directory string) ([]string, error)
+	// identifyCluster returns the zero value unless a dedupvol cluster holds the objects.
+	identifyCluster(ctx context.Context) (schema.ClusterIdentity, error)
 }
 
 type object interface {
@@ -34,7 +38,7 @@ func OpenStore(target, s3Endpoint string) (Store, error) {
 	case !isURL:
 		return directoryStore{root: target}, nil
 	case scheme == "s3":
-		return openS3Store(location, s3Endpoint)
+		return openS3Store(location, s3Endpoint, defaultS3Timeouts)
 	}
 	return nil, fmt.Errorf("target %q is neither a directory nor an s3:// URL", target)
 }

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 const (
@@ -109,4 +111,8 @@ func (s directoryStore) listNames(_ context.Context, directory string) (names []
 		names = append(names, entry.Name())
 	}
 	return names, err
+}
+
+func (directoryStore) identifyCluster(context.Context) (schema.ClusterIdentity, error) {
+	return schema.ClusterIdentity{}, nil
 }

@@ -115,6 +115,8 @@ func selectLatest(ctx context.Context, store Store, ids []string, prefix string)
 	return latest, nil
 }
 
-func (s *Summary) overlapsPrefix(prefix string) bool {
-	return strings.HasPrefix(prefix, s.Prefix) || strings.HasPrefix(s.Prefix, prefix)
+func (s *Summary) overlapsPrefix(prefix string) bool { return havePathInCommon(s.Prefix, prefix) }
+
+func havePathInCommon(prefix, otherPrefix string) bool {
+	return strings.HasPrefix(prefix, otherPrefix) || strings.HasPrefix(otherPrefix, prefix)
 }

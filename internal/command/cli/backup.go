@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -83,9 +81,6 @@ func runBackupJob(command *cli.Command, run func(backup.Options) error) error {
 func createBackup(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	var summary *backup.Summary
 	err := runBackupJob(command, func(options backup.Options) (err error) {
-		if isClusterTarget(command) {
-			options.OnWarning(errors.New("the S3 endpoint is a node of this cluster, so the backup would be lost with it"))
-		}
 		summary, err = backup.Create(ctx, remote, options)
 		return err
 	})
@@ -95,12 +90,6 @@ func createBackup(ctx context.Context, command *cli.Command, remote *client.Clie
 	summary.Segments = nil
 	return errors.Join(err, printResult(command, summary, "created backup %s with %s; copied %s, %s\n", summary.ID,
 		formatCounts(summary.Counts), english.Plural(int(summary.CopiedCount), "new content", ""), formatSize(summary.CopiedBytes)))
-}
-
-// isClusterTarget detects the AWS_ENDPOINT_URL of a local cluster's env file.
-func isClusterTarget(command *cli.Command) bool {
-	config, _ := readEndpointConfig(command)
-	return strings.HasPrefix(command.Args().First(), "s3://") && slices.Contains(config.Endpoints, command.String("s3-endpoint"))
 }
 
 func restoreBackup(ctx context.Context, command *cli.Command, remote *client.Client) error {
