@@ -24,3 +24,7 @@ Only the chosen design was built.
 - A backup of an image with a lost layer retried for a minute and then failed as a whole. The registry answered
   `UNAVAILABLE` for every 5xx, so its errors now name the class in `detail`.
 - The first restore read each small duplicate from the target again, with two requests. It now links them.
+- `--prefix t/rel/` selected the rule of `t/rel/` but not the protection of `t/`, and the rule then deleted the restored
+  file. Restoring that protection on `t/` would make unselected paths immutable, so it is set on `t/rel/`.
+- A comparison of URLs missed a target that is the cluster under another name. Sending the token to the S3 endpoint would
+  disclose it, and a probe object needs `read` on the bucket, so the cluster publishes a hash of its ID.

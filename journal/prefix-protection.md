@@ -25,6 +25,15 @@ fail at seeds 2 and 59. Trashed links do not count toward a split.
 Moving a link back would skip the confirmation of two hosts, and an audit could miss it in both tables. A restore is
 therefore a save.
 
+Versions were first ordered by their deletion times, which tie within a millisecond and go back with a clock. Taking the
+highest number among a path's trashed rows would make n overwrites cost n² reads, so each such path has a counter row.
+
+## The same bytes with other attributes
+
+Under an immutable prefix this save first succeeded and changed nothing, so `put -r` lost a changed executable bit
+silently. A check in the command would leave the same wrong answer to S3 clients, so the shard refuses the save. ETags
+and checksums are exempt, because they differ between two uploads of one file.
+
 ## Recording reads
 
 Batches alone lose a race: a cache hit just before the expiry is answered, and retention deletes the file before the

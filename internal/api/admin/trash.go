@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -65,6 +66,7 @@ func describeTrashed(trashed *namespace.TrashedFile) schema.TrashEntry {
 	entry := schema.TrashEntry{
 		Path: file.Path.GetDisplayName(), Version: hex.EncodeToString(file.Ref[:]), Size: file.Size,
 		Modified: file.Modified.Time(), Deleted: trashed.Deleted.Time(), Expires: trashed.Expires.Time(),
+		Sequence: trashed.Sequence,
 	}
 	if file.Path.IsHidden() {
 		entry.Digest = file.Attributes.Metadata["digest"]
@@ -131,27 +133,72 @@ func (h *Handler) statTrashed(r *http.Request, path core.Path, ref core.RefID) (
 	return h.config.Volume.StatTrashed(r.Context(), path, ref)
 }
 
-// purgeTrash empties the trash under the parameter prefix or, with exact, that of the one path.
+// purgeTrash empties the trash under the parameter prefix or, with exact, that of one file, tag or image.
 func (h *Handler) purgeTrash(r *http.Request) (any, error) {
 	prefix, prefixErr := parsePolicyPrefix(r)
 	isExact, flagErr := parseFlag(r, "exact")
 	if err := cmp.Or(prefixErr, flagErr, checkParameters(r, "prefix", "exact")); err != nil {
 		return nil, err
 	}
-	isSpared := func(trashed namespace.TrashedFile) bool { return isExact && trashed.File.Path != prefix }
-	var result schema.PurgeResult
+	var count int
+	var err error
+	if isExact {
+		count, err = h.purgeNamed(r.Context(), prefix)
+	} else {
+		count, err = h.purgeSelected(r.Context(), prefix, "", func(*core.File) bool { return true })
+	}
+	return schema.PurgeResult{PurgedCount: count}, err
+}
+
+// purgeNamed takes name as findTrashed does: as the path of a file, or else as the reference of an image.
+func (h *Handler) purgeNamed(ctx context.Context, name core.Path) (int, error) {
+	purgePath := func(path core.Path) (int, error) {
+		return h.purgeSelected(ctx, path, path, func(file *core.File) bool { return file.Path == path })
+	}
+	count, err := purgePath(name)
+	imagePath, isImage := core.ParseImageReference(string(name))
+	if count > 0 || err != nil || !isImage {
+		return count, err
+	}
+	repository, rest, _ := imagePath.SplitRepository()
+	digest, isManifest := strings.CutPrefix(rest, "manifests/")
+	if !isManifest {
+		return purgePath(imagePath)
+	}
+	_, err = h.namespace.Resolve(ctx, imagePath)
+	if api.IgnoreNotFound(err) != nil {
+		return 0, err
+	}
+	// A manifest takes its layers with it and, unless it is stored again, the tags that nothing could restore.
+	isStored := err == nil
+	return h.purgeSelected(ctx, core.RegistryPrefix+core.Path(repository)+":", "", func(file *core.File) bool {
+		isTag := file.Path != imagePath && file.Path.GetImageReference() != ""
+		return file.Attributes.Metadata["digest"] == digest && (!isTag || !isStored)
+	})
+}
+
+// purgeSelected purges the links under prefix that isSelected accepts, and counts those that a listing shows. Unless
+// last is empty, it need not read beyond that path.
+func (h *Handler) purgeSelected(
+	ctx context.Context, prefix, last core.Path, isSelected func(*core.File) bool,
+) (count int, _ error) {
 	var cursor namespace.TrashCursor
 	for {
-		page, next, err := h.config.Volume.ListTrash(r.Context(), prefix, cursor)
-		if page, cursor = slices.DeleteFunc(page, isSpared), next; err != nil || len(page) == 0 {
-			return result, err
+		page, next, err := h.config.Volume.ListTrash(ctx, prefix, cursor)
+		if cursor = next; err != nil || len(page) == 0 || last != "" && page[0].File.Path > last {
+			return count, err
 		}
+		page = slices.DeleteFunc(page, func(trashed namespace.TrashedFile) bool { return !isSelected(&trashed.File) })
 		errs := api.DeleteConcurrently(page, func(trashed namespace.TrashedFile) error {
-			return h.config.Volume.PurgeTrashed(r.Context(), trashed.File.Path, trashed.File.Ref)
+			return h.config.Volume.PurgeTrashed(ctx, trashed.File.Path, trashed.File.Ref)
 		})
 		if err := cmp.Or(errs...); err != nil {
-			return nil, err
+			return count, err
 		}
-		result.PurgedCount += len(page)
+		for _, trashed := range page {
+			if trashed.File.Path.GetDisplayName() != "" {
+				count++
+			}
+		}
 	}
 }

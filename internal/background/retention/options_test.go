@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,8 +80,30 @@ func TestKeepLastSpansShardsAndIgnoresNestedRules(t *testing.T) {
 				require.Equal(t, count, countPaths(t, member, prefix), prefix)
 			}
 		}
-		requireCounts(map[core.Path]int{"ci/10/": 20, "ci/11/": 10, "ci/release/": 10, "": 40})
+		// 10 and 11 were written last, and 11 and 8 created last.
+		requireCounts(map[core.Path]int{"ci/10/": 20, "ci/11/": 10, "ci/8/": 10, "ci/release/": 10, "": 50})
 		savePaths(t, member, "ci/12/", 1)
-		requireCounts(map[core.Path]int{"ci/10/": 20, "ci/12/": 1, "ci/release/": 10, "": 31})
+		requireCounts(map[core.Path]int{"ci/10/": 20, "ci/11/": 10, "ci/12/": 1, "ci/release/": 10, "": 41})
+	})
+}
+
+func TestKeepLastKeepsNewestBuildsAfterWritesToOlderOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows = 16 }).Nodes[1]
+		for build := 1; build <= 7; build++ {
+			savePaths(t, member, fmt.Sprintf("ci/%d/", build), 5)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(30 * time.Second)
+		for build := 1; build <= 5; build++ {
+			savePaths(t, member, fmt.Sprintf("ci/%d/report-", build), 1)
+			time.Sleep(time.Second)
+		}
+		// The builds expire before the reports, so for a while only the reports keep 1, 2 and 3 in existence.
+		setRule(t, member, core.Policy{Prefix: "ci/", MaxAge: 30 * time.Second, KeepLastCount: 2})
+		time.Sleep(time.Minute)
+		for prefix, count := range map[core.Path]int{"ci/7/": 5, "ci/6/": 5, "ci/5/": 6, "ci/4/": 6, "": 22} {
+			require.Equal(t, count, countPaths(t, member, prefix), prefix)
+		}
 	})
 }

@@ -83,7 +83,7 @@ func (s *Scan) omitNewest(ctx context.Context, expired []core.File) (_ []core.Fi
 			return nil, err
 		}
 	}
-	remaining := slices.DeleteFunc(expired, func(file core.File) bool { return s.newest.Contains(file.Path) })
+	remaining := slices.DeleteFunc(expired, func(file core.File) bool { return s.newest.Contains(&file) })
 	if len(remaining) < len(expired) {
 		s.nextExpiry = s.Now // a newer directory may appear at any time
 	}

@@ -63,7 +63,8 @@ func (c *creator) checkTarget(ctx context.Context) error {
 	if err := c.remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &source); err != nil || source != target {
 		return err
 	}
-	return errors.New("the S3 endpoint is this cluster, so the backup would be lost with it; name another with --s3-endpoint")
+	return errors.New("the S3 endpoint is this cluster, so the backup would be lost with it; " +
+		"name another with --s3-endpoint")
 }
 
 func (c *creator) copyFiles(ctx context.Context) error {

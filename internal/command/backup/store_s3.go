@@ -108,7 +108,8 @@ func (s s3Store) openObject(ctx context.Context, name string) (object, error) {
 func (s s3Store) listNames(ctx context.Context, directory string) (names []string, _ error) {
 	err := retryInterrupted(ctx, func() error {
 		names = nil
-		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.joinKey(directory) + "/"}) {
+		options := minio.ListObjectsOptions{Prefix: s.joinKey(directory) + "/"}
+		for info := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 			if isInterruption(info.Err) {
 				return fmt.Errorf("%w: %w", errInterrupted, info.Err)
 			} else if info.Err != nil {
@@ -132,7 +133,8 @@ func (s s3Store) identifyCluster(ctx context.Context) (identity schema.ClusterId
 	if s.endpoint == "" {
 		return identity, nil
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(s.endpoint, "/")+schema.ClusterRoute, nil)
+	routeURL := strings.TrimRight(s.endpoint, "/") + schema.ClusterRoute
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, routeURL, nil)
 	if err != nil {
 		return identity, err
 	}

@@ -57,7 +57,8 @@ func TestRestoreResumesInterruptedResponses(t *testing.T) {
 				interrupt(r)
 				panic(http.ErrAbortHandler)
 			})
-			store, err := openS3Store("backups/"+name, endpoint, s3Timeouts{connection: 2 * time.Second, read: 300 * time.Millisecond})
+			timeouts := s3Timeouts{connection: 2 * time.Second, read: 300 * time.Millisecond}
+			store, err := openS3Store("backups/"+name, endpoint, timeouts)
 			require.NoError(t, err)
 			options, warnings := newOptions(store)
 			source.createBackup(options)

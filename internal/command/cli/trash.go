@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -40,23 +41,57 @@ func newTrashCommand() *cli.Command {
 			Action: withClient(runTrashRestore),
 		},
 		{
-			Name: "purge", Usage: "remove all trashed versions of a file for good; needs the admin grant", ArgsUsage: "PATH",
+			Name: "purge", ArgsUsage: "PATH",
+			Usage:  "remove all trashed versions of a file, of NAME:TAG or of NAME@DIGEST; needs the admin grant",
 			Flags:  []cli.Flag{newRecursiveFlag("remove those of the files and images under PATH/ instead")},
 			Action: runTrashPurge,
 		},
 	}}
 }
 
-// listTrash yields the entries under prefix. The versions of one path are adjacent.
-func listTrash(ctx context.Context, remote *client.Client, prefix string) iter.Seq2[schema.TrashEntry, error] {
-	return func(yield func(schema.TrashEntry, error) bool) {
+// listTrashedPaths yields the versions of each path under prefix, in the order in which they were trashed.
+func listTrashedPaths(ctx context.Context, remote *client.Client, prefix string) iter.Seq2[[]schema.TrashEntry, error] {
+	return func(yield func([]schema.TrashEntry, error) bool) {
+		var versions []schema.TrashEntry
+		yieldVersions := func() bool {
+			slices.SortFunc(versions, compareTrashOrder)
+			return len(versions) == 0 || yield(versions, nil)
+		}
 		getNext := func(page *schema.TrashList) string { return page.Next }
 		for page, err := range paging.WalkPages(ctx, remote, "/v1/trash", url.Values{"prefix": {prefix}}, getNext) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if len(versions) > 0 && entry.Path != versions[0].Path {
+					if !yieldVersions() {
+						return
+					}
+					versions = nil
+				}
+				versions = append(versions, entry)
+			}
+		}
+		yieldVersions()
+	}
+}
+
+func compareTrashOrder(a, b schema.TrashEntry) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), a.Deleted.Compare(b.Deleted), a.Modified.Compare(b.Modified))
+}
+
+// listTrash yields those versions of each path under prefix that selectVersions returns.
+func listTrash(
+	ctx context.Context, remote *client.Client, prefix string, selectVersions func([]schema.TrashEntry) []schema.TrashEntry,
+) iter.Seq2[schema.TrashEntry, error] {
+	return func(yield func(schema.TrashEntry, error) bool) {
+		for versions, err := range listTrashedPaths(ctx, remote, prefix) {
 			if err != nil {
 				yield(schema.TrashEntry{}, err)
 				return
 			}
-			for _, entry := range page.Entries {
+			for _, entry := range selectVersions(versions) {
 				if !yield(entry, nil) {
 					return
 				}
@@ -66,7 +101,7 @@ func listTrash(ctx context.Context, remote *client.Client, prefix string) iter.S
 }
 
 func runTrashList(ctx context.Context, command *cli.Command, remote *client.Client) error {
-	return streamRecords(command, listTrash(ctx, remote, command.Args().First()), formatTrashEntry)
+	return streamRecords(command, listTrash(ctx, remote, command.Args().First(), slices.Clip), formatTrashEntry)
 }
 
 func formatTrashEntry(entry schema.TrashEntry) string {
@@ -103,7 +138,12 @@ func restoreTree(ctx context.Context, command *cli.Command, worker transferWorke
 		since = time.Now().Add(-command.Duration("within"))
 	}
 	prefix, needsAbsence := formatDirectoryPrefix(command.Args().First()), !command.Bool("overwrite")
-	entries := selectLastVersions(listTrash(ctx, worker.remote, prefix), since)
+	entries := listTrash(ctx, worker.remote, prefix, func(versions []schema.TrashEntry) []schema.TrashEntry {
+		if last := versions[len(versions)-1:]; last[0].Deleted.After(since) {
+			return last
+		}
+		return nil
+	})
 	err := runTransfers(ctx, command, worker, entries, func(ctx context.Context, _ *transferWorker, entry schema.TrashEntry) error {
 		switch err := restoreVersion(ctx, worker.remote, entry.Path, entry.Version, needsAbsence); {
 		case errors.Is(err, client.ErrPrecondition):
@@ -127,28 +167,6 @@ func restoreTree(ctx context.Context, command *cli.Command, worker transferWorke
 
 func isManifest(entry schema.TrashEntry) bool {
 	return entry.Digest != "" && strings.HasSuffix(entry.Path, "@"+entry.Digest)
-}
-
-// selectLastVersions yields the version of each path that was trashed last, unless that was before since.
-func selectLastVersions(entries iter.Seq2[schema.TrashEntry, error], since time.Time) iter.Seq2[schema.TrashEntry, error] {
-	return func(yield func(schema.TrashEntry, error) bool) {
-		var last schema.TrashEntry
-		yieldLast := func() bool { return !last.Deleted.After(since) || yield(last, nil) }
-		for entry, err := range entries {
-			if err != nil {
-				yield(entry, err)
-				return
-			}
-			isNewPath := entry.Path != last.Path
-			if isNewPath && !yieldLast() {
-				return
-			}
-			if isNewPath || cmp.Or(entry.Deleted.Compare(last.Deleted), entry.Modified.Compare(last.Modified)) >= 0 {
-				last = entry
-			}
-		}
-		yieldLast()
-	}
 }
 
 func runTrashPurge(ctx context.Context, command *cli.Command) error {

@@ -57,6 +57,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	staleTotalQuery.Handle(machine, usage.serveTotal)
 	childrenQuery.Handle(machine, usage.serveChildren)
 	newestQuery.Handle(machine, usage.serveNewest)
+	oldestQuery.Handle(machine, usage.serveOldest)
 	return machine
 }
 

@@ -3,37 +3,89 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// Newest is a set of the directories and files directly under a prefix.
+// A directory has two times: those of its first and of its last written file. Either may be the one that a user
+// means by "newest". A file added to an old build must not displace a newer build, and an old directory that is
+// still written must not be displaced by those created since. So the newest by either time are kept.
+//
+// The first time is not stored, so deleting a directory's oldest files would raise it. The files that give an older
+// directory its first time therefore stay for as long as its later ones could make it one of the newest.
+
+// Newest holds the files under a prefix that core.Policy.KeepLastCount exempts.
 type Newest struct {
-	prefix   core.Path
+	prefix core.Path
+	// children holds the directories and files directly under prefix that are exempt as a whole.
 	children childSet
+	// firstWrites holds the directories of which only the files written at Child.Modified are exempt.
+	firstWrites childSet
 }
 
-// Contains reports whether path is one of the files, or is in one of the directories.
-func (n Newest) Contains(path core.Path) bool {
-	child, _ := findChild(n.prefix, path)
+// Contains reports whether file is exempt.
+func (n Newest) Contains(file *core.File) bool {
+	child, _ := findChild(n.prefix, file.Path)
 	_, isNewest := n.children[child]
-	return isNewest
+	firstWrite, hasFirstWrite := n.firstWrites[child]
+	return isNewest || hasFirstWrite && file.Modified <= firstWrite.Modified
 }
 
-// FindNewest returns the count newest directories directly under prefix, and the count newest files there.
-// A directory is as new as its newest file. Whatever is under one of excluded, which are sorted, is ignored.
+// FindNewest selects the count newest files directly under prefix, and the count newest directories there by each
+// of their two times. Whatever is under one of excluded, which are sorted, is ignored.
 func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, excluded []core.Path) (Newest, error) {
-	var ranges []keyRange
+	newest := Newest{prefix: prefix, children: childSet{}, firstWrites: childSet{}}
+	firstWrites := childSet{}
+	// No directory's first write follows its last, so the search can end at one whose last write is too old.
+	for limit := count + 1; ; limit *= 4 {
+		directories, files, err := c.queryLastWritten(ctx, prefix, limit, excluded)
+		if err == nil {
+			err = c.queryFirstWrites(ctx, directories, excluded, firstWrites)
+		}
+		if err != nil {
+			return Newest{}, err
+		}
+		lastCreated := firstWrites.listFirst(count, compareNewestFirst)
+		isCandidate := func(directory Child) bool {
+			return len(lastCreated) < count || compareNewestFirst(directory, lastCreated[count-1]) <= 0
+		}
+		if len(directories) == limit && isCandidate(directories[limit-1]) {
+			continue
+		}
+		newest.children.addParts(files[:min(count, len(files))]...)
+		newest.children.addParts(directories[:min(count, len(directories))]...)
+		newest.children.addParts(lastCreated...)
+		for _, directory := range directories {
+			if isCandidate(directory) {
+				newest.firstWrites[directory.Path] = firstWrites[directory.Path]
+			}
+		}
+		return newest, nil
+	}
+}
+
+// listRangesExcept returns the ranges of the paths under prefix that are under none of excluded, which are sorted.
+func listRangesExcept(prefix core.Path, excluded []core.Path) (ranges []keyRange) {
 	rest := makePrefixRange(prefix)
 	for _, excludedPrefix := range excluded {
-		if gap := makePrefixRange(excludedPrefix); gap.start >= rest.start {
+		if excludedPrefix.HasPrefix(prefix) && shard.Key(excludedPrefix) >= rest.start {
+			gap := makePrefixRange(excludedPrefix)
 			ranges = append(ranges, keyRange{rest.start, gap.start})
 			rest.start = gap.end
 		}
 	}
-	responses, errs := c.queryUsage(ctx, newestQuery, usageRequest{Prefix: prefix, Limit: count}, append(ranges, rest)...)
+	return append(ranges, rest)
+}
+
+// queryLastWritten returns the limit directories and the limit files that were written last, newest first.
+func (c Client) queryLastWritten(
+	ctx context.Context, prefix core.Path, limit int, excluded []core.Path,
+) (directories, files []Child, _ error) {
+	request := usageRequest{Prefix: prefix, Limit: limit}
+	responses, errs := c.queryUsage(ctx, newestQuery, request, listRangesExcept(prefix, excluded)...)
 	byKind := map[bool]childSet{false: {}, true: {}}
 	for _, response := range slices.Concat(responses...) {
 		for _, child := range response.Children {
@@ -41,16 +93,69 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 			byKind[isDirectory].addParts(child)
 		}
 	}
-	newest := Newest{prefix: prefix, children: childSet{}}
-	for _, candidates := range byKind {
-		newest.children.addParts(candidates.listFirst(count, compareNewestFirst)...)
+	directories = byKind[true].listFirst(limit, compareNewestFirst)
+	files = byKind[false].listFirst(limit, compareNewestFirst)
+	return directories, files, cmp.Or(errs...)
+}
+
+// queryFirstWrites adds to firstWrites those of directories that it lacks and that still have a file.
+func (c Client) queryFirstWrites(
+	ctx context.Context, directories []Child, excluded []core.Path, firstWrites childSet,
+) error {
+	for chunk := range slices.Chunk(directories, core.MaxListLimit) {
+		var ranges []keyRange
+		var owners []core.Path
+		for _, directory := range chunk {
+			if _, isKnown := firstWrites[directory.Path]; !isKnown {
+				for _, keys := range listRangesExcept(directory.Path, excluded) {
+					ranges, owners = append(ranges, keys), append(owners, directory.Path)
+				}
+			}
+		}
+		responses, errs := c.queryUsage(ctx, oldestQuery, usageRequest{}, ranges...)
+		if err := cmp.Or(errs...); err != nil {
+			return err
+		}
+		for index, owner := range owners {
+			for _, response := range responses[index] {
+				for _, oldest := range response.Children {
+					if known, isKnown := firstWrites[owner]; !isKnown || oldest.Modified < known.Modified {
+						firstWrites[owner] = Child{Path: owner, Modified: oldest.Modified}
+					}
+				}
+			}
+		}
 	}
-	return newest, cmp.Or(errs...)
+	return nil
 }
 
 // compareNewestFirst breaks ties by path, so that all shards agree.
 func compareNewestFirst(a, b Child) int {
 	return cmp.Or(cmp.Compare(b.Modified, a.Modified), comparePaths(b, a))
+}
+
+// serveOldest returns the oldest file of the range as its only child, if there is one.
+func (u *usageIndexes) serveOldest(
+	_ context.Context, reader *shard.Reader, start shard.Key, request *usageRequest,
+) (usageResponse, error) {
+	blocks := u.getBlocks(reader, keyRange{start, request.End})
+	slices.SortFunc(blocks, func(a, b block) int { return cmp.Compare(a.minModified, b.minModified) })
+	oldest := Child{Modified: math.MaxInt64}
+	for _, next := range blocks {
+		if next.minModified >= oldest.Modified {
+			break
+		}
+		for file := range scanRange(reader, next.keyRange) {
+			if file.Modified < oldest.Modified {
+				oldest = Child{Path: file.Path, Modified: file.Modified}
+			}
+		}
+	}
+	response := usageResponse{ShardEnd: getShardEnd(reader)}
+	if oldest.Path != "" {
+		response.Children = []Child{oldest}
+	}
+	return response, nil
 }
 
 func (u *usageIndexes) serveNewest(
@@ -64,11 +169,12 @@ func (u *usageIndexes) serveNewest(
 
 // selectNewest returns the newest directories, or else files. It scans blocks, which are sorted newest first,
 // until none can change the result.
-func selectNewest(reader *shard.Reader, blocks []block, request *usageRequest, selectsDirectories bool) (newest []Child) {
+func selectNewest(reader *shard.Reader, blocks []block, request *usageRequest, selectsDirectories bool) []Child {
 	prefix, mayHaveChildren := request.Prefix, (*summary).mayHaveFiles
 	if selectsDirectories {
 		mayHaveChildren = (*summary).mayHaveDirectories
 	}
+	var newest []Child
 	candidates := childSet{}
 	for _, next := range blocks {
 		if len(newest) == request.Limit && newest[len(newest)-1].Modified > next.maxModified {
@@ -83,9 +189,12 @@ func selectNewest(reader *shard.Reader, blocks []block, request *usageRequest, s
 				candidates.addParts(Child{Path: child, Modified: file.Modified})
 			}
 		}
-		newest = candidates.listFirst(request.Limit, compareNewestFirst)
-		clear(candidates)
-		candidates.addParts(newest...)
+		// A sort after each block would make a large limit quadratic. An outdated newest only ends the scan later.
+		if len(candidates) > request.Limit+request.Limit/4 {
+			newest = candidates.listFirst(request.Limit, compareNewestFirst)
+			clear(candidates)
+			candidates.addParts(newest...)
+		}
 	}
-	return newest
+	return candidates.listFirst(request.Limit, compareNewestFirst)
 }

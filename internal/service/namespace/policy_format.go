@@ -10,13 +10,15 @@ import (
 
 //go:generate go tool msgp -file policy_format.go -o policy_gen.go -io=false -tests=false -unexported
 //msgp:vartuple protectionSet TrashedFile Usage Child usageRequest usageResponse trashRequest trashResponse
-//msgp:vartuple shardSetting retireRequest
+//msgp:vartuple shardSetting retireRequest trashCounter
 
 const (
 	// trashTable maps the path and ref ID of each trashed link to a TrashedFile.
 	trashTable = 10 | shard.WithID
 	// trashExpiryTable has an empty row for each of trashTable, partitioned as expiryTable is.
 	trashExpiryTable = 11 | shard.Partitioned | shard.WithID
+	// trashCounterTable maps a path that has rows in trashTable to a trashCounter.
+	trashCounterTable shard.Table = 12
 )
 
 var (
@@ -34,6 +36,7 @@ var (
 	staleTotalQuery = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 47).AllowStale()
 	childrenQuery   = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 48)
 	newestQuery     = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 49)
+	oldestQuery     = shard.NewQuery[usageRequest, usageResponse](shard.Namespace, 55)
 )
 
 // shardSetting is the setting of a shard. It begins with the fields of protectionSet.
@@ -59,6 +62,14 @@ type TrashedFile struct {
 	File    core.File
 	Deleted core.Timestamp
 	Expires core.Timestamp
+	// Sequence orders the versions of one path, which clocks cannot. It is zero in the rows of disk format 2.
+	Sequence uint64
+}
+
+// trashCounter counts the trashed links of a path that have a TrashedFile.Sequence.
+type trashCounter struct {
+	LastSequence uint64
+	LinkCount    int
 }
 
 // trashRequest lists from the row with the operation's key and FirstRef, up to the key End.
@@ -88,7 +99,7 @@ type Usage struct {
 type Child struct {
 	Path  core.Path
 	Usage Usage
-	// Modified is that of the newest file.
+	// Modified is that of the newest file, or of the oldest if the query asks for it.
 	Modified core.Timestamp
 }
 

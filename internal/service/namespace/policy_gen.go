@@ -84,8 +84,8 @@ func (z *Child) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashedFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -101,6 +101,7 @@ func (z *TrashedFile) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Expires")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Sequence)
 	return
 }
 
@@ -137,6 +138,14 @@ func (z *TrashedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -151,7 +160,7 @@ func (z *TrashedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TrashedFile) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + z.Deleted.Msgsize() + z.Expires.Msgsize()
+	s = 1 + z.File.Msgsize() + z.Deleted.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -448,6 +457,59 @@ func (z *shardSetting) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z trashCounter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.LastSequence)
+	o = msgp.AppendInt(o, z.LinkCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *trashCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LastSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LinkCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LinkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z trashCounter) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *trashRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -515,21 +577,9 @@ func (z *trashResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Files[za0001].File.MarshalMsg(o)
+		o, err = z.Files[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001, "File")
-			return
-		}
-		o, err = z.Files[za0001].Deleted.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001, "Deleted")
-			return
-		}
-		o, err = z.Files[za0001].Expires.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001, "Expires")
+			err = msgp.WrapError(err, "Files", za0001)
 			return
 		}
 	}
@@ -567,44 +617,10 @@ func (z *trashResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Files = make([]TrashedFile, zb0002)
 		}
 		for za0001 := range z.Files {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Files[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Files", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Files[za0001].File.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Files", za0001, "File")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Files[za0001].Deleted.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Files", za0001, "Deleted")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Files[za0001].Expires.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Files", za0001, "Expires")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -642,7 +658,7 @@ func (z *trashResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *trashResponse) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Files {
-		s += 1 + z.Files[za0001].File.Msgsize() + z.Files[za0001].Deleted.Msgsize() + z.Files[za0001].Expires.Msgsize()
+		s += z.Files[za0001].Msgsize()
 	}
 	s += z.NextPath.Msgsize() + z.NextRef.Msgsize()
 	return

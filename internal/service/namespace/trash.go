@@ -62,7 +62,13 @@ func (t *TrashedFile) makeExpiryRow() shard.Row {
 
 func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
 	coverage.Mark("link moved to the trash")
-	trashed := &TrashedFile{File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age)}
+	var counter trashCounter
+	counterRow := shard.Row{Table: trashCounterTable, Key: shard.Key(file.Path)}
+	tx.Get(counterRow, &counter)
+	counter.LastSequence++
+	counter.LinkCount++
+	tx.Set(counterRow, &counter)
+	trashed := &TrashedFile{File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age), Sequence: counter.LastSequence}
 	tx.Set(makeTrashRow(shard.Key(file.Path), file.Ref), trashed)
 	tx.Set(trashed.makeExpiryRow(), &codec.Empty{})
 }
@@ -74,10 +80,25 @@ func (w linkWriter) applyPurge(tx *shard.Transaction, key shard.Key, ref *core.R
 		coverage.Mark("trashed link purged")
 		tx.Delete(row)
 		tx.Delete(trashed.makeExpiryRow())
+		uncountTrashed(tx, &trashed)
 		releaseRef(tx, &trashed.File)
 		w.usage.recordChange(tx, &trashed.File, summarizePurge)
 	}
 	return codec.Empty{}, nil
+}
+
+// uncountTrashed removes the counter of a path together with the last link that it has numbered.
+func uncountTrashed(tx *shard.Transaction, trashed *TrashedFile) {
+	var counter trashCounter
+	row := shard.Row{Table: trashCounterTable, Key: shard.Key(trashed.File.Path)}
+	if trashed.Sequence == 0 || !tx.Get(row, &counter) {
+		return
+	}
+	if counter.LinkCount--; counter.LinkCount > 0 {
+		tx.Set(row, &counter)
+	} else {
+		tx.Delete(row)
+	}
 }
 
 // purgeExpired is the task that purges trashed links after TrashedFile.Expires.
@@ -109,7 +130,9 @@ func findLastTrashed(reader *shard.Reader, key shard.Key) core.RefID {
 	for _, value := range reader.ScanUntil(makeTrashRow(key, core.RefID{}), makeTrashRow(key+"\x01", core.RefID{})) {
 		var next TrashedFile
 		reader.Decode(value, &next)
-		if cmp.Or(cmp.Compare(next.Deleted, last.Deleted), cmp.Compare(next.File.Modified, last.File.Modified)) >= 0 {
+		order := cmp.Or(cmp.Compare(next.Sequence, last.Sequence),
+			cmp.Compare(next.Deleted, last.Deleted), cmp.Compare(next.File.Modified, last.File.Modified))
+		if order >= 0 {
 			last = next
 		}
 	}

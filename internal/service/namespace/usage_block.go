@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"iter"
+	"math"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -27,15 +28,15 @@ type summary struct {
 	Usage
 	rowCount int
 	// The remaining fields are bounds, which a removal does not tighten. A path's depth is its number of slashes.
-	minDepth, maxDepth int
-	maxModified        core.Timestamp
+	minDepth, maxDepth       int
+	minModified, maxModified core.Timestamp
 }
 
 func countDepth(path core.Path) int { return strings.Count(string(path), "/") }
 
 func summarizeLink(file *core.File) summary {
 	depth := countDepth(file.Path)
-	link := summary{rowCount: 1, minDepth: depth, maxDepth: depth, maxModified: file.Modified}
+	link := summary{rowCount: 1, minDepth: depth, maxDepth: depth, minModified: file.Modified, maxModified: file.Modified}
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
 	case !file.Path.IsHidden():
 		link.Usage = Usage{FileCount: 1, LogicalBytes: file.Size}
@@ -49,7 +50,8 @@ func summarizeLink(file *core.File) summary {
 
 func summarizeTrashed(file *core.File) summary {
 	link := summarizeLink(file)
-	link.Usage, link.maxModified = Usage{TrashBytes: link.LogicalBytes}, 0
+	link.Usage = Usage{TrashBytes: link.LogicalBytes}
+	link.minModified, link.maxModified = math.MaxInt64, 0
 	return link
 }
 
@@ -71,7 +73,7 @@ func (s *summary) addSummary(other summary) {
 	s.rowCount += other.rowCount
 	if other.rowCount > 0 {
 		s.minDepth, s.maxDepth = min(s.minDepth, other.minDepth), max(s.maxDepth, other.maxDepth)
-		s.maxModified = max(s.maxModified, other.maxModified)
+		s.minModified, s.maxModified = min(s.minModified, other.minModified), max(s.maxModified, other.maxModified)
 	}
 }
 

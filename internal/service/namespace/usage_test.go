@@ -73,11 +73,41 @@ func (m usageModel) requireNewest(t *testing.T, client namespace.Client, prefix 
 	newest, err := client.FindNewest(t.Context(), prefix, count, nil)
 	require.NoError(t, err)
 	_, directories, files := m.measurePrefix(prefix)
-	for _, children := range [][]namespace.Child{directories, files} {
-		slices.Reverse(children)
-		slices.SortStableFunc(children, func(a, b namespace.Child) int { return cmp.Compare(b.Modified, a.Modified) })
-		for rank, child := range children {
-			require.Equal(t, rank < count && child.Modified != 0, newest.Contains(child.Path), "%q has rank %d", child.Path, rank)
+	getChildPath := func(path core.Path) core.Path {
+		return prefix + core.Path(strings.SplitAfterN(string(path[len(prefix):]), "/", 2)[0])
+	}
+	var covered []core.File
+	firstWrites := map[core.Path]core.Timestamp{}
+	for _, file := range m {
+		if !file.Path.IsHidden() && file.Path.HasPrefix(prefix) {
+			covered = append(covered, file)
+			child := getChildPath(file.Path)
+			firstWrites[child] = min(cmp.Or(firstWrites[child], file.Modified), file.Modified)
+		}
+	}
+	directories = slices.DeleteFunc(directories, func(child namespace.Child) bool { return child.Modified == 0 })
+	byFirstWrite := slices.Clone(directories)
+	for index := range byFirstWrite {
+		byFirstWrite[index].Modified = firstWrites[byFirstWrite[index].Path]
+	}
+	compareRanks := func(a, b namespace.Child) int {
+		return cmp.Or(cmp.Compare(b.Modified, a.Modified), cmp.Compare(b.Path, a.Path))
+	}
+	isKept, keepsFirstWrite := map[core.Path]bool{}, map[core.Path]bool{}
+	for _, children := range [][]namespace.Child{directories, files, byFirstWrite} {
+		slices.SortFunc(children, compareRanks)
+		for _, child := range children[:min(count, len(children))] {
+			isKept[child.Path] = true
+		}
+	}
+	for _, directory := range directories {
+		keepsFirstWrite[directory.Path] = compareRanks(directory, byFirstWrite[min(count, len(directories))-1]) < 0
+	}
+	for _, file := range covered {
+		child := getChildPath(file.Path)
+		expected := isKept[child] || keepsFirstWrite[child] && file.Modified == firstWrites[child]
+		if newest.Contains(&file) != expected {
+			t.Fatalf("the newest %d under %q: expected %t for %q", count, prefix, expected, file.Path)
 		}
 	}
 }

@@ -51,6 +51,8 @@ type TrashEntry struct {
 	Modified time.Time `json:"modified"`
 	Deleted  time.Time `json:"deleted"`
 	Expires  time.Time `json:"expires"`
+	// Sequence is higher for a version of Path that was trashed later. Entries from disk format 2 have none.
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // TrashList is the response to GET /v1/trash.
