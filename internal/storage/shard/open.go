@@ -54,7 +54,7 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 	s.endpoint.Epochs().Observe(max(loaded.Floor, loaded.LoggedEpoch))
 	r.term.Store(r.hardState.Term)
 	r.publishView()
-	return r, nil
+	return r, r.startObservation()
 }
 
 func (r *replica) loadLog() error {

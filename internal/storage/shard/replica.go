@@ -73,6 +73,7 @@ type replica struct {
 	handover *message
 	// needsSnapshot is set if the replica cannot apply its next entry (merge.go).
 	needsSnapshot bool
+	observer      Observer
 }
 
 // inbox is the work queued for a replica's goroutine.
@@ -232,6 +233,7 @@ func (r *replica) processReady() error {
 			r.releaseReads(ready.ReadStates)
 		}
 		r.advanceRecovery()
+		r.notifyObserver(write.entries)
 	}
 	return nil
 }

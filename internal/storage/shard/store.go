@@ -43,6 +43,8 @@ type Config struct {
 	HasCurrentMembers func() bool
 	// UnrecordedLosses lists the lost nodes of a forced recovery that was incomplete at the start.
 	UnrecordedLosses []core.NodeID
+	// NewObserver, if not nil, is called for each replica that is loaded.
+	NewObserver func() Observer
 
 	// TickInterval is the heartbeat interval (100 ms). An election starts after 6 to 12 ticks.
 	TickInterval time.Duration

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"strings"
@@ -20,6 +21,11 @@ const (
 	metadataDirectory = dataDirectory + "/metadata"
 	diskCapacity      = 1 << 30
 )
+
+var errInjectedSync = fmt.Errorf("injected fsync error: %w", syscall.EIO)
+
+// isInjected reports whether errInjectedSync is a cause in message. Pebble and package disk keep only its text.
+func isInjected(message string) bool { return strings.Contains(message, errInjectedSync.Error()) }
 
 // disk is the storage of one data directory, and its current faults.
 type disk struct {
@@ -102,7 +108,7 @@ func (d *mountedDisk) interceptOperation(operation errorfs.Op) error {
 		}
 		if d.failsNextSync {
 			d.failsNextSync, d.process.hasInjectedError = false, true
-			return syscall.EIO
+			return errInjectedSync
 		}
 	case errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
 		// The metadata store writes to the reserve.

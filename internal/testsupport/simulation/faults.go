@@ -41,6 +41,7 @@ var infrastructureFaults = []fault{
 	{"concurrent moves of two replicas", moveReplicasConcurrently},
 	{"reads stalled across a reclamation", overwriteDuringReads},
 	{"partition", partitionNetwork},
+	flappingPartition,
 	{"lossy network", degradeNetwork},
 	{"stalled disk", func(i *instance) { holdUntil(&i.disk.stalledUntil) }},
 	{"slow disk", slowDownDisk},
@@ -232,6 +233,11 @@ func partitionNetwork(target *instance) {
 
 // isolateInstances blocks the given fraction of the routes between the isolated addresses and the rest.
 func (s *simulation) isolateInstances(direction string, fraction float64, period time.Duration, isolated ...*instance) {
+	defer s.blockRoutes(direction, fraction, isolated)()
+	time.Sleep(period)
+}
+
+func (s *simulation) blockRoutes(direction string, fraction float64, isolated []*instance) (unblock func()) {
 	var routes [][2]string
 	for _, inside := range isolated {
 		for _, outside := range s.instances {
@@ -246,12 +252,14 @@ func (s *simulation) isolateInstances(direction string, fraction float64, period
 			}
 		}
 	}
-	s.logger.Info("routes blocked", "routes", routes, "duration", period)
-	for _, route := range routes {
-		s.network.SetBlocked(route[0], route[1], true)
-		defer s.network.SetBlocked(route[0], route[1], false)
+	setBlocked := func(isBlocked bool) {
+		s.logger.Info("routes changed", "routes", routes, "is_blocked", isBlocked)
+		for _, route := range routes {
+			s.network.SetBlocked(route[0], route[1], isBlocked)
+		}
 	}
-	time.Sleep(period)
+	setBlocked(true)
+	return func() { setBlocked(false) }
 }
 
 func degradeNetwork(i *instance) {

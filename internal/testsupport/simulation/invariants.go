@@ -109,7 +109,8 @@ func (i *instance) hasLostBlob(location core.Location, stored core.Content) bool
 		}
 		key := blob.Key{Fingerprint: stored.Fingerprint, ID: location.Blob}
 		err := n.Blobs.CheckPresence(key)
-		if p.hasInjectedError && errors.Is(err, storage.ErrOffline) { // the failed fsync was that of a disk's start
+		hasInjectedCause := func(status storage.Status) bool { return isInjected(status.Reason) }
+		if errors.Is(err, storage.ErrOffline) && slices.ContainsFunc(n.Blobs.ListDisks(), hasInjectedCause) {
 			return nil
 		}
 		if err != nil || slices.Contains(stored.Replicas, location) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -37,7 +39,7 @@ type process struct {
 	leaders map[shard.ID]*shard.Leader
 	// isClosing means that the stores of node may no longer be used directly.
 	isClosing bool
-	// hasInjectedError excuses a fatal error.
+	// hasInjectedError is set once an fsync has failed with errInjectedSync.
 	hasInjectedError bool
 }
 
@@ -56,7 +58,7 @@ func (i *instance) startProcess() {
 	config.Transport, config.OnFatal, config.Logger = p, p.handleFatalError, i.logger.With("at", i.name)
 	config.Address, config.Host, config.Zone = i.address, i.machine.host, i.machine.zone
 	config.Clock = func() time.Time { return time.Now().Add(i.machine.clockOffset) }
-	config.Shard.Tasks = []shard.Task{p.recordLeadership}
+	config.Shard.Tasks, config.Shard.NewObserver = []shard.Task{p.recordLeadership}, i.newObserver
 	for _, peer := range i.instances {
 		config.JoinAddresses = append(config.JoinAddresses, peer.address)
 	}
@@ -68,7 +70,7 @@ func (p *process) runNode(config node.Config) {
 	i := p.instance
 	scheduler.SwapProcess(&p.Process)
 	opened, err := node.Open(config)
-	if err != nil && p.hasInjectedError {
+	if err != nil && isInjected(err.Error()) {
 		p.handleFatalError(err)
 	}
 	scheduler.SwapProcess(nil)
@@ -132,8 +134,8 @@ func (i *instance) cutPower() {
 func (p *process) handleFatalError(err error) {
 	scheduler.SwapProcess(nil)
 	i := p.instance
-	if !p.hasInjectedError {
-		i.reportViolation("%s failed on a healthy disk: %v", i.name, err)
+	if !isInjected(err.Error()) {
+		i.reportViolation("%s failed for another cause than an injected error: %v", i.name, err)
 	}
 	recordMark("node exited on a disk error")
 	i.cutPower()
@@ -142,11 +144,14 @@ func (p *process) handleFatalError(err error) {
 	select {}
 }
 
-// handlePanic accepts a panic during a start that a disk error has already failed: pebble.Open then closes
-// its caches while its own goroutines still use them. Any other panic fails the seed.
+// handlePanic accepts a panic of one of Pebble's goroutines during a start that a disk error has already failed:
+// pebble.Open then closes the caches that they still use. Any other panic fails the seed.
 func (p *process) handlePanic(value any) {
-	if p.hasInjectedError && p.node == nil {
-		p.handleFatalError(fmt.Errorf("panic: %v", value))
+	_, callers, _ := strings.Cut(string(debug.Stack()), "\npanic(")
+	isInsidePebble := strings.Contains(callers, "cockroachdb/pebble") && !strings.Contains(callers, "dedupvol/internal")
+	if p.hasInjectedError && p.node == nil && isInsidePebble {
+		recordMark("Pebble panicked in a failed start")
+		p.handleFatalError(fmt.Errorf("panic after %w: %v", errInjectedSync, value))
 	}
 }
 

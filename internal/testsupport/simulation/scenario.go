@@ -72,6 +72,9 @@ func drawScenario() *scenario {
 	} else if drawBool(0.02) {
 		s.rounds[0], s.tunables.DeadTimeout = (*simulation).killNodeBesidePausingLeader, 15*time.Second
 	}
+	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
+		s.rounds = append(s.rounds, (*simulation).flapPartitions)
+	}
 	for index := range choose(2, 4, 12) {
 		s.paths = append(s.paths, core.Path(fmt.Sprintf("build/%02d", index)))
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
@@ -45,6 +46,8 @@ type simulation struct {
 	steps chan *instance
 	// syncTriggers are the faults that wait for an fsync of a blob store.
 	syncTriggers []syncTrigger
+	// histories holds what the replicas of each shard have done so far.
+	histories map[shard.ID]*raftHistory
 
 	// expelledNodes holds the nodes whose removal was requested, and removedNodes those for which it
 	// was acknowledged.
@@ -83,7 +86,7 @@ func Run(seed uint64, logLevel slog.Level) {
 		s := &simulation{
 			scenario: drawScenario(), network: rpctest.NewNetwork(seed), rootToken: node.NewRootToken(),
 			trace: crc32.NewIEEE(), start: time.Now(), steps: make(chan *instance),
-			expelledNodes: map[core.NodeID]bool{}, nameCounts: map[string]int{},
+			expelledNodes: map[core.NodeID]bool{}, nameCounts: map[string]int{}, histories: map[shard.ID]*raftHistory{},
 			logger: slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
 		}
 		s.createCluster()

@@ -70,8 +70,10 @@ func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
 				nextSeed++
 				mu.Unlock()
 				r := runSeed(seed, mutation, silentLevel)
-				if mutation == "" && r.hasPassed && seed%replayInterval == 0 && runSeed(seed, "", slog.LevelDebug).verdict != r.verdict {
-					r.hasPassed, r.verdict = false, "a second run gave another trace"
+				if mutation == "" && r.hasPassed && seed%replayInterval == 0 {
+					if second := runSeed(seed, "", slog.LevelDebug); second.verdict != r.verdict {
+						r.hasPassed, r.verdict = false, fmt.Sprintf("a second run gave %q after %q", second.verdict, r.verdict)
+					}
 				}
 				mu.Lock()
 				if !visit(seed, r) {
