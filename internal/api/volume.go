@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,7 +45,20 @@ type Volume interface {
 	// RecordRead extends the life of a hidden file under a retention rule that counts reads, as Stat and Get
 	// do for a user's path. It returns core.ErrNotFound if the file was deleted first.
 	RecordRead(ctx context.Context, file core.File) error
+	Batches
 	Trash
+}
+
+// Batches is the part of Volume for many paths. Each method is its namesake for each request, with one call for each
+// step and shard or host. It is not atomic, and needs about 2 KiB for each request, which the caller reserves.
+type Batches interface {
+	LinkAll(ctx context.Context, requests []volume.LinkRequest) []volume.SaveOutcome
+	PutAll(ctx context.Context, requests []volume.BufferedPut) []volume.SaveOutcome
+	CopyAll(ctx context.Context, requests []volume.CopyRequest) []volume.SaveOutcome
+	DeleteAll(ctx context.Context, requests []volume.DeleteRequest) []error
+	StatAll(ctx context.Context, paths []core.Path) []volume.StatOutcome
+	// GetAll yields the index and the outcome of each path, in order. It reserves its own read-ahead.
+	GetAll(ctx context.Context, request volume.GetAllRequest) iter.Seq2[int, volume.ReadOutcome]
 }
 
 // Trash is the part of Volume for deleted and overwritten links. A Link of the content restores one.

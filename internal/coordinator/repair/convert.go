@@ -11,7 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -132,43 +134,43 @@ func (c *converter) convertContent(ctx context.Context, stored core.Content) {
 	}
 }
 
-// addThirdReplicas copies the small content of page concurrently, and lists all copies with one log write.
-// It unlists nothing, so it needs no probe. It returns the content that it has not completed.
+// addThirdReplicas copies the small content of page with one call for each target, and lists all copies with one
+// log write. It unlists nothing, so it needs no probe. It returns the content that it has not completed.
 func (c *converter) addThirdReplicas(ctx context.Context, class redundancy.Class, page []core.Content) []core.Content {
 	topology := c.GetTopology()
 	target := topology.ChooseScheme(class)
 	if target.IsCoded() || class.Scheme.IsCoded() || class.StoredSize > int64(c.config.BlockSize) {
 		return page
 	}
-	changes := make([]index.Relisting, len(page))
-	var copies sync.WaitGroup
-	for position, stored := range page {
-		change := &changes[position]
-		change.Expected = stored
+	var copies []*content.SmallCopy
+	var remaining []core.Content
+	for _, stored := range page {
 		plan := topology.PlanStep(redundancy.PredictProbe(topology, stored), target, 0)
 		lacksOneReplica := len(plan.Keep) == len(stored.Replicas) && len(plan.Keep) == target.CountBlobs()-1
-		if _, isActive := c.active.Load(stored.Fingerprint); isActive || !lacksOneReplica || stored.Encoding != nil {
-			continue
+		_, isActive := c.active.Load(stored.Fingerprint)
+		if isActive || !lacksOneReplica || stored.Encoding != nil || !c.config.Content.IsSmall(stored.Size) {
+			remaining = append(remaining, stored)
+		} else {
+			copies = append(copies, &content.SmallCopy{Content: stored, Excluded: plan.Excluded})
 		}
-		copies.Go(func() {
-			var err error
-			change.Content, change.Epoch, err = c.copyReplica(ctx, stored, plan, false)
-			change.IsFinal = err == nil
-		})
 	}
-	copies.Wait()
-	return c.listCopies(ctx, changes)
+	c.config.Content.ReplicateSmall(ctx, copies)
+	return append(remaining, c.listCopies(ctx, copies)...)
 }
 
-// listCopies applies the final ones of changes, and returns the content of the others and of those that fail.
-func (c *converter) listCopies(ctx context.Context, changes []index.Relisting) (remaining []core.Content) {
+// listCopies adds the new replicas to their entries. It returns the content whose copy or listing has failed.
+func (c *converter) listCopies(ctx context.Context, copies []*content.SmallCopy) (remaining []core.Content) {
 	var copied []index.Relisting
-	for _, change := range changes {
-		if change.IsFinal {
-			copied = append(copied, change)
-		} else {
-			remaining = append(remaining, change.Expected)
+	for _, current := range copies {
+		if current.Added.Node == 0 {
+			remaining = append(remaining, current.Content)
+			continue
 		}
+		coverage.Mark("third replicas were copied in a batch")
+		c.Progress.CopiedBytes.Add(current.Content.Size)
+		change := index.Relisting{Expected: current.Content, Content: current.Content, Epoch: current.Epoch, IsFinal: true}
+		change.Content.Replicas = append(slices.Clone(current.Content.Replicas), current.Added)
+		copied = append(copied, change)
 	}
 	for position, err := range c.index.RelistAll(ctx, copied) {
 		if err != nil {

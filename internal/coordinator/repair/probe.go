@@ -11,8 +11,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content"
 )
 
-// probeTimeout bounds the wait for hosts of which too few answer.
-const probeTimeout = 2 * time.Second
+// ProbeTimeout bounds the wait for hosts of which too few answer.
+const ProbeTimeout = 2 * time.Second
 
 // ProbeDurability asks the hosts of stored for their blobs, until the answers make it durable.
 func ProbeDurability(ctx context.Context, service *content.Service, stored core.Content) redundancy.ProbeResult {
@@ -22,13 +22,13 @@ func ProbeDurability(ctx context.Context, service *content.Service, stored core.
 func probeHosts(
 	ctx context.Context, service *content.Service, stored core.Content, requiredHostCount int,
 ) redundancy.ProbeResult {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	return redundancy.ProbeResult{Content: stored, Presence: service.Probe(ctx, stored, requiredHostCount)}
 }
 
 // verifyBlobs probes all blobs of stored, unless a save waits. A node that is alive gets the whole
-// probeTimeout to answer. The repair would otherwise keep replacing the blobs of slow hosts.
+// ProbeTimeout to answer. The repair would otherwise keep replacing the blobs of slow hosts.
 func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgent bool) redundancy.ProbeResult {
 	if isUrgent {
 		return ProbeDurability(ctx, r.config.Content, stored)

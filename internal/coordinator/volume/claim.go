@@ -59,5 +59,5 @@ func (h *claimHandle) Read(buffer []byte) (int, error) {
 
 // abandonClaim passes the claim to a waiter, also if ctx has ended. A Commit ends a claim by itself.
 func (h *claimHandle) abandonClaim(ctx context.Context) {
-	h.index.AbandonClaim(context.WithoutCancel(ctx), h.claim.Fingerprint, h.claim.Claimant, h.byteCount.Load())
+	h.index.AbandonClaims(context.WithoutCancel(ctx), []index.Claim{h.claim}, h.byteCount.Load())
 }

@@ -33,20 +33,23 @@ func KeepLastRead(ctx context.Context) context.Context {
 // life is recorded before the read is answered. Neither a crash of this node nor a race with retention can
 // therefore delete a file soon after a client has seen it.
 func (v *Volume) RecordRead(ctx context.Context, file core.File) error {
+	if v.deferRead(ctx, &file) {
+		return nil
+	}
+	return v.sendReads(ctx, []core.Path{file.Path})[0]
+}
+
+// deferRead returns false if the read of file must be recorded before it is answered.
+func (v *Volume) deferRead(ctx context.Context, file *core.File) bool {
 	rule := v.config.ListPolicies().FindRetention(file.Path)
 	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
-		return nil
+		return true
 	}
 	age := v.config.Clock().Sub(file.GetLastUse().Time()).Abs() // a clock that is behind must not hide reads
 	if age < rule.GetReadResolution() {
-		return nil
+		return true
 	}
-	if age < min(rule.MaxAge/2, rule.MaxAge-minDeferredLifetime) && v.queueRead(file.Path) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, recordReadTimeout)
-	defer cancel()
-	return v.sendReads(ctx, []core.Path{file.Path})
+	return age < min(rule.MaxAge/2, rule.MaxAge-minDeferredLifetime) && v.queueRead(file.Path)
 }
 
 // queueRead returns false if the queue is full.
@@ -59,16 +62,18 @@ func (v *Volume) queueRead(path core.Path) bool {
 	}
 }
 
-// sendReads returns core.ErrNotFound if a path is absent. After any other failure it queues the path again.
-func (v *Volume) sendReads(ctx context.Context, paths []core.Path) (absenceErr error) {
-	for index, err := range v.namespace.RecordReads(ctx, paths) {
-		if errors.Is(err, core.ErrNotFound) {
-			absenceErr = err
-		} else if err != nil {
+// sendReads returns core.ErrNotFound for each absent path. After any other failure it queues the path again.
+func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
+	ctx, cancel := context.WithTimeout(ctx, recordReadTimeout)
+	defer cancel()
+	errs := v.namespace.RecordReads(ctx, paths)
+	for index, err := range errs {
+		if err != nil && !errors.Is(err, core.ErrNotFound) {
 			v.queueRead(paths[index])
+			errs[index] = nil
 		}
 	}
-	return absenceErr
+	return errs
 }
 
 // SendQueuedReads writes the records that RecordRead has deferred, until ctx ends.
@@ -88,9 +93,7 @@ func (v *Volume) SendQueuedReads(ctx context.Context) {
 		}
 		slices.Sort(paths)
 		for batch := range slices.Chunk(slices.Compact(paths), readBatchSize) {
-			batchCtx, cancel := context.WithTimeout(ctx, recordReadTimeout)
-			_ = v.sendReads(batchCtx, batch) // a deleted file needs no record
-			cancel()
+			v.sendReads(ctx, batch) // a deleted file needs no record
 		}
 	}
 }

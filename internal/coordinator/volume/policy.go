@@ -27,22 +27,13 @@ func (v *Volume) checkQuota(ctx context.Context, target *Target, size int64) err
 	return err
 }
 
-// linkWithinQuota runs link, which saves size bytes at target, unless a quota refuses them.
-func (v *Volume) linkWithinQuota(
-	ctx context.Context, target *Target, size int64, link func() (namespace.Linked, error),
-) (core.File, error) {
-	reservation, err := v.config.Quotas.Reserve(ctx, target.buildCharge(size))
-	if err != nil {
-		return core.File{}, err
-	}
-	linked, err := link()
-	reservation.Finish(err == nil || errors.Is(err, core.ErrOutcomeUnknown))
+// logSave logs a link that has, or may have, replaced a file.
+func (v *Volume) logSave(ctx context.Context, path core.Path, linked *namespace.Linked) {
 	if linked.IsOverwrite {
-		v.logChange(ctx, "overwrite", target.Path)
-	} else if errors.Is(err, core.ErrOutcomeUnknown) {
-		v.logChange(ctx, "save with unknown outcome", target.Path)
+		v.logChange(ctx, "overwrite", path)
+	} else if errors.Is(linked.Err, core.ErrOutcomeUnknown) {
+		v.logChange(ctx, "save with unknown outcome", path)
 	}
-	return linked.File, err
 }
 
 // logDelete logs a delete that ended with err, unless it was refused.

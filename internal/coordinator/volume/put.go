@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -32,8 +31,8 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
 	if request.isDigestFirst() {
 		s := v.newSave(&request.Target, bytesInBody, claim, request.Size)
-		if ended, err := s.runSteps(ctx); err != nil || ended == linked {
-			return s.result, err
+		if v.runSaves(ctx, s); s.next == linked || s.next == failed {
+			return s.result, s.err
 		}
 	}
 	// A small save is slow only in an overloaded cluster, to which its renewals would add load.
@@ -75,11 +74,8 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	if upload.Size() >= minMarkedSize && upload.PrefixHash() != request.PrefixHash {
 		defer v.recordMarker(ctx, computeMarkerKey(upload.Size(), upload.PrefixHash()))
 	}
-	// Safety rule 8: only the computed hash names new bytes.
-	fingerprint := upload.Fingerprint()
-	if !request.Fingerprint.IsZero() && request.Fingerprint != fingerprint {
-		return SaveResult{}, fmt.Errorf("%w: declared SHA-256 %s, but the %d bytes received have %s",
-			core.ErrHashMismatch, request.Fingerprint, upload.Size(), fingerprint)
+	if err := checkDeclaredHash(request.Fingerprint, upload); err != nil {
+		return SaveResult{}, err
 	}
 	if request.Size == core.UnknownSize {
 		if err := v.checkQuota(ctx, &request.Target, upload.Size()); err != nil {
@@ -89,69 +85,55 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	if request.AmendAttributes != nil {
 		request.AmendAttributes(&request.Attributes)
 	}
-	return v.saveUpload(ctx, request, upload, handle != nil || request.HeldClaims[fingerprint] != "")
+	return v.saveUpload(ctx, request, upload, handle != nil || request.HeldClaims[upload.Fingerprint()] != "")
+}
+
+// checkDeclaredHash implements safety rule 8: only the computed hash names new bytes.
+func checkDeclaredHash(declared core.Fingerprint, upload *content.Upload) error {
+	if !declared.IsZero() && declared != upload.Fingerprint() {
+		return fmt.Errorf("%w: declared SHA-256 %s, but the %d bytes received have %s",
+			core.ErrHashMismatch, declared, upload.Size(), upload.Fingerprint())
+	}
+	return nil
 }
 
 // saveUpload saves the staged body of request. hasClaim means that the caller holds or renews a claim.
 func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *content.Upload, hasClaim bool) (SaveResult, error) {
-	claim := index.Claim{Fingerprint: upload.Fingerprint()}
-	isSmall := isSmallSize(upload.Size())
-	if isSmall && !hasClaim {
-		// Every blob that a save seals is listed. Without a claim, a burst of one new small file would
-		// list thousands. The wait is short, because this save could proceed at once.
-		claim.Claimant, claim.MaxWait = string(request.Path), stagedClaimTimeout
-		claim.HasBody, claim.IsStaged = true, true
-	}
 	request.omitsMD5 = request.GetMD5 == nil && !request.MaySkipBody
-	s := v.newSave(&request.Target, bytesStaged, claim, upload.Size())
-	s.upload, s.getMD5 = upload, request.GetMD5
-	if isSmall && request.isDigestFirst() {
-		s.next = stepSeal // the lookup has just missed
-	}
-	_, err := s.runSteps(ctx)
-	if err != nil && claim.Claimant != "" && s.next == stepSeal {
-		v.newClaimHandle(claim).abandonClaim(ctx)
-	}
-	if err == nil && !isSmall && !request.isDigestFirst() {
+	isSmall := isSmallSize(upload.Size())
+	s := v.newStagedSave(&request.Target, upload, hasClaim)
+	s.getMD5, s.hasMissed = request.GetMD5, isSmall && request.isDigestFirst()
+	v.runStagedSaves(ctx, s)
+	if s.err == nil && !isSmall && !request.isDigestFirst() {
 		v.newUploads.recordOutcome(!s.result.Deduplicated)
 	}
-	return s.result, err
+	return s.result, s.err
 }
 
-// Link saves stored content by hash.
-func (v *Volume) Link(ctx context.Context, request LinkRequest) (SaveResult, error) {
-	if err := v.validateTarget(&request.Target); err != nil {
-		return SaveResult{}, err
+func (v *Volume) newStagedSave(target *Target, upload *content.Upload, hasClaim bool) *save {
+	claim := index.Claim{Fingerprint: upload.Fingerprint()}
+	if isSmallSize(upload.Size()) && !hasClaim {
+		// Every blob that a save seals is listed. Without a claim, a burst of one new small file would
+		// list thousands. The wait is short, because this save could proceed at once.
+		claim.Claimant, claim.MaxWait = string(target.Path), stagedClaimTimeout
+		claim.HasBody, claim.IsStaged = true, true
 	}
-	source := bytesUnavailable
-	if request.CanUpload || request.Claimant != "" {
-		source = bytesOnRequest
-	}
-	claim := index.Claim{
-		Fingerprint: request.Fingerprint, Claimant: request.Claimant, IsReentrant: request.IsReentrant, MaxWait: request.MaxWait,
-	}
-	s := v.newSave(&request.Target, source, claim, request.Size)
-	switch ended, err := s.runSteps(ctx); {
-	case err != nil || ended == linked:
-		return s.result, err
-	case ended == unconfirmed:
-		return SaveResult{}, fmt.Errorf("%w of %s", ErrUnconfirmed, request.Fingerprint)
-	}
-	return SaveResult{}, fmt.Errorf("SHA-256 %s: %w", request.Fingerprint, core.ErrContentMissing)
+	s := v.newSave(target, bytesStaged, claim, upload.Size())
+	s.upload = upload
+	return s
 }
 
-// Copy links the content of source at another path.
-func (v *Volume) Copy(ctx context.Context, source core.Path, chooseTarget func(core.File) (Target, error)) (result SaveResult, err error) {
-	err = v.useContent(ctx, source, func(file core.File) error {
-		target, err := chooseTarget(file)
-		target.omitsMD5 = file.MD5.IsZero()
-		if err == nil {
-			result, err = v.Link(ctx, LinkRequest{Target: target, Fingerprint: file.Fingerprint, Size: file.Size})
+// runStagedSaves is runSaves, and then passes on the claims of the saves that will not commit.
+func (v *Volume) runStagedSaves(ctx context.Context, saves ...*save) {
+	v.runSaves(ctx, saves...)
+	var abandoned []index.Claim
+	for _, s := range saves {
+		wasToSeal := s.runCounts[stepSeal] > 0 || s.afterQuota == stepSeal
+		if s.err != nil && s.claim.Claimant != "" && wasToSeal && s.runCounts[stepCommit] == 0 {
+			abandoned = append(abandoned, s.claim)
 		}
-		if errors.Is(err, errKeyReused) {
-			return nil // an earlier attempt copied the source before it changed
-		}
-		return err
-	})
-	return result, err
+	}
+	if len(abandoned) > 0 {
+		v.index.AbandonClaims(context.WithoutCancel(ctx), abandoned, 0)
+	}
 }

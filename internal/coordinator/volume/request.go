@@ -71,6 +71,8 @@ type LinkRequest struct {
 	// CanUpload means that the caller supplies the bytes after a miss. Stored content of which no host
 	// confirms a replica then gives ErrUnconfirmed instead of core.ErrUnavailable. Claimant implies it.
 	CanUpload bool
+	// IsAdvisory lets a miss be stale, which saves a linearizable read. The upload that follows is still deduplicated.
+	IsAdvisory bool
 	// Claimant, if not empty, makes a miss wait for a progressing upload of the content, or else
 	// take the claim under this name. A Put takes over the claim whose claimant is its path.
 	Claimant string

@@ -1,14 +1,22 @@
 package volume
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/quota"
 )
+
+// This file decides, and performs no I/O. Each method takes the answer to a step and returns the next step.
+// save_calls.go performs the steps for many saves at once, and scheduler.go forms those batches.
 
 // maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
 const maxAttempts = 8
@@ -20,25 +28,32 @@ var (
 	errKeyReused = fmt.Errorf("%w: the idempotency key was already used for other content", core.ErrInvalid)
 )
 
-// step is the state of a save. A duplicate goes through stepLookUp, stepProbe and stepLink, and new
+// step is the call that a save needs next. A duplicate goes through stepLookUp, stepProbe and stepLink, and new
 // content through stepLookUp, stepSeal and stepCommit. Either waits for one log write.
 type step uint8
 
 const (
-	stepLookUp  step = iota // ask the cache or the index leader, and take the claim after a miss
-	stepRefresh             // read the entry linearizably
+	stepLookUp  step = iota // ask the index leader, and take the claim after a miss
+	stepRefresh             // read the entry linearizably, to confirm a miss
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
-	stepRepair              // have the index leader copy a replica
-	stepLink                // link stored content
+	stepRecheck             // read the entry linearizably, since too few have
 	stepSeal                // make the upload durable on two hosts
-	stepCommit              // link the sealed blobs, and list them in the index
+	stepLink                // write the link
+	stepCommit              // list the sealed blobs in the index, in parallel with stepLink
+
+	// These steps wait for other work. A save takes them alone, so that it delays no other.
+	stepAwaitClaim   // wait for another upload of the content
+	stepAwaitQuota   // wait for a measurement of the usage
+	stepAwaitRepair  // have the index leader copy a replica, before the link
+	stepAwaitListing // have it replace a sealed blob that it refused to list, after the link
 	stepCount
 
 	// The remaining values end a save.
 	linked
 	notStored   // there is no entry, or every host lacks its replica
 	unconfirmed // there is an entry, but no host confirms a replica
+	failed      // save.err says why
 )
 
 // byteSource says where a save gets the bytes if they are not stored.
@@ -55,6 +70,7 @@ const (
 // unlinked is reclaimed once the watermark has passed it, as after a crash of the coordinator.
 type save struct {
 	*Volume
+	job    *job
 	target *Target
 	source byteSource
 	// claim names the content, and says how to wait for another upload of it.
@@ -64,14 +80,26 @@ type save struct {
 	// upload and getMD5 belong to bytesStaged. getMD5 may be nil.
 	upload *content.Upload
 	getMD5 func() core.MD5
+	// hasMissed means that a lookup has just missed. acceptsStaleMiss means that a miss needs no confirmation.
+	hasMissed, acceptsStaleMiss bool
 
 	next      step
 	runCounts [stepCount]uint8
 	// entry is the last answer of the index or, after stepSeal, the sealed blobs and their epoch.
-	entry index.Entry
-	// confirmed lists the blobs of entry that stepProbe has found present.
-	confirmed []core.Location
-	result    SaveResult
+	entry       index.Entry
+	claimAnswer index.ClaimAnswer
+	probed      redundancy.ProbeResult
+	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
+	reservation *quota.Reservation
+	afterQuota  step
+
+	// link and commit are the two calls that may run at once. The last of them to end continues the save.
+	link             namespace.LinkCall
+	commit           index.CommitResult
+	runningCallCount atomic.Int32
+
+	result SaveResult
+	err    error
 }
 
 func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, size int64) *save {
@@ -81,46 +109,134 @@ func (v *Volume) newSave(target *Target, source byteSource, claim index.Claim, s
 
 func isSmallSize(size int64) bool { return size != core.UnknownSize && size < index.ClaimProgressBytes }
 
-// runSteps returns the value that has ended the save. After an error, s.next is the step that failed.
-func (s *save) runSteps(ctx context.Context) (step, error) {
-	for hasPriority := false; s.next < stepCount; {
-		if !hasPriority && s.next != stepLookUp { // a lookup may wait for a large upload
-			hasPriority = true
-			defer s.config.Content.PrioritizeSave(s.upload)()
-		}
-		s.runCounts[s.next]++
-		if s.runCounts[s.next] > maxAttempts {
-			return 0, fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
-				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts)
-		}
-		next, err := s.runStep(ctx)
-		if err != nil {
-			return 0, err
-		}
-		s.next = next
-	}
-	return s.next, nil
+func (s *save) fail(err error) step {
+	s.err = err
+	return failed
 }
 
-func (s *save) runStep(ctx context.Context) (step, error) {
-	switch s.next {
-	case stepLookUp:
-		return s.lookUpEntry(ctx)
-	case stepRefresh:
-		return s.acceptEntry(s.refreshEntry(ctx, s.claim.Fingerprint))
-	case stepRenew:
-		return s.renewEntry(ctx)
-	case stepProbe:
-		return s.confirmReplicas(ctx)
-	case stepRepair:
-		return s.awaitRepair(ctx)
-	case stepLink:
-		return s.linkStored(ctx)
-	case stepSeal:
-		return s.sealUpload(ctx)
-	default:
-		return s.linkSealed(ctx)
+// chooseFirstStep skips the lookup if its answer is known.
+func (s *save) chooseFirstStep() step {
+	switch {
+	case s.claim.Fingerprint == core.EmptyFingerprint:
+		return s.acceptEntry(index.Entry{LinkEpoch: s.epochs.Now()}, nil)
+	case s.hasMissed:
+		return stepSeal
 	}
+	// A forced recovery may have lost the entry although its epoch is recent.
+	cached, _ := s.entries.Get(s.claim.Fingerprint)
+	if s.config.Watermark.IsRecent(cached.LinkEpoch) && !s.config.IsReclaimSuspended() {
+		return s.acceptEntry(cached, nil)
+	}
+	return stepLookUp
+}
+
+// enterStep sets s.next to next, or to the step that must precede it.
+func (s *save) enterStep(next step) {
+	if (next == stepSeal || next == stepLink) && s.reservation == nil {
+		if reservation, isReserved := s.config.Quotas.TryReserve(s.target.buildCharge(s.size)); isReserved {
+			s.reservation = &reservation
+		} else {
+			next, s.afterQuota = stepAwaitQuota, next
+		}
+	}
+	if next < stepCount {
+		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
+			next = s.fail(fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
+				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts))
+		}
+	}
+	s.next = next
+}
+
+func (s *save) acceptLookup(answer index.ClaimAnswer) step {
+	switch {
+	case answer.Err != nil:
+		return s.fail(answer.Err)
+	case answer.Entry != nil:
+		return s.acceptEntry(*answer.Entry, nil)
+	case answer.IsHeld:
+		s.claimAnswer = answer
+		return stepAwaitClaim
+	case s.source == bytesInBody || s.source == bytesStaged || s.acceptsStaleMiss:
+		return s.handleMiss()
+	}
+	// The miss may come from a deposed leader. With a body that costs only an upload, but this save
+	// reports it to a client.
+	return stepRefresh
+}
+
+func (s *save) handleMiss() step {
+	if s.source == bytesStaged {
+		return stepSeal
+	}
+	return notStored
+}
+
+// acceptEntry continues from an answer of the index.
+func (s *save) acceptEntry(entry index.Entry, err error) step {
+	s.entry = entry
+	switch {
+	case errors.Is(err, core.ErrContentMissing):
+		return s.handleMiss()
+	case err != nil:
+		return s.fail(err)
+	case s.size != core.UnknownSize && s.size != entry.Size:
+		return s.fail(fmt.Errorf("%w: declared size %d, but the content with SHA-256 %s has %d bytes",
+			core.ErrSizeMismatch, s.size, s.claim.Fingerprint, entry.Size))
+	}
+	s.size = entry.Size
+	switch {
+	case entry.Size == 0:
+		return s.prepareStoredLink(nil)
+	case s.next != stepRenew && !s.config.Watermark.IsRecent(entry.LinkEpoch):
+		return stepRenew
+	}
+	return stepProbe
+}
+
+func (s *save) acceptRenewal(answer index.Answer) step {
+	coverage.Mark("save renewed an entry")
+	if errors.Is(answer.Err, core.ErrContentMissing) {
+		return stepLookUp // to take the claim
+	}
+	return s.acceptEntry(answer.Entry, refuseUnknown(answer.Err))
+}
+
+// acceptProbe precedes the link, because that is a write too: it may replace a good file, and is
+// acknowledged as surviving the loss of any host.
+func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
+	if probed.IsDurable(s.config.Members) {
+		return s.prepareStoredLink(probed.SelectLocations(core.Present))
+	}
+	s.probed = probed
+	return stepRecheck
+}
+
+func (s *save) acceptRecheck(current index.Answer) step {
+	switch {
+	case errors.Is(current.Err, core.ErrContentMissing):
+		return stepLookUp // to take the claim
+	case !s.isUnchanged(current):
+		return s.acceptEntry(current.Entry, current.Err)
+	case s.source == bytesStaged:
+		coverage.Mark("duplicate upload healed its content")
+		return stepSeal
+	case s.probed.CombinePresence() != core.Present && s.source != bytesUnavailable:
+		return unconfirmed
+	}
+	return stepAwaitRepair
+}
+
+func (s *save) isUnchanged(current index.Answer) bool {
+	return current.Err == nil && slices.Equal(current.Entry.ListLocations(), s.entry.ListLocations())
+}
+
+func (s *save) acceptRepair(repaired core.Content) step {
+	s.entry.Replicas, s.entry.Encoding = repaired.Replicas, repaired.Encoding
+	if s.runCounts[stepAwaitRepair] == 1 && !s.config.Watermark.IsRecent(s.entry.LinkEpoch) { // the copy took long
+		return stepRenew
+	}
+	return stepProbe // the repair is shared, so its confirmations may predate this save
 }
 
 // refuseUnknown reclassifies the failure of a command that changes no path, whatever became of it.

@@ -1,97 +1,108 @@
 package volume
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-// The steps in this file write the link.
+// This file continues save.go with the decisions before and after the link.
 
-func (s *save) linkStored(ctx context.Context) (step, error) {
-	s.completeMD5()
+func (s *save) prepareStoredLink(confirmed []core.Location) step {
+	s.prepareLink(namespace.Evidence{Blobs: confirmed})
 	s.entries.Add(s.claim.Fingerprint, s.entry)
 	s.result.Deduplicated = s.entry.Size > 0 && s.runCounts[stepSeal] == 0
-	err := s.sendLink(ctx, core.NewID[core.RefID](), namespace.Evidence{Blobs: s.confirmed})
-	switch {
-	case !errors.Is(err, core.ErrFenced):
-		return linked, err
-	case s.entry.Size == 0:
-		return stepLookUp, nil
-	}
-	coverage.Mark("link of stored content was fenced")
-	return stepRenew, nil
+	return stepLink
 }
 
-// sealUpload creates new blobs each time, because those of a fenced attempt may be removed.
-func (s *save) sealUpload(ctx context.Context) (step, error) {
-	blobs, epoch, err := s.upload.Seal(ctx)
-	s.entry = index.Entry{Size: s.size, Replicas: blobs, LinkEpoch: epoch, MD5: s.entry.MD5}
-	return stepCommit, err
-}
-
-// linkSealed writes the logs of the namespace and the index in parallel. The link alone keeps the
+// acceptSeal leads to writes to the logs of the namespace and the index in parallel. The link alone keeps the
 // blobs, through its acquisition. The Commit lets later saves find them at once.
-func (s *save) linkSealed(ctx context.Context) (step, error) {
-	s.completeMD5()
+func (s *save) acceptSeal(sealed content.Sealed) step {
+	if sealed.Err != nil {
+		return s.fail(sealed.Err)
+	}
+	s.entry = index.Entry{Size: s.size, Replicas: sealed.Blobs, LinkEpoch: sealed.Epoch, MD5: s.entry.MD5}
+	s.prepareLink(namespace.Evidence{Blobs: sealed.Blobs, IsSealed: true})
 	s.result.Deduplicated = false
-	ref := index.Ref{Fingerprint: s.claim.Fingerprint, ID: core.NewID[core.RefID](), Epoch: s.entry.LinkEpoch}
-	acquisition := index.Acquisition{Ref: ref, Sealed: s.entry.ToContent(ref.Fingerprint)}
-	var outcome index.CommitOutcome
-	var commitErr error
-	var commit sync.WaitGroup
-	commit.Go(func() { outcome, commitErr = s.index.Commit(ctx, acquisition) })
-	err := s.sendLink(ctx, ref.ID, namespace.Evidence{Blobs: s.entry.Replicas, IsSealed: true})
-	commit.Wait()
-
-	switch {
-	case errors.Is(err, core.ErrFenced) && outcome == index.Listed:
-		return stepRenew, nil
-	case errors.Is(err, core.ErrFenced):
-		return stepSeal, nil
-	case err != nil:
-		return 0, err
-	case outcome == index.Listed:
-		s.entries.Add(ref.Fingerprint, s.entry)
-	case commitErr == nil: // the entry may lack a blob
-		_, commitErr = s.index.AwaitRepair(ctx, ref.Fingerprint)
-	}
-	if commitErr != nil {
-		return 0, fmt.Errorf("%w: the path is linked, but the index has not confirmed two replicas (%s)",
-			core.ErrOutcomeUnknown, commitErr.Error())
-	}
-	return linked, nil
+	return stepCommit
 }
 
-func (s *save) completeMD5() {
+// prepareLink uses the epoch of s.entry and never the current one, because the entry or the blobs may be gone by now.
+func (s *save) prepareLink(evidence namespace.Evidence) {
 	if s.entry.MD5.IsZero() && s.getMD5 != nil {
 		s.entry.MD5 = s.getMD5()
 	}
-}
-
-// sendLink carries the epoch of s.entry and never the current one, which would vouch for an entry or
-// for blobs that may be gone. core.ErrFenced means that the link never applies.
-func (s *save) sendLink(ctx context.Context, ref core.RefID, evidence namespace.Evidence) (err error) {
-	if err := core.CheckCaller(ctx); err != nil {
-		return err
+	file := core.File{
+		Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: core.NewID[core.RefID](),
+		Attributes: s.target.Attributes, Modified: s.target.Modified,
 	}
-	file := core.File{Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: ref, Attributes: s.target.Attributes}
-	file.Modified = s.target.Modified
 	if !s.target.omitsMD5 {
 		file.MD5 = s.entry.MD5
 	}
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
-	s.result.File, err = s.linkWithinQuota(ctx, s.target, file.Size, func() (namespace.Linked, error) {
-		return s.namespace.Link(ctx, header, file, evidence, s.target.Precondition)
-	})
-	if err == nil && s.result.File.Fingerprint != file.Fingerprint {
-		return errKeyReused
+	s.link = namespace.LinkCall{Header: header, File: file, Evidence: evidence, Precondition: s.target.Precondition}
+}
+
+// buildAcquisition returns the argument of stepCommit.
+func (s *save) buildAcquisition() index.Acquisition {
+	ref := index.Ref{Fingerprint: s.claim.Fingerprint, ID: s.link.File.Ref, Epoch: s.link.Epoch}
+	return index.Acquisition{Ref: ref, Sealed: s.entry.ToContent(ref.Fingerprint)}
+}
+
+// acceptLink continues once s.link has its result and, in stepCommit, s.commit too.
+func (s *save) acceptLink() step {
+	isListed := s.next == stepLink || s.commit.Outcome == index.Listed
+	switch {
+	case errors.Is(s.err, core.ErrFenced): // the link never applies
+		s.err = nil
+		return s.handleFence(isListed)
+	case s.err != nil:
+		return failed
+	case s.result.File.Fingerprint != s.claim.Fingerprint:
+		return s.fail(errKeyReused)
+	case s.next == stepLink:
+		return linked
+	case isListed:
+		s.entries.Add(s.claim.Fingerprint, s.entry)
+		return linked
+	case s.commit.Err == nil: // the entry may lack a blob
+		return stepAwaitListing
 	}
-	return err
+	return s.acceptListing(s.commit.Err)
+}
+
+func (s *save) handleFence(isListed bool) step {
+	switch {
+	case s.entry.Size == 0:
+		return s.chooseFirstStep()
+	case !isListed:
+		return stepSeal // under new IDs, because the fenced blobs may be removed
+	case s.next == stepLink:
+		coverage.Mark("link of stored content was fenced")
+	}
+	return stepRenew
+}
+
+func (s *save) acceptListing(err error) step {
+	if err != nil {
+		return s.fail(fmt.Errorf("%w: the path is linked, but the index has not confirmed two replicas (%s)",
+			core.ErrOutcomeUnknown, err.Error()))
+	}
+	return linked
+}
+
+// getOutcome describes a save that has ended.
+func (s *save) getOutcome() SaveOutcome {
+	switch s.next {
+	case unconfirmed:
+		return SaveOutcome{Err: fmt.Errorf("%w of %s", ErrUnconfirmed, s.claim.Fingerprint)}
+	case notStored:
+		return SaveOutcome{Err: fmt.Errorf("SHA-256 %s: %w", s.claim.Fingerprint, core.ErrContentMissing)}
+	}
+	return SaveOutcome{SaveResult: s.result, Err: s.err}
 }

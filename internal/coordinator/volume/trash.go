@@ -21,7 +21,9 @@ func (v *Volume) StatTrashed(ctx context.Context, path core.Path, ref core.RefID
 	if err != nil || resolved.Acquisition == nil {
 		return resolved.File, err
 	}
-	return resolved.File, v.completeCommit(ctx, &resolved)
+	outcome := &StatOutcome{File: resolved.File}
+	v.completeCommits(ctx, []uncommittedLink{{outcome, resolved.Acquisition}})
+	return outcome.File, outcome.Err
 }
 
 // PurgeTrashed removes the trashed link of path that has ref, if there is one.

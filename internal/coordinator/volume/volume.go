@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -49,16 +49,20 @@ type Volume struct {
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	// queuedReads holds the paths whose reads are not recorded yet.
 	queuedReads chan core.Path
+	// queue holds the saves that wait for their next step.
+	queue batching.Queue[lane, *save]
 }
 
 // New returns a coordinator.
 func New(config Config) *Volume {
 	entries, _ := lru.New[core.Fingerprint, index.Entry](entryCacheSize) // fails only for a size below 1
-	return &Volume{
+	v := &Volume{
 		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
 		queuedReads: make(chan core.Path, maxQueuedReads),
 	}
+	v.initializeQueue()
+	return v
 }
 
 // List returns one page of paths.
@@ -76,26 +80,6 @@ func (v *Volume) checkPeers() error {
 		return fmt.Errorf("%w: the node knows no other member; start one, or check --join", core.ErrUnavailable)
 	}
 	return nil
-}
-
-// Delete removes a path. The namespace releases its ref afterwards.
-func (v *Volume) Delete(ctx context.Context, request DeleteRequest) error {
-	if err := cmp.Or(request.Path.Validate(), v.validateIdempotency(request.Idempotency)); err != nil {
-		return err
-	}
-	header := request.Idempotency.buildHeader("delete", request.Path, v.epochs.Now())
-	if err := core.CheckCaller(ctx); err != nil {
-		return err
-	}
-	for range maxAttempts {
-		// A delete names no ref or blob, so each attempt may take the current epoch.
-		header.Epoch = v.epochs.Now()
-		if err := v.namespace.Unlink(ctx, header, request.Precondition); !errors.Is(err, core.ErrFenced) {
-			v.logDelete(ctx, &request, err)
-			return err
-		}
-	}
-	return fmt.Errorf("%w: the delete was fenced %d times", core.ErrUnavailable, maxAttempts)
 }
 
 func (v *Volume) validateTarget(target *Target) error {

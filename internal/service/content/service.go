@@ -26,6 +26,10 @@ import (
 type (
 	// Upload is a hashed body whose bytes are held but not durable.
 	Upload = upload.Upload
+	// Sealed is the result of SealAll for one Upload.
+	Sealed = upload.Sealed
+	// SmallCopy is one content of ReplicateSmall.
+	SmallCopy = upload.SmallCopy
 	// FrameReader is the result of OpenFrames.
 	FrameReader = download.FrameReader
 )

@@ -6,22 +6,17 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // LookupAll returns the current entry of each fingerprint, with one request for each shard. The
 // entry is empty if there is none, and nil if its shard did not answer.
 func (c *Client) LookupAll(ctx context.Context, fingerprints []core.Fingerprint) []*Entry {
-	calls := make([]shard.Call[codec.Empty, Entry], len(fingerprints))
-	for index, fingerprint := range fingerprints {
-		calls[index].Key = EncodeKey(fingerprint)
-	}
-	lookupQuery.CallBatch(ctx, c.router, calls)
-	entries := make([]*Entry, len(calls))
-	for index := range calls {
-		if err := calls[index].Err; err == nil || errors.Is(err, core.ErrContentMissing) {
-			entries[index] = &calls[index].Response
+	answers := c.LookupEach(ctx, fingerprints)
+	entries := make([]*Entry, len(answers))
+	for index := range answers {
+		if err := answers[index].Err; err == nil || errors.Is(err, core.ErrContentMissing) {
+			entries[index] = &answers[index].Entry
 		}
 	}
 	return entries

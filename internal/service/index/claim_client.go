@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -30,29 +31,72 @@ type Claim struct {
 	OperationKey string
 }
 
-// FindOrClaim returns the entry of the content, as soon as it exists, or nil when the caller should
-// upload. The answer may be stale: only a link with its LinkEpoch proves that the content is stored.
+// ClaimAnswer has an Entry if the content is stored. That may be stale: only a link with its LinkEpoch proves it.
+// Without an Entry, an Err or IsHeld, the caller should upload.
+type ClaimAnswer struct {
+	Entry *Entry
+	// IsHeld means that another claimant uploads the content, for which AwaitClaim waits.
+	IsHeld bool
+	Err    error
+
+	callID     uint64
+	receivedAt time.Time
+}
+
+// FindOrClaim returns the entry of the content, as soon as it exists, or nil when the caller should upload.
 func (c *Client) FindOrClaim(ctx context.Context, claim Claim) (*Entry, error) {
-	header := shard.Header{Key: EncodeKey(claim.Fingerprint)}
-	request := &claimRequest{
+	answer := c.AwaitClaim(ctx, claim, c.RequestClaims(ctx, []Claim{claim})[0])
+	return answer.Entry, answer.Err
+}
+
+// RequestClaims looks up the contents of claims with one request for each shard, and takes the claims that are free.
+// It never waits for a holder.
+func (c *Client) RequestClaims(ctx context.Context, claims []Claim) []ClaimAnswer {
+	calls := make([]shard.Call[claimRequest, claimResponse], len(claims))
+	for index := range claims {
+		calls[index].Key = EncodeKey(claims[index].Fingerprint)
+		calls[index].Request = c.buildClaimRequest(&claims[index], rand.Uint64()|1)
+	}
+	claimQuery.CallBatch(ctx, c.router, calls)
+	answers, now := make([]ClaimAnswer, len(calls)), time.Now()
+	for index := range calls {
+		call := &calls[index]
+		answers[index] = ClaimAnswer{Entry: call.Response.Entry, Err: call.Err, callID: call.Request.CallID, receivedAt: now}
+		answers[index].IsHeld = call.Err == nil && call.Response == claimResponse{} && call.Request.Claimant != ""
+	}
+	return answers
+}
+
+func (c *Client) buildClaimRequest(claim *Claim, callID uint64) claimRequest {
+	request := claimRequest{
 		Claimant: claim.Claimant, HasBody: claim.HasBody, IsReentrant: claim.IsReentrant,
-		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey, CallID: rand.Uint64() | 1,
+		IsSmall: claim.IsSmall, OperationKey: claim.OperationKey, CallID: callID,
 	}
 	if claim.IsStaged {
 		request.StagedOn = c.router.Endpoint().Self()
 	}
-	response, err := claimQuery.Call(ctx, c.router, header, request)
-	request.ShouldWait = true
-	for start := time.Now(); err == nil && response == (claimResponse{}) && claim.Claimant != ""; {
-		if claim.MaxWait > 0 && time.Since(start) >= claim.MaxWait {
-			break
-		}
+	return request
+}
+
+// AwaitClaim continues from the first answer to claim, and returns one without IsHeld.
+func (c *Client) AwaitClaim(ctx context.Context, claim Claim, answer ClaimAnswer) ClaimAnswer {
+	header, request := shard.Header{Key: EncodeKey(claim.Fingerprint)}, c.buildClaimRequest(&claim, answer.callID)
+	for answer.IsHeld {
+		// A late waiter of a batch still asks once, because the holder has probably finished.
+		request.ShouldWait = claim.MaxWait == 0 || time.Since(answer.receivedAt) < claim.MaxWait
 		if err := admission.YieldSlot(ctx); err != nil {
-			return nil, err
+			return ClaimAnswer{Err: err}
 		}
-		response, err = c.pollClaim(ctx, header, request)
+		var response claimResponse
+		if request.ShouldWait {
+			response, answer.Err = c.pollClaim(ctx, header, &request)
+		} else {
+			response, answer.Err = claimQuery.Call(ctx, c.router, header, &request)
+		}
+		answer.Entry = response.Entry
+		answer.IsHeld = request.ShouldWait && answer.Err == nil && response == claimResponse{}
 	}
-	return response.Entry, err
+	return answer
 }
 
 // pollClaim lets the node's waiters for one content share one query. A grant goes to the waiter
@@ -74,16 +118,21 @@ func (c *Client) pollClaim(ctx context.Context, header shard.Header, request *cl
 
 // RenewClaim reports that claimant has uploaded byteCount bytes. A failure only shortens the claim.
 func (c *Client) RenewClaim(ctx context.Context, fingerprint core.Fingerprint, claimant string, byteCount int64) {
-	c.sendRenewal(ctx, fingerprint, &renewRequest{Claimant: claimant, ByteCount: byteCount})
+	c.sendRenewals(ctx, []Claim{{Fingerprint: fingerprint, Claimant: claimant}}, renewRequest{ByteCount: byteCount})
 }
 
-// AbandonClaim promotes a waiter without waiting for the claim to time out.
-func (c *Client) AbandonClaim(ctx context.Context, fingerprint core.Fingerprint, claimant string, byteCount int64) {
-	c.sendRenewal(ctx, fingerprint, &renewRequest{Claimant: claimant, ByteCount: byteCount, IsAbandoned: true})
+// AbandonClaims promotes a waiter for each of claims, whose holders have uploaded byteCount bytes, without a timeout.
+func (c *Client) AbandonClaims(ctx context.Context, claims []Claim, byteCount int64) {
+	c.sendRenewals(ctx, claims, renewRequest{ByteCount: byteCount, IsAbandoned: true})
 }
 
-func (c *Client) sendRenewal(ctx context.Context, fingerprint core.Fingerprint, request *renewRequest) {
+func (c *Client) sendRenewals(ctx context.Context, claims []Claim, request renewRequest) {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	_, _ = renewQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, request)
+	calls := make([]shard.Call[renewRequest, codec.Empty], len(claims))
+	for index, claim := range claims {
+		request.Claimant = claim.Claimant
+		calls[index].Key, calls[index].Request = EncodeKey(claim.Fingerprint), request
+	}
+	renewQuery.CallBatch(ctx, c.router, calls)
 }

@@ -22,9 +22,43 @@ type Client struct {
 // NewClient returns a client that calls through router.
 func NewClient(router *shard.Router) *Client { return &Client{router: router} }
 
+// Answer is an entry, or the reason why there is none.
+type Answer struct {
+	Entry Entry
+	Err   error
+}
+
 // Lookup returns the current entry of fingerprint, or core.ErrContentMissing.
 func (c *Client) Lookup(ctx context.Context, fingerprint core.Fingerprint) (Entry, error) {
-	return lookupQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
+	answer := c.LookupEach(ctx, []core.Fingerprint{fingerprint})[0]
+	return answer.Entry, answer.Err
+}
+
+// LookupEach is Lookup with one request for each shard.
+func (c *Client) LookupEach(ctx context.Context, fingerprints []core.Fingerprint) []Answer {
+	return c.requestEntries(ctx, lookupQuery.CallBatch, fingerprints)
+}
+
+// RenewEntries is LookupEach with a log write that raises each LinkEpoch to the current epoch.
+func (c *Client) RenewEntries(ctx context.Context, fingerprints []core.Fingerprint) []Answer {
+	return c.requestEntries(ctx, renewEntryCommand.CallBatch, fingerprints)
+}
+
+type entryCall = shard.Call[codec.Empty, Entry]
+
+func (c *Client) requestEntries(
+	ctx context.Context, callBatch func(context.Context, *shard.Router, []entryCall), fingerprints []core.Fingerprint,
+) []Answer {
+	calls := make([]entryCall, len(fingerprints))
+	for index, fingerprint := range fingerprints {
+		calls[index].Key = EncodeKey(fingerprint)
+	}
+	callBatch(ctx, c.router, calls)
+	answers := make([]Answer, len(calls))
+	for index := range calls {
+		answers[index] = Answer{Entry: calls[index].Response, Err: calls[index].Err}
+	}
+	return answers
 }
 
 // RestoreRefs adds those of refs that their entries lack. No acquisition of one may be queued.

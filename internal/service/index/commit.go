@@ -40,21 +40,41 @@ func newCommitRequest(sealed core.Content) commitRequest {
 	return commitRequest{Size: sealed.Size, Replicas: sealed.Replicas, MD5: sealed.MD5}
 }
 
-// Commit lists the blobs of acquisition in their entry, which it creates if necessary, and adds no ref.
-// The blobs are listed once, however often Commit and AcquireRefs are called for them.
+// CommitResult has an Outcome, unless the shard did not answer.
+type CommitResult struct {
+	Outcome CommitOutcome
+	Err     error
+}
+
+// Commit is CommitAll for one acquisition.
 func (c *Client) Commit(ctx context.Context, acquisition Acquisition) (CommitOutcome, error) {
-	header := shard.Header{Key: EncodeKey(acquisition.Fingerprint), ID: deriveCommitID(acquisition.ID), Epoch: acquisition.Epoch}
-	calls := []shard.Call[commitRequest, commitResult]{{Header: header, Request: newCommitRequest(acquisition.Sealed)}}
-	commitCommand.CallBatch(ctx, c.router, calls)
-	switch call := &calls[0]; {
-	case !call.IsAnswered:
-		return 0, call.Err
-	case call.Err != nil:
-		return BelowFloor, nil
-	case call.Response.HasRetiredBlob:
-		return PartlyListed, nil
+	result := c.CommitAll(ctx, []Acquisition{acquisition})[0]
+	return result.Outcome, result.Err
+}
+
+// CommitAll lists the blobs of each acquisition in their entry, which it creates if necessary, and adds no ref.
+// The blobs are listed once, however often CommitAll and AcquireRefs are called for them.
+func (c *Client) CommitAll(ctx context.Context, acquisitions []Acquisition) []CommitResult {
+	calls := make([]shard.Call[commitRequest, commitResult], len(acquisitions))
+	for index, acquisition := range acquisitions {
+		calls[index].Header = shard.Header{Key: acquisition.GetKey(), ID: deriveCommitID(acquisition.ID), Epoch: acquisition.Epoch}
+		calls[index].Request = newCommitRequest(acquisition.Sealed)
 	}
-	return Listed, nil
+	commitCommand.CallBatch(ctx, c.router, calls)
+	results := make([]CommitResult, len(calls))
+	for index := range calls {
+		switch call, result := &calls[index], &results[index]; {
+		case !call.IsAnswered:
+			result.Err = call.Err
+		case call.Err != nil:
+			result.Outcome = BelowFloor
+		case call.Response.HasRetiredBlob:
+			result.Outcome = PartlyListed
+		default:
+			result.Outcome = Listed
+		}
+	}
+	return results
 }
 
 // AcquireRefs commits each acquisition and adds its ref, exactly once, and reports which are done. A

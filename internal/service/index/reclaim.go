@@ -29,11 +29,6 @@ func postponeReclaim(tx *shard.Transaction, key shard.Key, entry *Entry) {
 	tx.Set(makeUnreferencedRow(key, entry), &codec.Empty{})
 }
 
-// RenewEntry is Lookup with a log write that raises LinkEpoch to the current epoch.
-func (c *Client) RenewEntry(ctx context.Context, fingerprint core.Fingerprint) (Entry, error) {
-	return renewEntryCommand.Call(ctx, c.router, shard.Header{Key: EncodeKey(fingerprint)}, &codec.Empty{})
-}
-
 func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entry, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	if !exists {

@@ -14,39 +14,67 @@ type Client struct{ router *shard.Router }
 // NewClient returns a client that calls through router.
 func NewClient(router *shard.Router) Client { return Client{router: router} }
 
-// Linked is the result of Link. Under an immutable prefix, File may be an earlier link of the same content.
+// LinkCall points the path Key at File. Epoch is the lowest epoch of the blobs that the save has sealed, or
+// without any the LinkEpoch of the content's index entry.
+type LinkCall struct {
+	shard.Header
+	File         core.File
+	Evidence     Evidence
+	Precondition core.Precondition
+}
+
+// Linked is the result of a LinkCall. If that repeats an earlier command, File has the Ref and the content of that
+// command. Under an immutable prefix, File may be an earlier link of the same content.
 type Linked struct {
 	File core.File
 	// IsOverwrite means that the link has replaced a user's file, or moved a tag.
 	IsOverwrite bool
+	Err         error
 }
 
-// Link points the path header.Key at file. header.Epoch is the lowest epoch of the blobs that
-// the save has sealed, or without any the LinkEpoch of the content's index entry. If header repeats an
-// earlier command, the result has the Ref and content of that command.
+// Link is LinkAll for one call.
 func (c Client) Link(
 	ctx context.Context, header shard.Header, file core.File, evidence Evidence, precondition core.Precondition,
 ) (Linked, error) {
-	file.Path = ""
-	// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
-	file.IsTemporary = isTemporary(core.Path(header.Key), &file.Attributes)
-	request := &linkRequest{File: file, Precondition: precondition}
-	request.setEvidence(evidence)
-	linked, err := linkCommand.Call(ctx, c.router, header, request)
-	file = core.File{
-		Path: core.Path(header.Key), Attributes: file.Attributes, IsTemporary: file.IsTemporary,
-		Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
-	}
-	if linked.KeptAttributes != nil {
-		file.Attributes = *linked.KeptAttributes
-	}
-	return Linked{File: file, IsOverwrite: linked.IsOverwrite}, err
+	linked := c.LinkAll(ctx, []*LinkCall{{header, file, evidence, precondition}})[0]
+	return linked, linked.Err
 }
 
-// Unlink removes the path header.Key, or returns core.ErrNotFound.
-func (c Client) Unlink(ctx context.Context, header shard.Header, precondition core.Precondition) error {
-	_, err := unlinkCommand.Call(ctx, c.router, header, &precondition)
-	return err
+// LinkAll performs links, which it does not change, with one command for each shard.
+func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
+	calls := make([]shard.Call[linkRequest, linkResult], len(links))
+	for index, link := range links {
+		request := &calls[index].Request
+		calls[index].Header, request.File, request.Precondition = link.Header, link.File, link.Precondition
+		request.File.Path = ""
+		// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
+		request.File.IsTemporary = isTemporary(core.Path(link.Key), &link.File.Attributes)
+		request.setEvidence(link.Evidence)
+	}
+	linkCommand.CallBatch(ctx, c.router, calls)
+	results := make([]Linked, len(calls))
+	for index := range calls {
+		call := &calls[index]
+		sent, linked := &call.Request.File, &call.Response
+		file := core.File{
+			Path: core.Path(call.Key), Attributes: sent.Attributes, IsTemporary: sent.IsTemporary,
+			Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
+		}
+		if linked.KeptAttributes != nil {
+			file.Attributes = *linked.KeptAttributes
+		}
+		results[index] = Linked{File: file, IsOverwrite: linked.IsOverwrite, Err: call.Err}
+	}
+	return results
+}
+
+// UnlinkCall removes the path Key if the precondition Request holds.
+type UnlinkCall = shard.Call[core.Precondition, codec.Empty]
+
+// UnlinkAll performs calls with one command for each shard. An absent path gets core.ErrNotFound.
+func (c Client) UnlinkAll(ctx context.Context, calls []UnlinkCall) []error {
+	unlinkCommand.CallBatch(ctx, c.router, calls)
+	return shard.ListErrors(calls)
 }
 
 // Resolve returns the link at path, or core.ErrNotFound.
@@ -54,12 +82,17 @@ func (c Client) Resolve(ctx context.Context, path core.Path) (Resolution, error)
 	return statQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &codec.Empty{})
 }
 
-// ResolveAll is Resolve with one request for each shard. An absent path gets the zero value.
-func (c Client) ResolveAll(ctx context.Context, paths []core.Path) ([]Resolution, error) {
+// ResolveEach is Resolve with one request for each shard.
+func (c Client) ResolveEach(ctx context.Context, paths []core.Path) []shard.Call[codec.Empty, Resolution] {
 	calls := make([]shard.Call[codec.Empty, Resolution], len(paths))
 	for index, path := range paths {
 		calls[index].Key = shard.Key(path)
 	}
 	statQuery.CallBatch(ctx, c.router, calls)
-	return collectResolutions(calls)
+	return calls
+}
+
+// ResolveAll is ResolveEach that fails as a whole. An absent path gets the zero value.
+func (c Client) ResolveAll(ctx context.Context, paths []core.Path) ([]Resolution, error) {
+	return collectResolutions(c.ResolveEach(ctx, paths))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -14,16 +13,15 @@ func makeExpiryRow(file *core.File) shard.Row {
 
 // expireLinks is the task that deletes links after Attributes.Expires, unless they were overwritten.
 func expireLinks(ctx context.Context, leader *shard.Leader) {
-	type unlinkCall = shard.Call[core.Precondition, codec.Empty]
-	shard.Queue[unlinkCall]{
+	shard.Queue[UnlinkCall]{
 		Table:       expiryTable,
 		GetDueBound: func(ctx context.Context) uint64 { return getCurrentPeriod(ctx, leader) },
-		Decode: func(reader *shard.Reader, row shard.Row, value []byte) unlinkCall {
-			call := unlinkCall{Header: shard.Header{Key: row.Key}}
+		Decode: func(reader *shard.Reader, row shard.Row, value []byte) UnlinkCall {
+			call := UnlinkCall{Header: shard.Header{Key: row.Key}}
 			reader.Decode(value, &call.Request.Ref)
 			return call
 		},
-		Process: func(ctx context.Context, calls []unlinkCall) { unlinkCommand.CallBatch(ctx, leader.Router(), calls) },
+		Process: func(ctx context.Context, calls []UnlinkCall) { unlinkCommand.CallBatch(ctx, leader.Router(), calls) },
 	}.Run(ctx, leader)
 }
 

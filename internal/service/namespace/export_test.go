@@ -16,8 +16,8 @@ func (c Client) LinkAsFormat1(ctx context.Context, path core.Path, file core.Fil
 	return err
 }
 
-// LinkAll links files, whose content need not exist, in one batch.
-func (c Client) LinkAll(ctx context.Context, files []core.File) (err error) {
+// LinkFiles links files, whose content need not exist, in one batch.
+func (c Client) LinkFiles(ctx context.Context, files []core.File) (err error) {
 	calls := make([]shard.Call[linkRequest, linkResult], len(files))
 	for index, file := range files {
 		calls[index].Header = shard.Header{Key: shard.Key(file.Path), Epoch: c.router.Endpoint().Epochs().Now()}
@@ -31,8 +31,8 @@ func (c Client) LinkAll(ctx context.Context, files []core.File) (err error) {
 	return err
 }
 
-// UnlinkAll unlinks paths in one batch. It accepts an absent one, because its commands may be repeated.
-func (c Client) UnlinkAll(ctx context.Context, paths []core.Path) error {
+// UnlinkPaths unlinks paths in one batch. It accepts an absent one, because its commands may be repeated.
+func (c Client) UnlinkPaths(ctx context.Context, paths []core.Path) error {
 	calls := make([]shard.Call[core.Precondition, codec.Empty], len(paths))
 	for index, path := range paths {
 		calls[index].Key = shard.Key(path)

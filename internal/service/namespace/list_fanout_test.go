@@ -39,10 +39,10 @@ func TestListQueriesEmptiedShardsInParallel(t *testing.T) {
 			paths = append(paths, core.Path(fmt.Sprintf("%03d", index)))
 			files = append(files, core.File{Path: paths[index]})
 		}
-		require.NoError(t, client.LinkAll(t.Context(), files))
+		require.NoError(t, client.LinkFiles(t.Context(), files))
 		time.Sleep(2 * time.Minute)
 		require.GreaterOrEqual(t, len(router.Map().List(shard.Namespace)), 30)
-		require.NoError(t, client.UnlinkAll(t.Context(), paths[1:len(paths)-1]))
+		require.NoError(t, client.UnlinkPaths(t.Context(), paths[1:len(paths)-1]))
 
 		start := time.Now()
 		page, err := client.List(t.Context(), core.ListRequest{})

@@ -31,7 +31,7 @@ func TestProtectionSurvivesOlderVersionsSplitsAndMerges(t *testing.T) {
 				return nil
 			})
 		}
-		deleteProtected := func() error { return client.UnlinkAll(t.Context(), []core.Path{"z"}) }
+		deleteProtected := func() error { return client.UnlinkPaths(t.Context(), []core.Path{"z"}) }
 		var fillers []core.File
 		var fillerPaths []core.Path
 		for index := range 20 {
@@ -39,17 +39,17 @@ func TestProtectionSurvivesOlderVersionsSplitsAndMerges(t *testing.T) {
 			fillers, fillerPaths = append(fillers, core.File{Path: path}), append(fillerPaths, path)
 		}
 
-		require.NoError(t, client.LinkAll(t.Context(), append(fillers, core.File{Path: "z"})))
+		require.NoError(t, client.LinkFiles(t.Context(), append(fillers, core.File{Path: "z"})))
 		waitForShardCount(2)
 		installPolicies(100, core.Policy{Prefix: "z", IsImmutable: true})
 		installPolicies(99)
 		require.ErrorIs(t, deleteProtected(), core.ErrImmutable)
 
-		require.NoError(t, client.UnlinkAll(t.Context(), fillerPaths))
+		require.NoError(t, client.UnlinkPaths(t.Context(), fillerPaths))
 		waitForShardCount(1)
 		require.ErrorIs(t, deleteProtected(), core.ErrImmutable)
 
-		require.NoError(t, client.LinkAll(t.Context(), fillers))
+		require.NoError(t, client.LinkFiles(t.Context(), fillers))
 		waitForShardCount(2)
 		require.ErrorIs(t, deleteProtected(), core.ErrImmutable)
 

@@ -39,7 +39,7 @@ func TestLogicalBytesExcludeTemporaryLinksOfBothFormats(t *testing.T) {
 			require.NoError(t, err)
 		}
 		unlinkFile := func(path core.Path) {
-			require.NoError(t, client.Unlink(t.Context(), shard.Header{Key: shard.Key(path)}, core.Precondition{}))
+			require.NoError(t, client.UnlinkAll(t.Context(), []namespace.UnlinkCall{{Header: shard.Header{Key: shard.Key(path)}}})[0])
 		}
 		getOldPath := func(index int) core.Path { return core.HiddenPrefix + core.Path(fmt.Sprint("old/", index)) }
 

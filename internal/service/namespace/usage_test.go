@@ -135,7 +135,7 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 		countShards := func() int { return len(cluster.Nodes[0].Router.Map().List(shard.Namespace)) }
 		changeLinks := func(addedCount int, removedFraction float64) {
 			added := generateLinks(random, addedCount)
-			require.NoError(t, client.LinkAll(t.Context(), added))
+			require.NoError(t, client.LinkFiles(t.Context(), added))
 			for _, file := range added {
 				model[file.Path] = file
 			}
@@ -146,7 +146,7 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 					delete(model, path)
 				}
 			}
-			require.NoError(t, client.UnlinkAll(t.Context(), removed))
+			require.NoError(t, client.UnlinkPaths(t.Context(), removed))
 			for _, prefix := range []core.Path{"", "a", "a/", "a/1", "b/", "b/1/", "c/", "c/7", "c/7/", "d"} {
 				model.requireUsage(t, client, prefix)
 				model.requireNewest(t, client, prefix, 1+random.IntN(4))

@@ -33,9 +33,9 @@ func TestTrashBytesMatchModelAcrossBlocks(t *testing.T) {
 			for _, path := range paths {
 				files = append(files, links[path])
 			}
-			require.NoError(t, client.LinkAll(t.Context(), files))
+			require.NoError(t, client.LinkFiles(t.Context(), files))
 			time.Sleep(2 * time.Second) // rebuilds blocks that have both links and trashed links
-			require.NoError(t, client.UnlinkAll(t.Context(), paths))
+			require.NoError(t, client.UnlinkPaths(t.Context(), paths))
 			for prefix := range expected {
 				deleted, _, _ := links.measurePrefix(prefix)
 				expected[prefix] += deleted.LogicalBytes

@@ -110,6 +110,12 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 	}
 }
 
+// TryReserve is Reserve without a wait. It fails unless the save fits the node's present estimates.
+func (g *Guard) TryReserve(charge Charge) (_ Reservation, isReserved bool) {
+	reservation, refused := g.tryReserve(charge, 0)
+	return reservation, refused == nil
+}
+
 // measureReplaced returns the counted bytes that a save replaces, and those that the completion of its upload will.
 func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacedSize, ownerSize int64, _ error) {
 	replaced, err := g.findFile(ctx, charge.Path)

@@ -89,6 +89,14 @@ func (m *Map) Lookup(kind Kind, key Key) (Descriptor, bool) {
 	return Descriptor{}, false
 }
 
+// FindID returns the ID of the newest known shard that covers key, or zero.
+func (m *Map) FindID(kind Kind, key Key) ID {
+	if found := m.findRoute(kind, key); found != nil {
+		return found.descriptor.ID
+	}
+	return 0
+}
+
 // List returns the descriptors of kind that are the newest for their first key, in key order.
 func (m *Map) List(kind Kind) []Descriptor {
 	m.mu.RLock()

@@ -157,8 +157,29 @@ func (c *Cache) finishFlight(key blockKey, block *verifiedBlock, isHot bool) {
 	c.mu.Unlock()
 	finished.block = block.clone()
 	c.mu.Lock()
-	c.entries.Add(key, cacheEntry{block: finished.block, expiresAt: time.Now().Add(cacheLifetime)})
-	for c.size += cost; c.size > c.Capacity; {
+	c.insertBlock(key, finished.block)
+}
+
+// getBlock returns nil unless the block is cached. It ignores a fetch in progress.
+func (c *Cache) getBlock(key blockKey) *verifiedBlock {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, _ := c.entries.Get(key)
+	return entry.block
+}
+
+// addBlock caches a block that is not pooled.
+func (c *Cache) addBlock(key blockKey, block *verifiedBlock) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.insertBlock(key, block)
+}
+
+// insertBlock requires mu.
+func (c *Cache) insertBlock(key blockKey, block *verifiedBlock) {
+	c.entries.Remove(key) // a replacement would not subtract the old cost
+	c.entries.Add(key, cacheEntry{block: block, expiresAt: time.Now().Add(cacheLifetime)})
+	for c.size += getCacheCost(block); c.size > c.Capacity; {
 		c.entries.RemoveOldest()
 	}
 }

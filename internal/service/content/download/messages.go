@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple blockRequest blockRoute blockResponse
+//msgp:vartuple blockRequest blockRoute blockResponse smallResponse
 
 type blockRequest struct {
 	Key blob.Key
@@ -35,3 +35,6 @@ type blockResponse struct {
 	Data  []byte `msg:",zerocopy"`
 	Route blockRoute
 }
+
+// smallResponse holds the encoded block of each requested small blob, or an empty one.
+type smallResponse struct{ Blocks [][]byte }

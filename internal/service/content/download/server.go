@@ -28,6 +28,7 @@ type blockServer struct {
 
 func (s *blockServer) registerHandlers() {
 	getBlockMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetBlock))
+	getSmallMethod.Handle(s.Endpoint, core.GuardHandler(s.Group, s.serveGetSmall))
 	routeMethod.Handle(s.Endpoint, s.serveRoute)
 	blobrpc.HandleStream(s.Host, readBlockMethod, s.serveReadBlock)
 	blobrpc.HandleStream(s.Host, pinMethod, s.servePin)

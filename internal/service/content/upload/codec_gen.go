@@ -4,6 +4,7 @@ package upload
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -31,6 +32,92 @@ func (z *commandKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z commandKind) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *copyRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contents)))
+	for za0001 := range z.Contents {
+		o, err = z.Contents[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contents", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsPaced)
+	o = msgp.AppendString(o, z.ExpectedHost)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *copyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contents")
+			return
+		}
+		if cap(z.Contents) >= int(zb0002) {
+			z.Contents = (z.Contents)[:zb0002]
+		} else {
+			z.Contents = make([]core.Content, zb0002)
+		}
+		for za0001 := range z.Contents {
+			bts, err = z.Contents[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contents", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPaced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpectedHost, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedHost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *copyRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Contents {
+		s += z.Contents[za0001].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.ExpectedHost)
 	return
 }
 
@@ -94,24 +181,21 @@ func (z *pullSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Fingerprint.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	o = msgp.AppendBytes(o, z.Data)
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Source.Content.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Source", "Content")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Blobs[za0001].Fingerprint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001, "Fingerprint")
+			return
+		}
+		o = msgp.AppendBytes(o, z.Blobs[za0001].Data)
+		o = msgp.AppendInt(o, z.Blobs[za0001].RawSize)
 	}
-	o = msgp.AppendBool(o, z.Source.IsPaced)
 	o = msgp.AppendString(o, z.ExpectedHost)
-	o = msgp.AppendInt(o, z.RawSize)
 	return
 }
 
@@ -124,50 +208,55 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Fingerprint.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fingerprint")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Data, bts, err = msgp.ReadBytesZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Source")
+			err = msgp.WrapError(err, "Blobs")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Source.Content.UnmarshalMsg(bts)
+		if cap(z.Blobs) >= int(zb0002) {
+			z.Blobs = (z.Blobs)[:zb0002]
+		} else {
+			z.Blobs = make([]smallBlob, zb0002)
+		}
+		for za0001 := range z.Blobs {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Source", "Content")
+				err = msgp.WrapError(err, "Blobs", za0001)
 				return
 			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Source.IsPaced, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Source", "IsPaced")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
+			for zb0003 > 0 {
+				bts, err = z.Blobs[za0001].Fingerprint.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Blobs", za0001, "Fingerprint")
 					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Blobs[za0001].Data, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "Data")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Blobs[za0001].RawSize, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "RawSize")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
 				}
 			}
 		}
@@ -177,14 +266,6 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.ExpectedHost, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ExpectedHost")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RawSize, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RawSize")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -204,7 +285,11 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putRequest) Msgsize() (s int) {
-	s = 1 + z.Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + 1 + z.Source.Content.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.ExpectedHost) + msgp.IntSize
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += 1 + z.Blobs[za0001].Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Blobs[za0001].Data) + msgp.IntSize
+	}
+	s += msgp.StringPrefixSize + len(z.ExpectedHost)
 	return
 }
 
@@ -213,10 +298,13 @@ func (z *putResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+	for za0001 := range z.IDs {
+		o, err = z.IDs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs", za0001)
+			return
+		}
 	}
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -235,10 +323,23 @@ func (z *putResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.ID.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "IDs")
 			return
+		}
+		if cap(z.IDs) >= int(zb0002) {
+			z.IDs = (z.IDs)[:zb0002]
+		} else {
+			z.IDs = make([]core.BlobID, zb0002)
+		}
+		for za0001 := range z.IDs {
+			bts, err = z.IDs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -265,7 +366,77 @@ func (z *putResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putResponse) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Epoch.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.IDs {
+		s += z.IDs[za0001].Msgsize()
+	}
+	s += z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *smallBlob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Fingerprint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fingerprint")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendInt(o, z.RawSize)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *smallBlob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Fingerprint.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RawSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RawSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *smallBlob) Msgsize() (s int) {
+	s = 1 + z.Fingerprint.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.IntSize
 	return
 }
 

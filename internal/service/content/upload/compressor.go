@@ -39,7 +39,7 @@ func (c *compressor) startCompression(block *buffer.Buffer) <-chan struct{} {
 	finished := make(chan struct{})
 	block.Retain()
 	go func() {
-		compressInPlace(block, compression.CompressBlock)
+		compressInPlace(block)
 		block.Release()
 		close(finished)
 		<-c.slots
@@ -47,20 +47,23 @@ func (c *compressor) startCompression(block *buffer.Buffer) <-chan struct{} {
 	return finished
 }
 
-// compressBody compresses a small body, for which its save waits.
-func compressBody(body *buffer.Buffer) {
+// compressBody returns the stored form of a small body, for which its save waits. It may overwrite output.
+func compressBody(body, output []byte) []byte {
 	compress := compression.CompressBlock
-	if len(body.Data) > minSampledBodySize && hasCompressibleSample(body.Data) {
+	if len(body) > minSampledBodySize && hasCompressibleSample(body) {
 		compress = compression.CompressParts
 	}
-	compressInPlace(body, compress)
+	if frame := compress(body, output); frame != nil {
+		return frame
+	}
+	return body
 }
 
-// compressInPlace replaces the bytes of block with the result of compress, unless that is nil.
-func compressInPlace(block *buffer.Buffer, compress func(data, buffer []byte) []byte) {
+// compressInPlace replaces the bytes of block with their zstd frame, unless they are incompressible.
+func compressInPlace(block *buffer.Buffer) {
 	output := buffer.New(len(block.Data))
 	defer output.Release()
-	if frame := compress(block.Data, output.Data); frame != nil {
+	if frame := compression.CompressBlock(block.Data, output.Data); frame != nil {
 		block.Data = append(block.Data[:0], frame...)
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple pullSource putRequest putResponse uploadResponse uploadRequest uploadCommand
+//msgp:vartuple pullSource smallBlob putRequest copyRequest putResponse uploadResponse uploadRequest uploadCommand
 
 // pullSource names the replicas from which a host copies content.
 type pullSource struct {
@@ -15,20 +15,32 @@ type pullSource struct {
 	IsPaced bool
 }
 
-// putRequest creates a small blob from Data or, if that is empty, from Source. The host chooses the
-// blob ID, so a duplicated request cannot bring back the ID of a deleted blob.
-type putRequest struct {
+// smallBlob is the stored form of small content.
+type smallBlob struct {
 	Fingerprint core.Fingerprint
 	Data        []byte `msg:",zerocopy"`
-	Source      pullSource
-	// ExpectedHost must be the blobrpc.Host.Name of the receiver.
-	ExpectedHost string
-	// RawSize is the size of the content. Data is a zstd frame if it is shorter.
+	// RawSize is the size of the content. Data consists of zstd frames if it is shorter.
 	RawSize int
 }
 
+// putRequest creates all of Blobs.
+type putRequest struct {
+	Blobs []smallBlob
+	// ExpectedHost must be the blobrpc.Host.Name of the receiver.
+	ExpectedHost string
+}
+
+// copyRequest creates a replica of each of Contents, which are small.
+type copyRequest struct {
+	Contents []core.Content
+	// IsPaced and ExpectedHost are those of pullSource and putRequest.
+	IsPaced      bool
+	ExpectedHost string
+}
+
+// putResponse has the IDs of the new blobs in the order of the request, and their lowest epoch.
 type putResponse struct {
-	ID    core.BlobID
+	IDs   []core.BlobID
 	Epoch core.Epoch
 }
 

@@ -32,6 +32,7 @@ type receiver struct {
 func newReceiver(local *blobrpc.Host, downloads *download.Downloader) *receiver {
 	r := &receiver{Host: local, downloader: downloads, memory: peerMemory{admission.New(peerLimits)}}
 	putMethod.Handle(r.Endpoint, core.GuardHandler(r.Group, r.servePut))
+	copyMethod.Handle(r.Endpoint, core.GuardHandler(r.Group, r.serveCopy))
 	blobrpc.HandleStream(local, uploadMethod, r.serveUpload)
 	return r
 }

@@ -59,11 +59,15 @@ func (u *Uploader) copySmallBlob(
 		Delay:         hedge.MaxDelay,
 		SelectNode:    selectNode,
 		Attempt: func(ctx context.Context, node core.NodeID) (hedge.Outcome[sealedBlob], error) {
-			sealed, err := u.putBlob(ctx, node, source.Content.Fingerprint, putRequest{Source: source})
-			if core.IsLost(err) {
+			request := &copyRequest{Contents: []core.Content{source.Content}, IsPaced: source.IsPaced}
+			switch sealed, err := u.requestCopies(ctx, node, request); {
+			case core.IsLost(err):
 				return hedge.Outcome[sealedBlob]{Err: err}, nil // final: another target would find the same
+			case err != nil:
+				return hedge.Outcome[sealedBlob]{}, err
+			default:
+				return hedge.Outcome[sealedBlob]{Result: sealed[0]}, nil
 			}
-			return hedge.Outcome[sealedBlob]{Result: sealed}, err
 		},
 	}.RunAttempts(ctx, u.Peers)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
@@ -25,31 +24,35 @@ type sealedBlob struct {
 // and their lowest epoch. Each call creates blobs with new IDs, even if earlier ones were deleted.
 // An empty body has no blobs.
 func (u *Upload) Seal(ctx context.Context) ([]core.Location, core.Epoch, error) {
-	if u.size == 0 {
-		return nil, u.uploader.Endpoint.Epochs().Now(), nil
-	}
+	sealed := u.uploader.SealAll(ctx, []*Upload{u})[0]
+	return sealed.Blobs, sealed.Epoch, sealed.Err
+}
+
+func (u *Upload) sealLarge(ctx context.Context) Sealed {
 	u.isNew = true
 	if err := u.flushSpool(ctx); err != nil {
-		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
+		return u.completeSeal(nil, err)
 	}
-	sealBlobs := u.sealSessions
-	if u.memory != nil {
-		sealBlobs = u.sealMemory
-	}
-	sealed, err := sealBlobs(ctx)
+	sealed, err := u.sealSessions(ctx)
 	if core.IsLost(err) { // the blob that a replacement host was to pull is gone
 		err = blobrpc.NewUnavailableError(err)
 	}
+	return u.completeSeal(sealed, err)
+}
+
+// completeSeal checks the blobs of two hosts, and puts a local one first.
+func (u *Upload) completeSeal(sealed []sealedBlob, err error) Sealed {
 	if err == nil {
 		err = u.uploader.checkDistinctHosts(sealed[0], sealed[1])
 	}
 	if err != nil {
-		return nil, 0, fmt.Errorf("seal content %s: %w", u.fingerprint, err)
+		return Sealed{Err: fmt.Errorf("seal content %s: %w", u.fingerprint, err)}
 	}
 	if sealed[1].location.Node == u.uploader.Self {
 		slices.Reverse(sealed)
 	}
-	return []core.Location{sealed[0].location, sealed[1].location}, min(sealed[0].epoch, sealed[1].epoch), nil
+	blobs := []core.Location{sealed[0].location, sealed[1].location}
+	return Sealed{Blobs: blobs, Epoch: min(sealed[0].epoch, sealed[1].epoch)}
 }
 
 // checkDistinctHosts catches a membership that has changed since the two nodes were selected.
@@ -59,47 +62,6 @@ func (u *Uploader) checkDistinctHosts(first, second sealedBlob) error {
 		return fmt.Errorf("%w: nodes %s and %s share a host", core.ErrUnavailable, firstMember.ID, secondMember.ID)
 	}
 	return nil
-}
-
-func (u *Upload) sealMemory(ctx context.Context) ([]sealedBlob, error) {
-	memory := u.memory
-	if !u.isMemoryFinal { // an attempt of an earlier Seal may still read memory
-		compressBody(memory)
-		u.isMemoryFinal = true
-	}
-	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
-	defer cancel()
-	defer u.uploader.sealLatency.RecordSince(time.Now())
-	selectNode := u.uploader.Placer.NewUploadSelector(u.size)
-	return hedge.Operation[sealedBlob]{
-		RequiredCount: redundancy.MinReplicaCount,
-		Delay:         u.uploader.sealLatency.GetDelay(),
-		SelectNode: func(active []core.NodeID) (core.NodeID, bool) {
-			node, ok := selectNode(active)
-			if ok {
-				memory.Retain() // here, because the attempt may start after Close
-			}
-			return node, ok
-		},
-		Attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
-			defer memory.Release()
-			return u.uploader.putBlob(ctx, node, u.fingerprint, putRequest{Data: memory.Data, RawSize: int(u.size)})
-		},
-	}.RunAttempts(ctx, u.uploader.Peers)
-}
-
-// putBlob creates a small blob on node.
-func (u *Uploader) putBlob(
-	ctx context.Context, node core.NodeID, fingerprint core.Fingerprint, request putRequest,
-) (sealedBlob, error) {
-	request.Fingerprint = fingerprint
-	request.ExpectedHost = u.Placer.GetRegisteredHost(node)
-	response, err := putMethod.Call(ctx, u.Endpoint, node, &request)
-	if err != nil {
-		return sealedBlob{}, blobrpc.ClassifyWriteError(err)
-	}
-	location := core.Location{Node: node, Blob: response.ID}
-	return sealedBlob{location: location, hostName: request.ExpectedHost, epoch: response.Epoch}, nil
 }
 
 // sealSessions seals the sessions. In place of a failed or slow one, another host pulls the first

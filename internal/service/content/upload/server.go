@@ -10,32 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-var (
-	putMethod    = rpc.NewMethod[putRequest, putResponse]("content.Put")
-	uploadMethod = rpc.NewStreamMethod[uploadRequest]("content.Upload")
-)
-
-func (r *receiver) servePut(ctx context.Context, request *putRequest) (*putResponse, error) {
-	if err := r.checkName(request.ExpectedHost); err != nil {
-		return nil, err
-	}
-	response := putResponse{ID: core.NewID[core.BlobID]()}
-	putBlob := func(block blob.StoredBlock, _ blob.Checkpoint) (err error) {
-		key := blob.Key{Fingerprint: request.Fingerprint, ID: response.ID}
-		response.Epoch, err = r.vetoSeal(r.Store.PutBlock(key, block))
-		return err
-	}
-	if len(request.Data) > 0 {
-		r.Pacers.Congestion.RecordRequest()
-		block := blob.StoredBlock{Data: request.Data, RawSize: request.RawSize, IsFinal: true}
-		return &response, putBlob(block, blob.Checkpoint{})
-	}
-	if size := request.Source.Content.Size; !r.IsSmall(size) {
-		return nil, fmt.Errorf("%w: content of %d bytes exceeds SmallLimit %d",
-			core.ErrInvalid, size, r.Store.SmallLimit())
-	}
-	return &response, r.pullBlocks(ctx, request.Source, putBlob)
-}
+var uploadMethod = rpc.NewStreamMethod[uploadRequest]("content.Upload")
 
 // serveUpload is the remote end of a session.
 func (r *receiver) serveUpload(ctx context.Context, request *uploadRequest, stream blobrpc.ServerStream) error {

@@ -40,12 +40,10 @@ type Upload struct {
 	isNew       bool
 	isDirect    bool
 	// A small body is in memory, and a large one in sessions and then in spool, which may be nil.
-	memory   *buffer.Buffer
-	sessions []*session
-	spool    *spool
-	// isMemoryFinal means that memory holds the stored form of the body.
-	isMemoryFinal bool
-	hasSpooled    bool
+	memory     *buffer.Buffer
+	sessions   []*session
+	spool      *spool
+	hasSpooled bool
 	// hasPipeline means that reservation covers pipelineBlockCount blocks.
 	hasPipeline bool
 	// reservation covers memory, or the sessions and the blocks on their way to them.

@@ -1,0 +1,82 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+)
+
+// Link saves stored content by hash.
+func (v *Volume) Link(ctx context.Context, request LinkRequest) (SaveResult, error) {
+	outcome := v.LinkAll(ctx, []LinkRequest{request})[0]
+	return outcome.SaveResult, outcome.Err
+}
+
+// LinkAll is Link for each of requests.
+func (v *Volume) LinkAll(ctx context.Context, requests []LinkRequest) []SaveOutcome {
+	outcomes := make([]SaveOutcome, len(requests))
+	saves, positions := make([]*save, 0, len(requests)), make([]int, 0, len(requests))
+	for position := range requests {
+		request := &requests[position]
+		if outcomes[position].Err = v.validateTarget(&request.Target); outcomes[position].Err == nil {
+			saves, positions = append(saves, v.newLinkSave(request)), append(positions, position)
+		}
+	}
+	v.runSaves(ctx, saves...)
+	for rank, s := range saves {
+		outcomes[positions[rank]] = s.getOutcome()
+	}
+	return outcomes
+}
+
+func (v *Volume) newLinkSave(request *LinkRequest) *save {
+	source := bytesUnavailable
+	if request.CanUpload || request.Claimant != "" {
+		source = bytesOnRequest
+	}
+	claim := index.Claim{
+		Fingerprint: request.Fingerprint, Claimant: request.Claimant,
+		IsReentrant: request.IsReentrant, MaxWait: request.MaxWait,
+	}
+	s := v.newSave(&request.Target, source, claim, request.Size)
+	s.acceptsStaleMiss = request.IsAdvisory
+	return s
+}
+
+// Copy links the content of source at another path.
+func (v *Volume) Copy(
+	ctx context.Context, source core.Path, chooseTarget func(core.File) (Target, error),
+) (SaveResult, error) {
+	outcome := v.CopyAll(ctx, []CopyRequest{{Source: source, ChooseTarget: chooseTarget}})[0]
+	return outcome.SaveResult, outcome.Err
+}
+
+// CopyAll is Copy for each of requests.
+func (v *Volume) CopyAll(ctx context.Context, requests []CopyRequest) []SaveOutcome {
+	outcomes := make([]SaveOutcome, len(requests))
+	sources := batching.Map(requests, func(request CopyRequest) core.Path { return request.Source })
+	errs := v.useContents(ctx, sources, func(uses []*contentUse) {
+		links, linkedUses := make([]LinkRequest, 0, len(uses)), make([]*contentUse, 0, len(uses))
+		for _, use := range uses {
+			link := LinkRequest{Fingerprint: use.file.Fingerprint, Size: use.file.Size}
+			if link.Target, use.err = requests[use.position].ChooseTarget(use.file); use.err == nil {
+				link.omitsMD5 = use.file.MD5.IsZero()
+				links, linkedUses = append(links, link), append(linkedUses, use)
+			}
+		}
+		for rank, outcome := range v.LinkAll(ctx, links) {
+			use := linkedUses[rank]
+			outcomes[use.position].SaveResult = outcome.SaveResult
+			if !errors.Is(outcome.Err, errKeyReused) { // or else an earlier attempt copied the source before it changed
+				use.err = outcome.Err
+			}
+		}
+	})
+	for position, err := range errs {
+		outcomes[position].Err = err
+	}
+	return outcomes
+}

@@ -1,0 +1,150 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+)
+
+// maxConcurrentWaits bounds the goroutines of one batch of waiting saves.
+const maxConcurrentWaits = 64
+
+// performStep makes the call of one step for all of saves, and schedules their next steps. A save belongs to
+// another goroutine once it is scheduled.
+func (v *Volume) performStep(ctx context.Context, performed step, saves []*save) {
+	getFingerprint := func(s *save) core.Fingerprint { return s.claim.Fingerprint }
+	switch performed {
+	case stepLookUp:
+		claims := batching.Map(saves, func(s *save) index.Claim { return s.claim })
+		advanceSaves(v, saves, v.index.RequestClaims(ctx, claims), (*save).acceptLookup)
+	case stepRefresh:
+		accept := func(s *save, current index.Answer) step { return s.acceptEntry(current.Entry, current.Err) }
+		advanceSaves(v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), accept)
+	case stepRenew:
+		advanceSaves(v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRenewal)
+	case stepProbe:
+		v.probeSaves(ctx, saves)
+	case stepRecheck:
+		advanceSaves(v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
+	case stepSeal:
+		uploads := batching.Map(saves, func(s *save) *content.Upload { return s.upload })
+		advanceSaves(v, saves, v.config.Content.SealAll(ctx, uploads), (*save).acceptSeal)
+	case stepLink:
+		v.sendLinks(ctx, saves)
+		v.joinCalls(saves)
+	case stepCommit:
+		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {
+			saves[position].commit = result
+		}
+		v.joinCalls(saves)
+	default:
+		batching.ProcessAll(saves, maxConcurrentWaits, func(s *save) {
+			s.enterStep(s.performWait(ctx))
+			v.scheduleSaves([]*save{s})
+		})
+	}
+}
+
+// advanceSaves passes each save its answer.
+func advanceSaves[Answer any](v *Volume, saves []*save, answers []Answer, accept func(*save, Answer) step) {
+	for position, s := range saves {
+		s.enterStep(accept(s, answers[position]))
+	}
+	v.scheduleSaves(saves)
+}
+
+// probeSaves advances the saves whose hosts have answered while others wait for a silent one.
+func (v *Volume) probeSaves(ctx context.Context, saves []*save) {
+	ctx, cancel := context.WithTimeout(ctx, repair.ProbeTimeout)
+	defer cancel()
+	contents := batching.Map(saves, func(s *save) core.Content { return s.entry.ToContent(s.claim.Fingerprint) })
+	for positions, results := range v.config.Content.ProbeAll(ctx, contents, redundancy.MinReplicaCount) {
+		probed := batching.Map(positions, func(position int) *save { return saves[position] })
+		advanceSaves(v, probed, results, (*save).acceptProbe)
+	}
+}
+
+// sendLinks sets the result or the error of each save. It drops the link of a client that has gone, because that
+// client may have retried elsewhere, and deleted the path since.
+func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
+	sent, calls := make([]*save, 0, len(saves)), make([]*namespace.LinkCall, 0, len(saves))
+	var checked *job
+	var callerErr error
+	for _, s := range saves {
+		if s.job != checked {
+			checked, callerErr = s.job, core.CheckCaller(s.job.ctx)
+		}
+		if callerErr != nil {
+			s.err = fmt.Errorf("%w: the request ended before its link: %w", core.ErrUnavailable, callerErr)
+		} else {
+			sent, calls = append(sent, s), append(calls, &s.link)
+		}
+	}
+	for position, result := range v.namespace.LinkAll(ctx, calls) {
+		s := sent[position]
+		s.result.File, s.err = result.File, result.Err
+		v.logSave(s.job.ctx, s.target.Path, &result)
+	}
+}
+
+// joinCalls advances those of saves whose link and commit have both ended.
+func (v *Volume) joinCalls(saves []*save) {
+	joined := saves[:0]
+	for _, s := range saves {
+		if s.runningCallCount.Add(-1) == 0 {
+			s.enterStep(s.acceptLink())
+			joined = append(joined, s)
+		}
+	}
+	v.scheduleSaves(joined)
+}
+
+func (s *save) performWait(ctx context.Context) step {
+	switch s.next {
+	case stepAwaitClaim:
+		return s.acceptLookup(s.index.AwaitClaim(ctx, s.claim, s.claimAnswer))
+	case stepAwaitQuota:
+		reservation, err := s.config.Quotas.Reserve(ctx, s.target.buildCharge(s.size))
+		if err != nil {
+			return s.fail(err)
+		}
+		s.reservation = &reservation
+		return s.afterQuota
+	case stepAwaitRepair:
+		return s.awaitRepair(ctx)
+	default:
+		_, err := s.index.AwaitRepair(ctx, s.claim.Fingerprint)
+		return s.acceptListing(err)
+	}
+}
+
+// awaitRepair also tells lost content from unreachable content.
+func (s *save) awaitRepair(ctx context.Context) step {
+	coverage.Mark("link waited for a repair")
+	fingerprint := s.claim.Fingerprint
+	repaired, err := s.index.AwaitRepair(ctx, fingerprint)
+	if err == nil {
+		return s.acceptRepair(repaired)
+	}
+	if !errors.Is(err, core.ErrContentMissing) {
+		return s.fail(refuseUnknown(err))
+	}
+	// The repair is shared and may predate this save, so it may have tried replicas that were replaced.
+	current := s.refreshEntries(ctx, []core.Fingerprint{fingerprint})[0]
+	if s.isUnchanged(current) {
+		probed := repair.ProbeDurability(ctx, s.config.Content, s.entry.ToContent(fingerprint))
+		if probed.CombinePresence() != core.Present {
+			return notStored
+		}
+	}
+	return s.acceptEntry(current.Entry, current.Err)
+}

@@ -1,0 +1,146 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// All saves of a node pass through one queue, which has a lane for each step and destination. The saves in a lane
+// share a call, whether they come from one request or from many. A save has no goroutine, timer or context of its own,
+// and an unavailable shard delays only the saves that need it. See journal/batched-saves.md.
+
+const (
+	// maxRunningBatches lets a second batch of a lane start while the first waits for its fsync.
+	maxRunningBatches = 2
+	// maxBatchLength keeps a call far below rpc.MaxFrameSize, and a log entry at a few milliseconds of work.
+	maxBatchLength = 512
+	// stallTimeout is the longest that saves wait for the running batches of their lane.
+	stallTimeout = 20 * time.Millisecond
+	// maxSharedSealSize is the size from which the compression of one body would noticeably delay other requests.
+	maxSharedSealSize = 64 << 10
+)
+
+// job is what the saves of one request share.
+type job struct {
+	ctx     context.Context
+	running sync.WaitGroup
+	// isBatch means that the request has several saves.
+	isBatch bool
+	// finishPriority is set once a save has passed its lookup, which may wait for a large upload.
+	prioritize     sync.Once
+	finishPriority func()
+}
+
+// lane identifies the saves that may share a call.
+type lane struct {
+	step step
+	// shard is zero for a step that calls no shard.
+	shard shard.ID
+	// job, if not nil, keeps the call to one request.
+	job *job
+}
+
+func (v *Volume) initializeQueue() {
+	v.queue = batching.Queue[lane, *save]{
+		Process: v.processBatch, MaxRunningCount: maxRunningBatches, MaxLength: maxBatchLength,
+		GetStallTimeout: func(lane) time.Duration { return stallTimeout },
+	}
+}
+
+// runSaves returns once all of saves have ended. A call that a save shares with other requests may outlast ctx.
+func (v *Volume) runSaves(ctx context.Context, saves ...*save) {
+	current := &job{ctx: ctx, isBatch: len(saves) > 1}
+	current.running.Add(len(saves))
+	for _, s := range saves {
+		s.job = current
+		s.enterStep(s.chooseFirstStep())
+	}
+	v.scheduleSaves(saves)
+	current.running.Wait()
+	if current.finishPriority != nil {
+		current.finishPriority()
+	}
+}
+
+// scheduleSaves queues each of saves for its next step, or ends it.
+func (v *Volume) scheduleSaves(saves []*save) {
+	savesByLane := map[lane][]*save{}
+	addSave := func(s *save, next step) {
+		chosen := s.chooseLane(next)
+		savesByLane[chosen] = append(savesByLane[chosen], s)
+	}
+	for _, s := range saves {
+		if s.next >= stepCount {
+			s.finish()
+			continue
+		}
+		if s.next != stepLookUp && s.next != stepAwaitClaim {
+			s.job.prioritize.Do(func() { s.job.finishPriority = v.config.Content.PrioritizeSave(s.upload) })
+		}
+		s.runningCallCount.Store(1)
+		addSave(s, s.next)
+		if s.next == stepCommit {
+			s.runningCallCount.Add(1)
+			addSave(s, stepLink)
+		}
+	}
+	for chosen, queued := range savesByLane {
+		v.queue.Add(chosen, queued...)
+	}
+}
+
+func (s *save) chooseLane(next step) lane {
+	shards := s.config.Router.Map()
+	switch next {
+	case stepLookUp, stepRefresh, stepRenew, stepRecheck, stepCommit:
+		return lane{step: next, shard: shards.FindID(shard.Index, index.EncodeKey(s.claim.Fingerprint))}
+	case stepLink:
+		return lane{step: next, shard: shards.FindID(shard.Namespace, shard.Key(s.target.Path))}
+	case stepProbe:
+		return lane{step: next}
+	case stepSeal:
+		if !s.job.isBatch && s.size <= maxSharedSealSize && s.config.Content.IsSmall(s.size) {
+			return lane{step: next}
+		}
+	}
+	return lane{step: next, job: s.job}
+}
+
+func (s *save) finish() {
+	if s.reservation != nil {
+		s.reservation.Finish(s.next == linked || errors.Is(s.err, core.ErrOutcomeUnknown))
+	}
+	s.job.running.Done()
+}
+
+func (v *Volume) processBatch(processed lane, saves []*save) {
+	first := saves[0].job
+	if !slices.ContainsFunc(saves, func(s *save) bool { return s.job != first }) {
+		v.performStep(first.ctx, processed.step, saves)
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	jobs := slices.Compact(batching.Map(saves, func(s *save) *job { return s.job }))
+	defer cancelAfterJobs(jobs, cancel)()
+	v.performStep(ctx, processed.step, saves)
+}
+
+// cancelAfterJobs calls cancel once the requests of all jobs have ended. It watches one of them at a time.
+func cancelAfterJobs(jobs []*job, cancel context.CancelFunc) (stop func() bool) {
+	return context.AfterFunc(jobs[0].ctx, func() {
+		if len(jobs) == 1 {
+			cancel()
+		} else {
+			cancelAfterJobs(jobs[1:], cancel)
+		}
+	})
+}

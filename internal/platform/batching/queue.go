@@ -1,0 +1,117 @@
+// Package batching lets concurrent callers share their calls to one destination. No item waits for company: a
+// batch consists of what has arrived while the destination's earlier batches were running.
+package batching
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Queue passes items to Process in batches, in order and separately for each key. It has goroutines only while it
+// has items. It is safe for concurrent use, and its exported fields must not change after the first Add.
+type Queue[Key comparable, Item any] struct {
+	Process func(Key, []Item)
+	// MaxRunningCount is the number of concurrent batches of one key. A higher one gives shorter waits, and
+	// smaller batches.
+	MaxRunningCount int
+	// MaxLength is the number of items at which a batch ends.
+	MaxLength int
+	// GetStallTimeout returns the age at which the running batches of a key stop counting toward
+	// MaxRunningCount, so that a lost call delays only its own items.
+	GetStallTimeout func(Key) time.Duration
+
+	mu    sync.Mutex
+	lanes map[Key]*lane[Item]
+}
+
+// lane is the state of a key that has a worker.
+type lane[Item any] struct {
+	queued []Item
+	// runningCount is the number of the lane's workers, and idleCount that of those that have not taken a batch yet.
+	runningCount, idleCount int
+	// lastStart is the time at which the youngest batch began.
+	lastStart time.Time
+	// stallTimer runs while queued items wait for a worker.
+	stallTimer *time.Timer
+}
+
+// Add queues items for key, and does not block.
+func (q *Queue[Key, Item]) Add(key Key, items ...Item) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.addItems(key, items)
+}
+
+func (q *Queue[Key, Item]) addItems(key Key, items []Item) {
+	if q.lanes == nil {
+		q.lanes = map[Key]*lane[Item]{}
+	}
+	current := q.lanes[key]
+	if current == nil {
+		current = &lane[Item]{}
+		q.lanes[key] = current
+	}
+	current.queued = append(current.queued, items...)
+	q.startWorkers(key, current)
+}
+
+// startWorkers ensures that a worker or the stall timer is responsible for each queued item. It requires mu.
+func (q *Queue[Key, Item]) startWorkers(key Key, current *lane[Item]) {
+	for len(current.queued) > current.idleCount*q.MaxLength {
+		if current.runningCount == q.MaxRunningCount {
+			q.startStallTimer(key, current)
+			return
+		}
+		current.runningCount++
+		current.idleCount++
+		current.lastStart = time.Now()
+		go q.runWorker(key, current)
+	}
+}
+
+// startStallTimer leaves the lane to its stalled workers once the timer fires, and moves the items to a new one.
+func (q *Queue[Key, Item]) startStallTimer(key Key, current *lane[Item]) {
+	if current.stallTimer != nil {
+		return
+	}
+	current.stallTimer = time.AfterFunc(q.GetStallTimeout(key)-time.Since(current.lastStart), func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if waiting := current.queued; len(waiting) > 0 {
+			current.queued = nil
+			delete(q.lanes, key)
+			q.addItems(key, waiting)
+		}
+	})
+}
+
+func (q *Queue[Key, Item]) runWorker(key Key, current *lane[Item]) {
+	for batch := q.takeBatch(key, current, true); len(batch) > 0; batch = q.takeBatch(key, current, false) {
+		q.Process(key, batch)
+	}
+}
+
+// takeBatch returns nothing if the worker must exit.
+func (q *Queue[Key, Item]) takeBatch(key Key, current *lane[Item], isFirst bool) []Item {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if isFirst {
+		current.idleCount--
+	}
+	if current.stallTimer != nil {
+		current.stallTimer.Stop()
+		current.stallTimer = nil
+	}
+	if len(current.queued) == 0 {
+		if current.runningCount--; current.runningCount == 0 && q.lanes[key] == current {
+			delete(q.lanes, key)
+		}
+		return nil
+	}
+	length := min(len(current.queued), q.MaxLength)
+	batch := slices.Clip(current.queued[:length])
+	current.queued, current.lastStart = current.queued[length:], time.Now()
+	q.startWorkers(key, current)
+	return batch
+}

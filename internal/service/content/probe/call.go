@@ -1,0 +1,115 @@
+package probe
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+const (
+	// BatchTimeout is how long an unanswered batch delays the next one.
+	BatchTimeout = 50 * time.Millisecond
+	// slowHostBatchTimeout replaces it for a slow host, so that a probe waits for one long round trip and not two.
+	slowHostBatchTimeout = time.Millisecond
+	// maxBatchLength takes a host a few milliseconds.
+	maxBatchLength = 1024
+)
+
+var probeMethod = rpc.NewMethod[blobrpc.KeysRequest, probeResponse]("content.Probe")
+
+// IsProbeRequest reports whether frame, an encoded call to a peer, asks it to confirm its blobs.
+func IsProbeRequest(frame []byte) bool { return probeMethod.DecodeRequest(frame) != nil }
+
+// Prober asks hosts whether they hold their blobs, in one batch at a time for each probeQueue.
+type Prober struct {
+	*blobrpc.Host
+	// expiredNodes has each core.NodeID from the timeout of a probe until the next answer to one.
+	expiredNodes sync.Map
+	queue        batching.Queue[probeQueue, probeWaiter]
+}
+
+// New returns a prober and registers its handler.
+func New(local *blobrpc.Host) *Prober {
+	p := &Prober{Host: local}
+	p.queue = batching.Queue[probeQueue, probeWaiter]{
+		Process: p.sendBatch, MaxRunningCount: 1, MaxLength: maxBatchLength, GetStallTimeout: p.getBatchTimeout,
+	}
+	probeMethod.Handle(p.Endpoint, core.GuardHandler(p.Group, p.serveProbe))
+	return p
+}
+
+// probeQueue identifies the probes that may share a batch. A blob of large content has a queue of its own,
+// because its host may wait for a seek or a hung disk.
+type probeQueue struct {
+	node      core.NodeID
+	largeBlob core.BlobID
+}
+
+// probeWaiter asks for the blob at index of the content at position of a round.
+type probeWaiter struct {
+	key             blob.Key
+	position, index int
+	answers         chan<- probeAnswer
+}
+
+type probeAnswer struct {
+	position, index int
+	presence        core.Presence
+}
+
+func (p *Prober) getBatchTimeout(queue probeQueue) time.Duration {
+	if p.Placer.GetMember(queue.node).IsSlow {
+		return slowHostBatchTimeout
+	}
+	return BatchTimeout
+}
+
+func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
+	keys := batching.Map(batch, func(waiter probeWaiter) blob.Key { return waiter.key })
+	slices.SortFunc(keys, blob.Key.Compare)
+	keys = slices.Compact(keys)
+	ctx, cancel := context.WithTimeout(p.Group.Context(), blobrpc.ProgressTimeout)
+	defer cancel()
+	response, err := probeMethod.Call(ctx, p.Endpoint, queue.node, &blobrpc.KeysRequest{Keys: keys})
+	if ctx.Err() != nil {
+		return
+	}
+	if err == nil {
+		p.expiredNodes.Delete(queue.node)
+	}
+	registeredHost := p.Placer.GetRegisteredHost(queue.node)
+	for _, waiter := range batch {
+		answer := probeAnswer{position: waiter.position, index: waiter.index}
+		if err == nil && len(response.Presence) == len(keys) {
+			rank, _ := slices.BinarySearchFunc(keys, waiter.key, blob.Key.Compare)
+			answer.presence = response.Presence[rank]
+		}
+		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
+		if answer.presence == core.Present && response.Host != registeredHost {
+			answer.presence = core.Unknown
+		}
+		select {
+		case waiter.answers <- answer:
+		default: // filled by answers to repeated probes; the round repeats this one too
+		}
+	}
+}
+
+func (p *Prober) serveProbe(_ context.Context, request *blobrpc.KeysRequest) (*probeResponse, error) {
+	response := &probeResponse{Presence: make([]core.Presence, len(request.Keys)), Host: p.Name}
+	for index, key := range request.Keys {
+		if err := p.Store.CheckPresence(key); err == nil {
+			response.Presence[index] = core.Present
+		} else if core.IsLost(err) {
+			response.Presence[index] = core.Missing
+		}
+	}
+	return response, nil
+}
