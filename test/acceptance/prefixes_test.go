@@ -32,7 +32,12 @@ func TestPrefixCommands(t *testing.T) {
 	requireUsage := func(expectedCount, expectedBytes int) {
 		var report schema.UsageReport
 		require.NoError(t, json.Unmarshal([]byte(runLine("du --json team/")), &report))
-		require.Len(t, report.Children, expectedCount)
+		var childFileCount int64
+		for _, child := range report.Children {
+			childFileCount += child.FileCount
+		}
+		require.Len(t, report.Children, fileCount, "a directory is listed while it has files or trash")
+		require.EqualValues(t, expectedCount, childFileCount)
 		require.EqualValues(t, expectedCount, report.FileCount)
 		require.EqualValues(t, expectedBytes, report.LogicalBytes)
 	}
