@@ -67,13 +67,17 @@ func Run(ctx context.Context, store Store, name string, parameters Parameters) (
 	parameters.Size = cmp.Or(parameters.Size, defaults.Size)
 	parameters.Duration = cmp.Or(parameters.Duration, defaults.Duration)
 	parameters.Rate = cmp.Or(parameters.Rate, defaults.Rate)
-	prefix := name + "-" + strings.ToLower(cryptorand.Text()[:10]) + "/"
+	prefix := generatePrefix(name)
 	report, err := newRun(store, prefix, parameters).executeAndVerify(ctx, Workloads[index].execute)
 	if err != nil {
 		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, prefix, err)
 	}
 	report.Workload, report.Parameters = name, parameters
 	return report, nil
+}
+
+func generatePrefix(name string) string {
+	return name + "-" + strings.ToLower(cryptorand.Text()[:10]) + "/"
 }
 
 func newRun(store Store, prefix string, parameters Parameters) *run {

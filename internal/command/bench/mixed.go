@@ -101,11 +101,7 @@ func (m *mix) scheduleOperations(computeFactor func(time.Duration) float64) iter
 func (m *mix) chooseOperation() operation {
 	switch draw := m.random.Float64() * (1 + m.readsPerSave + m.deletesPerSave); {
 	case draw < 1:
-		o := m.chooseSave(m.drawFile, m.chooseSize, enqueueAfter(saveFile, &m.unread))
-		if o.file.size >= 1<<20 {
-			o.class = "save-large"
-		}
-		return o
+		return classifyLargeSave(m.chooseSave(m.drawFile, m.chooseSize, enqueueAfter(saveFile, &m.unread)))
 	case draw < 1+m.readsPerSave:
 		pooled := m.drawFile() // Always drawn, so that timing does not change the random sequence.
 		if f, ok := m.unread.popFile(); ok {
@@ -113,12 +109,24 @@ func (m *mix) chooseOperation() operation {
 		}
 		return operation{class: "read", action: readFile, file: pooled}
 	}
-	f, ok := m.stored.popFile()
+	return m.chooseDelete()
+}
+
+func classifyLargeSave(save operation) operation {
+	if save.file.size >= 1<<20 {
+		save.class = "save-large"
+	}
+	return save
+}
+
+// chooseDelete returns the delete of the oldest stored file.
+func (r *run) chooseDelete() operation {
+	f, ok := r.stored.popFile()
 	o := operation{class: "delete", action: removeFile, file: f}
 	if !ok {
 		o.action = func(context.Context, *run, file) error { return errNothingToDelete }
 	} else if f.pathID%16 == 0 {
-		o.action = enqueueAfter(removeFile, &m.deleted)
+		o.action = enqueueAfter(removeFile, &r.deleted)
 	}
 	return o
 }

@@ -59,6 +59,11 @@ var Workloads = []Workload{
 		Parameters{Clients: 5000, Count: 10_000, Duration: 250 * time.Millisecond, Size: smallSize},
 		runCron,
 	},
+	{
+		"artifacts", "open loop: sizes around 256 KiB with a long tail, cold duplicates, three reads and a delete each",
+		Parameters{Count: 1000, Rate: 46, Duration: time.Minute, Size: 256 << 20},
+		runArtifacts,
+	},
 	{"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second", Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize}, runPeak},
 	{"storm", "5,000 agents save one new 256 MiB file within a minute (native only)", Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100}, runStorm},
 	{"pull", "5,000 agents read one 16 MiB file within 20 s", Parameters{Clients: 5000, Duration: 20 * time.Second, Size: 16 << 20}, runPullStorm},

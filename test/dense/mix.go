@@ -1,0 +1,134 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/command/bench"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	maxArtifactSize = 256 << 20
+	// cacheLifetime scales the page cache down with the data.
+	cacheLifetime = 5 * time.Second
+	// overloadTimeout is how long the requests of a phase may take beyond its end.
+	overloadTimeout = 20 * time.Second
+)
+
+// measureMix runs the artifacts workload on modeled disks at each rate, until the store falls behind.
+func measureMix(ctx context.Context, t *testbed) error {
+	if rates == nil {
+		rates = numberList{12, 60}
+	}
+	session := bench.NewSession(t.store, bench.Parameters{Seed: *seed, Count: *poolCount, Size: maxArtifactSize})
+	if err := session.PreloadArtifacts(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(t.system.waitUntilCoded(ctx), t.visitDisks((*disk).syncFileSystem), dropCaches()); err != nil {
+		return err
+	}
+	t.model.isCharging.Store(true)
+	dropping, stopDropping := context.WithCancel(ctx)
+	defer stopDropping()
+	go func() {
+		for core.Sleep(dropping, cacheLifetime) {
+			_ = dropCaches() // has succeeded above
+		}
+	}()
+	for _, rate := range rates {
+		if isOverloaded, err := t.runMixPhase(ctx, session, rate); err != nil {
+			return err
+		} else if isOverloaded {
+			break
+		}
+	}
+	if *killsNode {
+		if err := t.measureRepair(ctx, session, rates[len(rates)-1]); err != nil {
+			return err
+		}
+	}
+	stopDropping()
+	t.model.isCharging.Store(false)
+	return session.VerifyFiles(ctx)
+}
+
+func (t *testbed) runMixPhase(ctx context.Context, session *bench.Session, rate float64) (isOverloaded bool, _ error) {
+	var report bench.Report
+	total, err := t.measurePhase(func() (err error) {
+		phase, cancel := context.WithTimeout(ctx, *duration+overloadTimeout)
+		defer cancel()
+		report, err = session.RunArtifacts(phase, rate, *duration)
+		if isOverloaded = errors.Is(err, context.DeadlineExceeded); isOverloaded {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	saveCount, failureCount, latencies := 1.0, 0, ""
+	for _, row := range report.Rows {
+		if row.Class == "save" {
+			saveCount = float64(row.Count)
+			continue
+		}
+		failureCount += row.FailureCount
+		latencies += fmt.Sprintf(" %s %s,", row.Class, row.P99)
+	}
+	diskCount, seconds := float64(len(t.disks)), total[elapsedSeconds]
+	fmt.Printf("%.2f saves/s a disk: disks %.0f%% busy; per save %.1f seeks, %.1f of them reads, %.1f flushes, %.0f ms CPU;",
+		rate/diskCount, 100*total.computeDiskSeconds()/seconds/diskCount, total.countSeeks()/saveCount,
+		total[readSeeks]/saveCount, total[flushes]/saveCount, 1e3*total[cpuSeconds]/saveCount)
+	fmt.Printf(" p99 ms:%s %d failures in %.0f s", latencies, failureCount, seconds)
+	if cluster, isDedupvol := t.system.(*dedupvol); isDedupvol {
+		status, err := cluster.fetchStatus(ctx)
+		if err != nil {
+			return false, err
+		}
+		fmt.Printf("; %d await encoding, %.0f MB on SSDs", status.EncodingQueuedCount, float64(status.ssdBytes)/1e6)
+	}
+	if isOverloaded {
+		fmt.Print("; overloaded")
+	}
+	fmt.Println()
+	return isOverloaded, nil
+}
+
+// measureRepair times the repair of a node from when it counts as dead, while the workload continues.
+func (t *testbed) measureRepair(ctx context.Context, session *bench.Session, rate float64) error {
+	cluster, isDedupvol := t.system.(*dedupvol)
+	if !isDedupvol {
+		return errors.New("-repair needs dedupvol")
+	}
+	load, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	loadResult := make(chan error, 1)
+	go func() {
+		_, err := session.RunArtifacts(load, rate, 2**settleTimeout)
+		loadResult <- err
+	}()
+	lostBytes, err := cluster.killLastNode(ctx)
+	var total counters
+	if err == nil {
+		total, err = t.measurePhase(func() error {
+			return cluster.waitForStatus(ctx, "repair", func(s *status) bool { return !s.hasProblem("content_degraded") })
+		})
+	}
+	stopLoad()
+	if loadErr := <-loadResult; !errors.Is(loadErr, context.Canceled) {
+		err = errors.Join(err, loadErr)
+	}
+	if err != nil {
+		return err
+	}
+	seconds, hostCount := total[elapsedSeconds], float64(*nodeCount-1)
+	fmt.Printf("repair: %.0f MB in %.1f s; with the workload each host read %.0f MB/s; disks %.0f%% busy; %.1f cores\n",
+		float64(lostBytes)/1e6, seconds, total[readBytes]/1e6/seconds/hostCount,
+		100*total.computeDiskSeconds()/seconds/hostCount/float64(*disksPerNode), total[cpuSeconds]/seconds)
+	return nil
+}
