@@ -226,7 +226,10 @@ func (r *replica) processReady() error {
 			if err := r.applyEntries(committed.GetEntries()); err != nil {
 				return err
 			}
-			r.stepAll(committed.GetResponses())
+			// Raft refuses to campaign only while it knows that a committed membership change is not applied.
+			if !r.needsSnapshot {
+				r.stepAll(committed.GetResponses())
+			}
 		}
 		if r.leadership != nil {
 			r.startTasks()

@@ -135,6 +135,10 @@ func (r *replica) handleTick() {
 	case r.tickCount%leaderlessSurveyTicks == 0:
 		r.startLeaderlessSurvey()
 	}
+	if r.needsSnapshot && r.leaderID == 0 {
+		// The replica may be unable to campaign, and have the only log that could win.
+		r.broadcastSignal(signalNeedSnapshot)
+	}
 	r.raft.Tick()
 	r.repeatPreVote()
 }

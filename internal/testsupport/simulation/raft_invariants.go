@@ -134,13 +134,17 @@ func (r *observedReplica) checkElectionSafety() {
 	r.history.leadersByTerm[r.current.Term] = r
 }
 
-// checkPendingChanges requires that a log has at most one membership change beyond its commit index. A change
-// takes effect when it is applied, and the quorums of configurations that are two changes apart need not overlap.
+// checkPendingChanges requires that a log has at most one membership change that is not committed, and a leader's
+// at most one that is not applied. The quorums of configurations that are two changes apart need not overlap.
 func (r *observedReplica) checkPendingChanges() {
 	isChange := func(entry shard.ObservedEntry) bool { return entry.Effect == shard.ChangesMembers }
-	pending := r.getLogAfter(r.current.Commit)
+	settledIndex := r.current.Commit
+	if r.current.IsLeader {
+		settledIndex = r.current.Applied.Index
+	}
+	pending := r.getLogAfter(settledIndex)
 	if first := slices.IndexFunc(pending, isChange); first >= 0 && slices.ContainsFunc(pending[first+1:], isChange) {
-		r.reportRaftViolation("single membership change", "two changes follow commit index %d", r.current.Commit)
+		r.reportRaftViolation("single membership change", "two changes follow index %d", settledIndex)
 	}
 }
 
