@@ -16,7 +16,7 @@ type affinity struct {
 // getAffinity returns the endpoint for the first attempt of call, or nil if call takes part in the rotation.
 func (c *Client) getAffinity(call *request) *endpoint {
 	current := c.affinity.Load()
-	if current == nil || call.isLong || c.activeCount.Load() > 1 || !current.isValid() {
+	if current == nil || call.isLong && !call.isBatch || c.activeCount.Load() > 1 || !current.isValid() {
 		return nil
 	}
 	return current.endpoint

@@ -26,6 +26,8 @@ type request struct {
 	write *writeState
 	// isLong means that a healthy node may be silent for long, or that a hedge is expensive.
 	isLong bool
+	// isBatch marks a long request that may use the connection of the affinity, and that is repeatable.
+	isBatch bool
 	// isStreamed leaves the body of a successful response to the caller, who must call cancel.
 	isStreamed bool
 	// firstEndpoint, if not nil, receives the first attempt.

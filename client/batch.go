@@ -1,35 +1,50 @@
 package client
 
 import (
-	"cmp"
-	"context"
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
-	"time"
-	"unicode/utf8"
+	"io"
+	"maps"
+	"os"
+	"strings"
+	"syscall"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
-// batchRetryDelay stands for the Retry-After that the results of a batch lack.
-const batchRetryDelay = time.Second
+const (
+	// MaxBatchLength is the number of files that one request carries.
+	MaxBatchLength = wire.MaxPackedItems
+	// MaxBatchFileSize is the size up to which a file belongs in a batch.
+	MaxBatchFileSize = wire.MaxPackedFileSize
 
-// Batch collects writes to distinct paths, to be sent in one request. They are independent: each
-// succeeds or fails by itself, in any order. The zero value is an empty batch.
+	// fullBatchSize leaves space in one request for a further file.
+	fullBatchSize = wire.MaxBatchBytes / 2
+	// maxLoadedSize lets a file grow after its caller has found it small enough.
+	maxLoadedSize = 3 * MaxBatchFileSize
+)
+
+// Batch collects writes to distinct paths. Each succeeds or fails by itself, in any order, except that a copy and
+// the write of its source run in the order of the batch, and the second only if the first has succeeded. The zero
+// value is an empty batch.
 type Batch struct {
-	body       []byte
-	operations []batchOperation
-	err        error
+	writes []batchWrite
+	// encodedSize is an upper bound for a request that has all writes, and contentSize the part of it that is content.
+	encodedSize, contentSize int64
+	hasCopy                  bool
 }
 
-// batchOperation is the write at index, encoded in Batch.body[start:end].
-type batchOperation struct {
-	kind, path        string
-	index, start, end int
+// batchWrite is a write in its wire format. The Data of a put is missing if localName is set.
+type batchWrite struct {
+	wire.PackedWrite
+	localName string
+	// headers is the decoded form of RestoredHeaders.
+	headers map[string]string
+	// isHashDeclared means that SHA256 comes from the caller, and so applies to whatever bytes are sent.
+	isHashDeclared bool
 }
 
 // BatchResult is the outcome of one write. A delete has no SaveResult.
@@ -38,121 +53,106 @@ type BatchResult struct {
 	Err error
 }
 
-// Put adds a save of a copy of data, which should be at most 1 MiB. A batch takes no preconditions.
+// Put is PutBytes with only a content type and metadata.
 func (b *Batch) Put(path string, data []byte, contentType string, metadata map[string]string) {
-	digest := sha256.Sum256(data)
-	b.addOperation(wire.Operation{
-		Kind: wire.Put, Path: path, Size: new(int64(len(data))), SHA256: hex.EncodeToString(digest[:]),
-		ContentType: contentType, Metadata: metadata,
-	}, data...)
+	b.PutBytes(path, data, &WriteOptions{ContentType: contentType, Metadata: metadata})
+}
+
+// PutBytes adds a save of a copy of data, which should be at most MaxBatchFileSize bytes.
+func (b *Batch) PutBytes(path string, data []byte, options *WriteOptions) {
+	write := newBatchWrite(wire.Put, path, options)
+	write.setContent(bytes.Clone(data))
+	b.addWrite(&write)
+}
+
+// PutFile adds a save of the local file name, which should be at most MaxBatchFileSize bytes. It hashes the file now,
+// and keeps no content in memory. ApplyBatch reads the file again if it needs the bytes, and saves what it finds then.
+func (b *Batch) PutFile(path, name string, options *WriteOptions) error {
+	write := newBatchWrite(wire.Put, path, options)
+	buffer := newBodyBuffer(MaxBatchFileSize)
+	defer buffer.release()
+	if err := readLocalFile(name, &buffer.Buffer); err != nil {
+		return wrapError(wire.Put, path, err)
+	}
+	write.setContent(buffer.Bytes())
+	write.Data, write.localName = nil, name
+	b.addWrite(&write)
+	return nil
+}
+
+// Link adds a save of stored content by its hexadecimal SHA-256. A miss is ErrContentMissing.
+func (b *Batch) Link(path, sha256 string, options *WriteOptions) {
+	write := newBatchWrite(wire.Link, path, options)
+	write.SHA256 = sha256
+	b.addWrite(&write)
 }
 
 // Copy adds a copy of source to path.
 func (b *Batch) Copy(source, path string) {
-	b.addOperation(wire.Operation{Kind: wire.Copy, Path: path, Source: source})
+	b.hasCopy = true
+	b.addWrite(&batchWrite{PackedWrite: wire.PackedWrite{Kind: wire.Copy, Path: path, Source: source}})
 }
 
 // Delete adds the removal of path.
-func (b *Batch) Delete(path string) { b.addOperation(wire.Operation{Kind: wire.Delete, Path: path}) }
+func (b *Batch) Delete(path string) {
+	b.addWrite(&batchWrite{PackedWrite: wire.PackedWrite{Kind: wire.Delete, Path: path}})
+}
 
-// IsFull reports whether the batch must be applied before another write is added.
+// IsFull reports whether the batch should be applied before another write is added. A batch without a Copy may
+// nevertheless grow further, because ApplyBatch can divide it.
 func (b *Batch) IsFull() bool {
-	return len(b.operations) >= wire.MaxBatchOperations || len(b.body) >= maxBufferedSize
+	return len(b.writes) >= MaxBatchLength || b.encodedSize >= fullBatchSize
 }
 
-func (b *Batch) addOperation(operation wire.Operation, data ...byte) {
-	line, err := json.Marshal(operation)
-	// JSON would replace invalid bytes with U+FFFD, and so name another path.
-	if !utf8.ValidString(operation.Path) || !utf8.ValidString(operation.Source) {
-		err = errors.New("path is not valid UTF-8")
-	}
-	b.err = errors.Join(b.err, wrapError(operation.Kind, operation.Path, err))
-	start := len(b.body)
-	b.body = append(append(append(b.body, line...), '\n'), data...)
-	b.operations = append(b.operations, batchOperation{operation.Kind, operation.Path, len(b.operations), start, len(b.body)})
+func (b *Batch) addWrite(write *batchWrite) {
+	b.writes = append(b.writes, *write)
+	b.encodedSize += write.estimateSize()
+	b.contentSize += write.Size
 }
 
-// ApplyBatch returns one result per write, in order, and the first error among them.
-func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, error) {
-	results, pending := make([]BatchResult, len(batch.operations)), batch.operations
-	err := batch.err
-	if err == nil {
-		err = c.runWrite(wire.Put, int64(len(batch.body)), func(write *writeState) (err error) {
-			for len(pending) > 0 && err == nil {
-				pending, err = c.sendBatch(ctx, write, batch, pending, results)
-			}
-			return err
-		})
+func newBatchWrite(kind, path string, options *WriteOptions) batchWrite {
+	write := batchWrite{PackedWrite: wire.PackedWrite{Kind: kind, Path: path}}
+	if options == nil {
+		return write
 	}
-	for _, operation := range pending {
-		results[operation.index].Err = err
-	}
-	var firstError error
-	for index, operation := range batch.operations {
-		results[index].Err = wrapError(operation.kind, operation.path, results[index].Err)
-		firstError = cmp.Or(firstError, results[index].Err)
-	}
-	return results, firstError
-}
-
-// sendBatch stores the final results of pending and returns the other writes. Repeating finished
-// writes, or hedging a batch on a busy node, would deepen an overload.
-func (c *Client) sendBatch(ctx context.Context, write *writeState, batch *Batch, pending []batchOperation, results []BatchResult) (remaining []batchOperation, _ error) {
-	call := write.newRequest(http.MethodPost, wire.BatchRoute, nil)
-	call.isLong, call.data = true, make([]byte, 0, len(batch.body))
-	for _, operation := range pending {
-		call.data = append(call.data, batch.body[operation.start:operation.end]...)
-	}
-	call.checkReply = func(data []byte) error { return checkBatchReply(data, len(pending)) }
-	var reply struct {
-		Results []struct {
-			SaveResult
-			Error
+	write.ContentType, write.IfMatch, write.IfNoneMatch = options.ContentType, options.IfMatch, options.IfNoneMatch
+	write.RestoredTime, write.RestoredHeaders = formatRestoredAttributes(options)
+	write.SHA256, write.isHashDeclared = options.SHA256, options.SHA256 != ""
+	write.headers = maps.Clone(options.Headers)
+	if len(options.Metadata) > 0 {
+		write.Metadata = make(map[string]string, len(options.Metadata))
+		for name, value := range options.Metadata {
+			write.Metadata[strings.ToLower(name)] = value
 		}
 	}
-	if err := c.exchangeJSON(ctx, call, &reply); err != nil {
-		return pending, err
-	}
-	isOverloaded := false
-	for position, result := range reply.Results {
-		switch operation := pending[position]; {
-		case result.Code == "":
-			results[operation.index].SaveResult = result.SaveResult
-		case isRetryable(&result.Error):
-			remaining = append(remaining, operation)
-			write.mayHaveApplied = write.mayHaveApplied || !isRefusal(&result.Error)
-			isOverloaded = isOverloaded || result.Status == http.StatusTooManyRequests
-		default:
-			results[operation.index].Err = write.qualifyError(operation.kind, &result.Error)
-		}
-	}
-	if isOverloaded {
-		select {
-		case <-time.After(batchRetryDelay):
-		case <-ctx.Done():
-		}
-	}
-	return remaining, nil
+	return write
 }
 
-// checkBatchReply fails an attempt in which no write got a final result.
-func checkBatchReply(data []byte, operationCount int) error {
-	var reply struct{ Results []Error }
-	if err := json.Unmarshal(data, &reply); err != nil {
+func (w *batchWrite) setContent(data []byte) {
+	if w.Data, w.Size = data, int64(len(data)); !w.isHashDeclared {
+		w.SHA256 = formatSHA256(data)
+	}
+}
+
+// estimateSize returns an upper bound for the encoding of the write with its content.
+func (w *batchWrite) estimateSize() int64 { return int64(w.Msgsize()-len(w.Data)) + w.Size }
+
+func formatSHA256(data []byte) string {
+	digest := sha256.Sum256(data)
+	return hex.EncodeToString(digest[:])
+}
+
+// readLocalFile replaces the content of buffer.
+func readLocalFile(name string, buffer *bytes.Buffer) error {
+	// O_NONBLOCK has no effect on a regular file, but without it package os makes four fcntl calls.
+	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
 		return err
 	}
-	if len(reply.Results) != operationCount {
-		return fmt.Errorf("the response has %d results for %d operations", len(reply.Results), operationCount)
+	buffer.Reset()
+	size, err := buffer.ReadFrom(io.LimitReader(file, maxLoadedSize+1))
+	if size > maxLoadedSize {
+		err = fmt.Errorf("%q has more than %d bytes, which is too large for a batch", name, maxLoadedSize)
 	}
-	failure := reply.Results[0]
-	for _, result := range reply.Results {
-		if !isRetryable(&result) {
-			return nil
-		}
-		if !isRefusal(&result) {
-			failure = result
-		}
-	}
-	failure.retryAfter = batchRetryDelay
-	return &failure
+	return errors.Join(err, file.Close())
 }

@@ -10,7 +10,7 @@ import (
 // would spend more on page faults and garbage collection than on hashing.
 var bodyPools [bits.UintSize]sync.Pool
 
-// bodyBuffer holds a body of up to maxBufferedSize bytes.
+// bodyBuffer holds a request body.
 type bodyBuffer struct {
 	bytes.Buffer
 	pool *sync.Pool

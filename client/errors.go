@@ -27,6 +27,8 @@ var (
 	ErrQuotaExceeded = errors.New("quota exceeded")
 	// ErrCorrupt means that every copy of a content is damaged.
 	ErrCorrupt = errors.New("content is corrupt")
+	// ErrFailedDependency means that a write of a batch did not run, because one that had to precede it failed.
+	ErrFailedDependency = errors.New("failed dependency")
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
@@ -39,7 +41,7 @@ var errorsByCode = map[string]error{
 	"not_found": ErrNotFound, "content_missing": ErrContentMissing, "precondition_failed": ErrPrecondition,
 	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
 	"key_expired": errKeyExpired, "immutable": ErrImmutable, "quota_exceeded": ErrQuotaExceeded,
-	"corrupt": ErrCorrupt, "hash_required": errHashRequired,
+	"corrupt": ErrCorrupt, "hash_required": errHashRequired, "failed_dependency": ErrFailedDependency,
 }
 
 // codesByStatus classifies the responses to HEAD, which have no body.

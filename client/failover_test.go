@@ -178,20 +178,3 @@ func TestNodeWithWrongClockIsSkipped(t *testing.T) {
 	require.NoError(t, c.Delete(t.Context(), "a", nil))
 	require.Zero(t, c.clockOffset.Load())
 }
-
-func TestBatchRepeatsOnlyUnfinishedWrites(t *testing.T) {
-	c := newTestClient(t, "", startMock(t, func(w http.ResponseWriter, r *http.Request) {
-		results := `[{"status":204},{"status":503,"code":"unavailable"},{"status":404,"code":"not_found"}]`
-		if body, _ := io.ReadAll(r.Body); bytes.Count(body, []byte("\n")) == 1 && bytes.HasSuffix(body, []byte("data")) {
-			results = `[{"status":201,"size":4}]`
-		}
-		_, _ = io.WriteString(w, `{"results":`+results+`}`)
-	}))
-	var batch Batch
-	batch.Delete("a")
-	batch.Put("b", []byte("data"), "", nil)
-	batch.Delete("c")
-	results, err := c.ApplyBatch(t.Context(), &batch)
-	require.ErrorIs(t, err, ErrNotFound)
-	require.Equal(t, []BatchResult{{}, {SaveResult: SaveResult{File: File{Size: 4}}}, {Err: err}}, results)
-}

@@ -16,6 +16,8 @@ const (
 	maxPendingFrames = 4
 	// frameBufferSize also holds the headers of a frame that does not compress its block.
 	frameBufferSize = blockSize + 4<<10
+	// decoderSlack is the spare capacity of the output with which the decoder uses wide copies.
+	decoderSlack = 16
 
 	// The values of RFC 8878, section 3.1.1.
 	zstdBlockHeaderSize = 3
@@ -107,6 +109,11 @@ func (r *frameReader) receiveDecodedFrame() decodedFrame {
 
 func decodeFrame(frame, output []byte) decodedFrame {
 	defer putFrameBuffer(frame)
+	return decodeInto(frame, output)
+}
+
+// decodeInto fails if the content of frame, which may be several frames, exceeds the capacity of output.
+func decodeInto(frame, output []byte) decodedFrame {
 	decoder, err := getDecoder()
 	if err != nil {
 		return decodedFrame{err: err}

@@ -38,9 +38,7 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 	if err != nil {
 		return File{}, nil, err
 	}
-	c.activeCount.Add(1)
-	s := &stream{client: c, reply: reply, body: reply.response.Body}
-	s.watchdog = time.AfterFunc(stallTimeout, s.checkStall)
+	s := c.newStream(reply)
 	file, offset, err := decodeFile(path, reply.response)
 	if err == nil && offset != options.Offset {
 		err = fmt.Errorf("the response starts at offset %d, expected %d", offset, options.Offset)
@@ -52,6 +50,14 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 		s.body = newFrameReader(s.body, file.Size)
 	}
 	return file, s, err
+}
+
+// newStream takes over the body of reply. The caller must close the stream.
+func (c *Client) newStream(reply *attempt) *stream {
+	c.activeCount.Add(1)
+	s := &stream{client: c, reply: reply, body: reply.response.Body}
+	s.watchdog = time.AfterFunc(stallTimeout, s.checkStall)
+	return s
 }
 
 // isFramed tells the server's encoding from a Content-Encoding that an S3 client has stored with the file.

@@ -138,16 +138,24 @@ func (w *writeState) newRequest(method, route string, options *WriteOptions) *re
 }
 
 func setRestoredAttributes(header http.Header, options *WriteOptions) {
+	modified, headers := formatRestoredAttributes(options)
+	if modified != "" {
+		header.Set(wire.ModifiedHeader, modified)
+	}
+	if headers != "" {
+		header.Set(wire.StoredHeadersHeader, headers)
+	}
+}
+
+func formatRestoredAttributes(options *WriteOptions) (modified, headers string) {
 	if !options.Modified.IsZero() {
-		header.Set(wire.ModifiedHeader, options.Modified.Format(time.RFC3339Nano))
+		modified = options.Modified.Format(time.RFC3339Nano)
 	}
-	if len(options.Headers) > 0 {
-		stored := url.Values{}
-		for name, value := range options.Headers {
-			stored.Set(name, value)
-		}
-		header.Set(wire.StoredHeadersHeader, stored.Encode())
+	stored := url.Values{}
+	for name, value := range options.Headers {
+		stored.Set(name, value)
 	}
+	return modified, stored.Encode()
 }
 
 func setCondition(header http.Header, name, sha256 string) {

@@ -19,9 +19,14 @@ func FormatETag(fingerprint core.Fingerprint) string { return `"` + fingerprint.
 // ParsePrecondition decodes If-Match and If-None-Match. Quotes are optional. A tag that is not a
 // SHA-256, an empty one included, matches no file.
 func ParsePrecondition(header http.Header) core.Precondition {
+	return ParseConditions(header["If-Match"], header["If-None-Match"])
+}
+
+// ParseConditions is ParsePrecondition for the values of the two headers.
+func ParseConditions(ifMatch, ifNoneMatch []string) core.Precondition {
 	var precondition core.Precondition
-	precondition.Match, precondition.MustExist = parseETags(header["If-Match"], false)
-	precondition.NoneMatch, precondition.MustNotExist = parseETags(header["If-None-Match"], true)
+	precondition.Match, precondition.MustExist = parseETags(ifMatch, false)
+	precondition.NoneMatch, precondition.MustNotExist = parseETags(ifNoneMatch, true)
 	return precondition
 }
 

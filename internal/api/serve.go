@@ -13,9 +13,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// DefaultContentType is the type of a file that was saved without one.
-const DefaultContentType = "application/octet-stream"
-
 // ServeFile answers a GET or HEAD of path, with conditional headers and ranges. If it returns an
 // error, nothing was sent and the caller responds. A failure in the body aborts the connection.
 //
@@ -122,7 +119,7 @@ func (f *fileRead) setHeaders(header http.Header) {
 	}
 	etag := FormatETag(f.file.Fingerprint)
 	values := [len(fileHeaderNames)]string{ // One allocation holds all values.
-		cmp.Or(f.file.Attributes.ContentType, DefaultContentType),
+		cmp.Or(f.file.Attributes.ContentType, core.DefaultContentType),
 		strconv.FormatInt(f.selected.Length, 10),
 		etag,
 		etag[1 : len(etag)-1],

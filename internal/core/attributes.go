@@ -10,6 +10,15 @@ import (
 // DefaultContentType is the type of a file that was saved without one.
 const DefaultContentType = "application/octet-stream"
 
+// The names of the user metadata in which `put -r` keeps a local file's permissions and modification time.
+const (
+	FileModeName = "file-mode"
+	FileTimeName = "file-mtime"
+
+	fileModeKey = "x-amz-meta-" + FileModeName
+	fileTimeKey = "x-amz-meta-" + FileTimeName
+)
+
 // IsDigestKey reports whether key, of Attributes.Metadata, holds an S3 ETag or checksum. Those depend on how
 // the bytes were uploaded, and the writer does not choose their values.
 func IsDigestKey(key string) bool {
@@ -32,4 +41,36 @@ func (a *Attributes) FindDifference(other *Attributes) string {
 		}
 	}
 	return ""
+}
+
+// FindConflict is FindDifference for a repeated save of an immutable file. The local time may differ, since a rebuild
+// or a checkout changes it, and the permissions count only if both saves have stated them.
+func (a *Attributes) FindConflict(other *Attributes) string {
+	ignored := []string{fileTimeKey}
+	if a.Metadata[fileModeKey] == "" || other.Metadata[fileModeKey] == "" {
+		ignored = append(ignored, fileModeKey)
+	}
+	return a.omitKeys(ignored...).FindDifference(other.omitKeys(ignored...))
+}
+
+// IsEquivalent reports whether a and other differ at most in the local modification time and Expires.
+func (a *Attributes) IsEquivalent(other *Attributes) bool {
+	return a.ContentType == other.ContentType && a.includesMetadata(other) && other.includesMetadata(a)
+}
+
+func (a *Attributes) includesMetadata(other *Attributes) bool {
+	for key, expected := range other.Metadata {
+		if value, hasValue := a.Metadata[key]; (!hasValue || value != expected) && key != fileTimeKey {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *Attributes) omitKeys(keys ...string) *Attributes {
+	reduced := Attributes{ContentType: a.ContentType, Metadata: maps.Clone(a.Metadata)}
+	for _, key := range keys {
+		delete(reduced.Metadata, key)
+	}
+	return &reduced
 }

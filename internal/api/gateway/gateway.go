@@ -118,7 +118,7 @@ func (g *gateway) selectFrontEnd(r *http.Request) (name string, handler http.Han
 	switch path := r.URL.Path; {
 	case path == "/" && r.URL.RawQuery == "" && r.Header["Authorization"] == nil && strings.Contains(r.Header.Get("Accept"), "text/html"):
 		return "ui", http.RedirectHandler("/-/ui", http.StatusFound)
-	case isUnder(path, wire.FilesRoute), path == wire.BatchRoute:
+	case isUnder(path, wire.FilesRoute), isUnder(path, wire.BatchRoute):
 		return "native", g.Native
 	case isUnder(path, "/v1"):
 		return "admin", g.Admin
@@ -139,8 +139,9 @@ func isUnder(path, route string) bool {
 
 func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration time.Duration) {
 	if g.Traffic != nil && (frontEnd == "native" || frontEnd == "s3" || frontEnd == "oci") {
+		method, path := record.request.Method, record.request.URL.Path
 		g.Traffic.ObserveRequest(traffic.Request{
-			IsRead:    record.request.Method == http.MethodGet || record.request.Method == http.MethodHead,
+			IsRead:    method == http.MethodGet || method == http.MethodHead || path == wire.PackedReadRoute,
 			IsError:   record.status >= http.StatusInternalServerError || record.status == http.StatusTooManyRequests,
 			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
 		})

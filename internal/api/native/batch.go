@@ -1,178 +1,196 @@
 package native
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
-	"unicode/utf8"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
-
-var errBatchTooLarge = fmt.Errorf("%w: a batch holds at most %d operations and %d bytes",
-	core.ErrTooLarge, wire.MaxBatchOperations, wire.MaxBatchBytes)
-
-var batchLimit = api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errBatchTooLarge, MemoryFactor: 1}
 
 const (
-	// runningOperationCost estimates the memory of an operation in progress, which is mostly stacks.
-	runningOperationCost = 16 << 10
-	// minBatchConcurrency operations run at once if there is no optional memory for all of them.
-	minBatchConcurrency = 8
-	// lineMemoryFactor covers the decoded line of an operation, and its result.
-	lineMemoryFactor = 4
+	// batchItemCost is the memory of one file of a batch, here and in the volume, apart from its text.
+	batchItemCost = 3 << 10
+	// textMemoryFactor covers the copies of a path or an attribute in keys, commands and results.
+	textMemoryFactor = 4
+	// metadataEntryCost is the memory of a map entry beyond its text.
+	metadataEntryCost = 128
+	// maxUnreservedBytes bounds what a batch decodes before it reserves the memory.
+	maxUnreservedBytes = 4 << 20
+
+	maxConcurrentRecalls = 16
 )
 
-// batchResult has the status and the body that the operation would get as a request of its own.
-type batchResult struct {
-	Status int `json:"status"`
-	*saveBody
-	*api.ErrorBody
+// batchFormat is one encoding of a batch of writes.
+type batchFormat struct {
+	maxWriteCount int
+	// parseWrite decodes the first write of body. It returns false if body has none.
+	parseWrite   func(body []byte, request *writeRequest) (remainder []byte, isFound bool, _ error)
+	writeResults func(h handler, w http.ResponseWriter, writes []*batchWrite)
+}
+
+// batchWrite is one write of a batch, and its outcome.
+type batchWrite struct {
+	preparedWrite
+	data []byte
+	volume.SaveOutcome
+}
+
+func newBatchLimit(maxItemCount int) api.BodyLimit {
+	errTooLarge := fmt.Errorf("%w: a batch holds at most %d operations and %d bytes",
+		core.ErrTooLarge, maxItemCount, wire.MaxBatchBytes)
+	return api.BodyLimit{MaxSize: wire.MaxBatchBytes, ErrTooLarge: errTooLarge, MemoryFactor: 1}
+}
+
+func readBatchBody(w http.ResponseWriter, r *http.Request, limit api.BodyLimit) ([]byte, error) {
+	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
+		return nil, fmt.Errorf("%w: a batch takes no If-Match or If-None-Match", core.ErrInvalid)
+	}
+	return api.ReadBody(r.Context(), api.WrapBufferedBody(w, r), r.ContentLength, limit)
 }
 
 // serveBatch parses the whole request before it applies anything, so that a 4xx changes nothing.
-// The operations then run concurrently, which lets them share log writes and fsyncs.
-func (h handler) serveBatch(w http.ResponseWriter, r *http.Request) error {
+func (h handler) serveBatch(w http.ResponseWriter, r *http.Request, format *batchFormat) error {
 	api.RecordOperation(w, "batch")
-	idempotency, err := parseIdempotency(r.Header)
+	writes, err := h.prepareBatch(w, r, format)
 	if err != nil {
 		return err
 	}
-	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
-		return fmt.Errorf("%w: a batch takes no If-Match or If-None-Match", core.ErrInvalid)
-	}
-	body, err := api.ReadBody(r.Context(), api.WrapBufferedBody(w, r), r.ContentLength, batchLimit)
+	order, err := planBatchOrder(writes)
 	if err != nil {
 		return err
 	}
-	requests, err := parseBatch(body)
-	if err != nil {
-		return err
-	}
-	order, err := planBatchOrder(requests)
-	if err != nil {
-		return err
-	}
-	concurrency, err := reserveOperations(r.Context(), len(body), requests)
-	if err != nil {
-		return err
-	}
-	results, failures := make([]batchResult, len(requests)), make([]error, len(requests))
-	var group errgroup.Group
-	group.SetLimit(concurrency)
 	for _, stage := range order.stages {
+		var runnable []*batchWrite
 		for _, index := range stage {
-			failures[index] = order.checkPredecessors(index, func(index int) error { return failures[index] })
-			if failures[index] != nil {
-				continue
+			if write := writes[index]; write.Err == nil {
+				if write.Err = order.checkPredecessors(writes, index); write.Err == nil {
+					runnable = append(runnable, write)
+				}
 			}
-			requests[index].idempotency = idempotency
-			group.Go(func() error {
-				results[index].saveBody, failures[index] = h.applyWrite(r.Context(), requests[index])
-				return nil
-			})
 		}
-		_ = group.Wait() // The errors are in failures.
+		h.applyWrites(r.Context(), runnable)
 	}
-	for index, err := range failures {
-		switch result := &results[index]; {
-		case err != nil:
-			api.RecordError(w, err)
-			class := api.ClassifyError(err)
-			result.Status, result.ErrorBody = class.Status, &api.ErrorBody{Code: class.Code, Message: err.Error()}
-		case result.saveBody == nil:
-			result.Status = http.StatusNoContent
-		default:
-			result.Status = http.StatusCreated
-		}
+	for _, write := range writes {
+		recordItemError(w, write.Err)
 	}
-	response := startJSONObject(w)
-	response.writeArray("results", len(results), func(index int) any { return &results[index] })
-	response.finishObject()
+	format.writeResults(h, w, writes)
 	return nil
 }
 
-// reserveOperations reserves the memory to run requests, and returns how many may run at once.
-func reserveOperations(ctx context.Context, bodySize int, requests []*writeRequest) (concurrency int, err error) {
-	lineBytes := int64(bodySize)
-	for _, request := range requests {
-		if request.Kind == wire.Put {
-			lineBytes -= *request.Size
-		}
-	}
-	memory := admission.NewReservation(ctx)
-	concurrency = min(len(requests), minBatchConcurrency)
-	err = memory.GrowDecoded(ctx, lineMemoryFactor*lineBytes+int64(concurrency)*runningOperationCost, int64(bodySize))
-	if err == nil && memory.TryGrow(int64(len(requests)-concurrency)*runningOperationCost) {
-		concurrency = len(requests)
-	}
-	return concurrency, err
-}
-
-// parseBatch decodes a batch body. White space between operations is ignored.
-func parseBatch(body []byte) ([]*writeRequest, error) {
-	var requests []*writeRequest
-	for {
-		if body = bytes.TrimLeft(body, " \t\r\n"); len(body) == 0 {
-			return requests, nil
-		}
-		if len(requests) == wire.MaxBatchOperations {
-			return nil, errBatchTooLarge
-		}
-		request, remainder, err := parseOperation(body)
-		if err != nil {
-			return nil, fmt.Errorf("%w: operation %d: %w", core.ErrInvalid, len(requests)+1, err)
-		}
-		requests, body = append(requests, request), remainder
+// recordItemError keeps misses out of the log, as the gateway does for single requests.
+func recordItemError(w http.ResponseWriter, err error) {
+	if err != nil && !errors.Is(err, core.ErrContentMissing) && !errors.Is(err, core.ErrNotFound) {
+		api.RecordError(w, err)
 	}
 }
 
-func parseOperation(body []byte) (request *writeRequest, remainder []byte, err error) {
-	line, remainder, _ := bytes.Cut(body, []byte("\n"))
-	if !utf8.Valid(line) { // The JSON decoder would substitute U+FFFD, and so name another path.
-		return nil, nil, errors.New("line is not valid UTF-8")
+// prepareBatch returns an error for a malformed batch. A write that is invalid or forbidden has its own.
+func (h handler) prepareBatch(w http.ResponseWriter, r *http.Request, format *batchFormat) (writes []*batchWrite, _ error) {
+	idempotency, err := parseIdempotency(r.Header)
+	if err != nil {
+		return nil, err
 	}
-	if hasUnpairedSurrogate(line) { // Likewise. Python encodes a file name that is not UTF-8 this way.
-		return nil, nil, errors.New("line has an escape of an unpaired UTF-16 surrogate")
+	limit := newBatchLimit(format.maxWriteCount)
+	body, err := readBatchBody(w, r, limit)
+	if err != nil {
+		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	request = &writeRequest{}
-	switch err := decoder.Decode(&request.Operation); {
-	case err != nil:
-		return nil, nil, err
-	case len(bytes.TrimSpace(line[decoder.InputOffset():])) > 0:
-		return nil, nil, errors.New("line has data after its JSON object")
-	case requiredGrants[request.Kind] == 0:
-		return nil, nil, fmt.Errorf("op %.40q is not one of put, link, copy, delete", request.Kind)
-	case request.Kind != wire.Put:
-		return request, remainder, nil
-	case request.Size == nil || *request.Size < 0 || *request.Size > int64(len(remainder)):
-		return nil, nil, fmt.Errorf("put needs a size of at most the %d remaining bytes", len(remainder))
+	memory, bodySize, unreservedBytes := admission.NewReservation(r.Context()), int64(len(body)), int64(0)
+	for request := new(writeRequest); ; {
+		*request = writeRequest{idempotency: idempotency}
+		remainder, isFound, err := format.parseWrite(body, request)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%w: operation %d: %.300w", core.ErrInvalid, len(writes)+1, err)
+		case !isFound:
+			return writes, memory.GrowDecoded(r.Context(), unreservedBytes, bodySize)
+		case len(writes) == format.maxWriteCount:
+			return nil, limit.ErrTooLarge
+		}
+		write := &batchWrite{data: request.data}
+		write.preparedWrite, write.Err = h.prepareWrite(request)
+		unreservedBytes += write.estimateMemory(len(body) - len(remainder))
+		writes, body = append(writes, write), remainder
+		if unreservedBytes > maxUnreservedBytes {
+			if err := memory.GrowDecoded(r.Context(), unreservedBytes, bodySize); err != nil {
+				return nil, err
+			}
+			unreservedBytes = 0
+		}
 	}
-	request.body = bytes.NewReader(remainder[:*request.Size])
-	return request, remainder[*request.Size:], nil
 }
 
-// escapePattern matches a JSON escape or a surrogate pair, and captures an unpaired surrogate.
-var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
+// estimateMemory counts the data once more, for its compressed form.
+func (w *batchWrite) estimateMemory(encodedSize int) int64 {
+	textSize, entryCount := encodedSize-len(w.data), len(w.target.Attributes.Metadata)
+	return int64(batchItemCost + textMemoryFactor*textSize + metadataEntryCost*entryCount + len(w.data))
+}
 
-func hasUnpairedSurrogate(line []byte) bool {
-	for bytes.Contains(line, []byte(`\u`)) {
-		match := escapePattern.FindSubmatchIndex(line)
-		if match[2] >= 0 {
-			return true
-		}
-		line = line[match[1]:]
+// applyWrites makes one call of the volume for each kind among writes, which must be independent.
+func (h handler) applyWrites(ctx context.Context, writes []*batchWrite) {
+	writesByKind := map[string][]*batchWrite{}
+	for _, write := range writes {
+		writesByKind[write.kind] = append(writesByKind[write.kind], write)
 	}
-	return false
+	var calls sync.WaitGroup
+	for _, group := range writesByKind {
+		calls.Go(func() {
+			for index, outcome := range h.applyKind(ctx, group) {
+				group[index].SaveOutcome = outcome
+			}
+		})
+	}
+	calls.Wait()
+
+	var refused []*batchWrite
+	for _, write := range writes {
+		if write.needsRecall(write.Err) {
+			refused = append(refused, write)
+		}
+	}
+	batching.ProcessAll(refused, maxConcurrentRecalls, func(write *batchWrite) {
+		write.SaveResult, write.Err = h.volume.RecallSave(ctx, write.target, write.Err)
+	})
+}
+
+// applyKind performs writes, which all have one kind.
+func (h handler) applyKind(ctx context.Context, writes []*batchWrite) []volume.SaveOutcome {
+	switch writes[0].kind {
+	case wire.Put:
+		return h.volume.PutAll(ctx, batching.Map(writes, func(write *batchWrite) volume.BufferedPut {
+			return volume.BufferedPut{Target: write.target, Fingerprint: write.fingerprint, Data: write.data}
+		}))
+	case wire.Copy:
+		return h.volume.CopyAll(ctx, batching.Map(writes, func(write *batchWrite) volume.CopyRequest {
+			return volume.CopyRequest{Source: write.source, ChooseTarget: write.chooseCopyTarget}
+		}))
+	case wire.Delete:
+		errs := h.volume.DeleteAll(ctx, batching.Map(writes, (*batchWrite).buildDelete))
+		return batching.Map(errs, func(err error) volume.SaveOutcome { return volume.SaveOutcome{Err: err} })
+	}
+	return h.volume.LinkAll(ctx, batching.Map(writes, (*batchWrite).buildLink))
+}
+
+// getStatus returns the status and any error body that the write would get as a request of its own.
+func (w *batchWrite) getStatus() (int, api.ErrorBody) {
+	switch {
+	case w.Err != nil:
+		return describeError(w.Err)
+	case w.kind == wire.Delete:
+		return http.StatusNoContent, api.ErrorBody{}
+	}
+	return http.StatusCreated, api.ErrorBody{}
+}
+
+func describeError(err error) (status int, _ api.ErrorBody) {
+	class := api.ClassifyError(err)
+	return class.Status, api.ErrorBody{Code: class.Code, Message: err.Error()}
 }

@@ -2,6 +2,7 @@ package native
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -17,26 +18,27 @@ type batchOrder struct {
 }
 
 // planBatchOrder refuses a path that is written twice, or deleted before it is copied.
-func planBatchOrder(requests []*writeRequest) (batchOrder, error) {
+func planBatchOrder(writes []*batchWrite) (batchOrder, error) {
 	order := batchOrder{predecessors: map[int][]int{}}
-	writers, readers := make(map[string]int, len(requests)), map[string][]int{}
-	stageIndexes := make([]int, len(requests))
-	for index, request := range requests {
-		if _, isWritten := writers[request.Path]; isWritten {
-			return order, fmt.Errorf("%w: operation %d: path %.80q occurs twice", core.ErrInvalid, index+1, request.Path)
+	writers, readers := make(map[core.Path]int, len(writes)), map[core.Path][]int{}
+	stageIndexes := make([]int, len(writes))
+	for index, write := range writes {
+		path := write.target.Path
+		if _, isWritten := writers[path]; isWritten {
+			return order, fmt.Errorf("%w: operation %d: path %.80q occurs twice", core.ErrInvalid, index+1, path)
 		}
-		predecessors := readers[request.Path]
-		if request.Kind == wire.Copy {
-			if writer, isWritten := writers[request.Source]; isWritten {
-				if requests[writer].Kind == wire.Delete {
+		predecessors := readers[path]
+		if write.kind == wire.Copy {
+			if writer, isWritten := writers[write.source]; isWritten {
+				if writes[writer].kind == wire.Delete {
 					return order, fmt.Errorf("%w: operation %d copies %.80q, which operation %d has deleted",
-						core.ErrInvalid, index+1, request.Source, writer+1)
+						core.ErrInvalid, index+1, write.source, writer+1)
 				}
-				predecessors = append(predecessors, writer)
+				predecessors = append(slices.Clip(predecessors), writer)
 			}
-			readers[request.Source] = append(readers[request.Source], index)
+			readers[write.source] = append(readers[write.source], index)
 		}
-		writers[request.Path] = index
+		writers[path] = index
 		for _, predecessor := range predecessors {
 			stageIndexes[index] = max(stageIndexes[index], stageIndexes[predecessor]+1)
 			order.predecessors[index] = predecessors
@@ -51,9 +53,9 @@ func planBatchOrder(requests []*writeRequest) (batchOrder, error) {
 
 // checkPredecessors returns the error of the operation at index if it must not run. A client repeats it together
 // with a predecessor whose failure is transient.
-func (o *batchOrder) checkPredecessors(index int, getError func(index int) error) (err error) {
+func (o *batchOrder) checkPredecessors(writes []*batchWrite, index int) (err error) {
 	for _, predecessor := range o.predecessors[index] {
-		switch failure := getError(predecessor); {
+		switch failure := writes[predecessor].Err; {
 		case failure == nil:
 		case api.IsTransient(failure):
 			err = fmt.Errorf("%w: operation %d must succeed first", core.ErrUnavailable, predecessor+1)

@@ -54,11 +54,16 @@ func (h handler) routeRequest(w http.ResponseWriter, r *http.Request) error {
 			return rejectMethod(w, r, http.MethodGet)
 		}
 		return h.serveListing(w, r)
-	case wire.BatchRoute:
-		if r.Method != http.MethodPost {
+	case wire.BatchRoute, wire.PackedWriteRoute, wire.PackedReadRoute:
+		switch {
+		case r.Method != http.MethodPost:
 			return rejectMethod(w, r, http.MethodPost)
+		case r.URL.Path == wire.PackedReadRoute:
+			return h.serveBatchRead(w, r)
+		case r.URL.Path == wire.PackedWriteRoute:
+			return h.serveBatch(w, r, &packedFormat)
 		}
-		return h.serveBatch(w, r)
+		return h.serveBatch(w, r, &jsonFormat)
 	}
 	return fmt.Errorf("%w: route %.80q", core.ErrNotFound, r.URL.Path)
 }

@@ -48,12 +48,15 @@ func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token
 }
 
 // extractStoredHeaders returns the metadata that extractUserMetadata omits.
-func extractStoredHeaders(attributes core.Attributes) map[string]string {
-	headers := map[string]string{}
+func extractStoredHeaders(attributes core.Attributes) (headers map[string]string) {
 	for key, value := range attributes.Metadata {
-		if !strings.HasPrefix(key, storedMetadataPrefix) {
-			headers[key] = decodeHeaderValue(value)
+		if strings.HasPrefix(key, storedMetadataPrefix) {
+			continue
 		}
+		if headers == nil {
+			headers = map[string]string{}
+		}
+		headers[key] = decodeHeaderValue(value)
 	}
 	return headers
 }

@@ -19,11 +19,23 @@ type writeRequest struct {
 	precondition core.Precondition
 	idempotency  volume.Idempotency
 	restored     restoredAttributes
-	body         io.Reader
+	// data is the content of a put in a batch, and body that of a PUT.
+	data []byte
+	body io.Reader
 	// expectsContinue means that the client withholds body until the server asks for it.
 	expectsContinue bool
 	// trailed, if not nil, is the request whose trailer may declare the hash of body.
 	trailed *http.Request
+}
+
+// preparedWrite is a write that is valid and authorized.
+type preparedWrite struct {
+	kind   string
+	target volume.Target
+	source core.Path
+	// fingerprint may be zero, and size may be core.UnknownSize.
+	fingerprint core.Fingerprint
+	size        int64
 }
 
 type saveBody struct {
@@ -33,37 +45,42 @@ type saveBody struct {
 
 // requiredGrants holds the grants that each kind of write needs on its path.
 var requiredGrants = map[string]auth.Grant{
-	wire.Put: auth.Write, wire.Link: auth.Write | auth.Link, wire.Copy: auth.Write, wire.Delete: auth.Delete,
+	wire.Put: auth.Write, wire.Copy: auth.Write, wire.Delete: auth.Delete,
+	wire.Link: auth.Write | auth.Link, wire.AdvisoryLink: auth.Write | auth.Link,
 }
 
-// applyWrite validates, authorizes and performs request. The result of a delete is nil.
-func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBody, error) {
-	path, err := h.authorizePath(requiredGrants[request.Kind], request.Path)
-	if err != nil {
-		return nil, err
+// prepareWrite validates and authorizes request. Even after an error, the result has the kind and the paths.
+func (h handler) prepareWrite(request *writeRequest) (write preparedWrite, err error) {
+	write = preparedWrite{kind: request.Kind, source: core.Path(request.Source), size: core.UnknownSize}
+	write.target = volume.Target{
+		Path: core.Path(request.Path), Precondition: request.precondition, Idempotency: h.scopeIdempotency(request),
 	}
-	idempotency := h.scopeIdempotency(request)
-	if request.Kind == wire.Delete {
-		return nil, h.volume.Delete(ctx, volume.DeleteRequest{Path: path, Precondition: request.precondition, Idempotency: idempotency})
+	if _, err := h.authorizePath(requiredGrants[write.kind], request.Path); err != nil || write.kind == wire.Delete {
+		return write, err
 	}
-	target := volume.Target{Path: path, Precondition: request.precondition, Idempotency: idempotency}
-	if target.Attributes, err = buildAttributes(request.ContentType, request.Metadata); err != nil {
-		return nil, err
+	if write.target.Attributes, err = buildAttributes(request.ContentType, request.Metadata); err != nil {
+		return write, err
 	}
-	if err := request.restored.amendTarget(&target, h.token); err != nil {
-		return nil, err
+	if err := request.restored.amendTarget(&write.target, h.token); err != nil {
+		return write, err
 	}
-	var result volume.SaveResult
-	if request.Kind == wire.Copy {
-		result, err = h.copyFile(ctx, request.Source, target)
-	} else {
-		result, err = h.saveContent(ctx, request, target)
-		result, err = api.RecallUpload(ctx, h.volume, target, result, err)
+	if write.kind == wire.Copy {
+		if _, err := h.authorizePath(auth.Read, request.Source); err != nil {
+			return write, fmt.Errorf("copy source: %w", err)
+		}
+		return write, nil
 	}
-	if err != nil {
-		return nil, err
+	if request.SHA256 != "" || write.kind != wire.Put {
+		if write.fingerprint, err = core.ParseFingerprint(request.SHA256); err != nil {
+			return write, err
+		}
 	}
-	return &saveBody{newFileBody(result.File), result.Deduplicated && h.token.HasGrant(auth.Link)}, nil
+	if request.Size != nil {
+		if write.size = *request.Size; write.size < 0 {
+			return write, fmt.Errorf("%w: size %d is negative", core.ErrInvalid, write.size)
+		}
+	}
+	return write, nil
 }
 
 // scopeIdempotency confines a key to its token and path, and separates saves from deletes, so that
@@ -79,49 +96,82 @@ func (h handler) scopeIdempotency(request *writeRequest) volume.Idempotency {
 	return scoped
 }
 
-func (h handler) saveContent(ctx context.Context, request *writeRequest, target volume.Target) (result volume.SaveResult, err error) {
-	var fingerprint core.Fingerprint
-	if request.SHA256 != "" || request.Kind == wire.Link {
-		if fingerprint, err = core.ParseFingerprint(request.SHA256); err != nil {
-			return result, err
-		}
+func (w *preparedWrite) buildDelete() volume.DeleteRequest {
+	target := &w.target
+	return volume.DeleteRequest{Path: target.Path, Precondition: target.Precondition, Idempotency: target.Idempotency}
+}
+
+func (w *preparedWrite) buildLink() volume.LinkRequest {
+	link := volume.LinkRequest{Target: w.target, Fingerprint: w.fingerprint, Size: w.size, CanUpload: true}
+	if link.IsAdvisory = w.kind == wire.AdvisoryLink; !link.IsAdvisory {
+		link.Claimant = string(w.target.Path)
 	}
-	size := core.UnknownSize
-	if request.Size != nil {
-		if size = *request.Size; size < 0 {
-			return result, fmt.Errorf("%w: size %d is negative", core.ErrInvalid, size)
-		}
+	return link
+}
+
+// chooseCopyTarget keeps the content type and the metadata of source, each unless the request sets it.
+func (w *preparedWrite) chooseCopyTarget(source core.File) (volume.Target, error) {
+	chosen := w.target
+	if chosen.Attributes.ContentType == "" {
+		chosen.Attributes.ContentType = source.Attributes.ContentType
 	}
-	if request.Kind == wire.Link {
-		return h.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: fingerprint, Size: size, Claimant: request.Path})
+	if chosen.Attributes.Metadata == nil {
+		chosen.Attributes.Metadata = source.Attributes.Metadata
 	}
+	return chosen, nil
+}
+
+// applyWrite performs the write of a PUT or a DELETE. The result of a delete is nil.
+func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBody, error) {
+	write, err := h.prepareWrite(request)
+	if err != nil {
+		return nil, err
+	}
+	var result volume.SaveResult
+	switch write.kind {
+	case wire.Delete:
+		return nil, h.volume.Delete(ctx, write.buildDelete())
+	case wire.Copy:
+		result, err = h.volume.Copy(ctx, write.source, write.chooseCopyTarget)
+	case wire.Link:
+		result, err = h.volume.Link(ctx, write.buildLink())
+	default:
+		result, err = h.uploadBody(ctx, request, &write)
+	}
+	if write.needsRecall(err) {
+		result, err = h.volume.RecallSave(ctx, write.target, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h.newSaveBody(result), nil
+}
+
+func (w *preparedWrite) needsRecall(err error) bool {
+	if w.kind == wire.Copy {
+		return api.CopyNeedsRecall(err)
+	}
+	return w.kind != wire.Delete && api.UploadNeedsRecall(err)
+}
+
+func (h handler) newSaveBody(result volume.SaveResult) *saveBody {
+	return &saveBody{newFileBody(result.File), h.isDeduplicationVisible(result)}
+}
+
+func (h handler) isDeduplicationVisible(result volume.SaveResult) bool {
+	return result.Deduplicated && h.token.HasGrant(auth.Link)
+}
+
+func (h handler) uploadBody(ctx context.Context, request *writeRequest, write *preparedWrite) (volume.SaveResult, error) {
+	mayLink := h.token.HasGrant(auth.Link)
 	put := volume.PutRequest{
-		Target: target, Body: request.body, Size: size, Fingerprint: fingerprint,
-		MaySkipBody: request.expectsContinue && !fingerprint.IsZero() && h.token.HasGrant(auth.Link),
+		Target: write.target, Body: request.body, Size: write.size, Fingerprint: write.fingerprint,
+		MaySkipBody: request.expectsContinue && !write.fingerprint.IsZero() && mayLink,
 	}
 	if request.trailed != nil {
-		if err := amendForTrailer(&put, request.trailed, h.token.HasGrant(auth.Link)); err != nil {
-			return result, err
+		if err := amendForTrailer(&put, request.trailed, mayLink); err != nil {
+			return volume.SaveResult{}, err
 		}
 	}
 	return h.volume.Put(ctx, put)
-}
-
-// copyFile keeps the source's content type and metadata, each unless target sets it.
-func (h handler) copyFile(ctx context.Context, sourceText string, target volume.Target) (volume.SaveResult, error) {
-	source, err := h.authorizePath(auth.Read, sourceText)
-	if err != nil {
-		return volume.SaveResult{}, fmt.Errorf("copy source: %w", err)
-	}
-	result, err := h.volume.Copy(ctx, source, func(file core.File) (volume.Target, error) {
-		chosen := target
-		if chosen.Attributes.ContentType == "" {
-			chosen.Attributes.ContentType = file.Attributes.ContentType
-		}
-		if chosen.Attributes.Metadata == nil {
-			chosen.Attributes.Metadata = file.Attributes.Metadata
-		}
-		return chosen, nil
-	})
-	return api.RecallCopy(ctx, h.volume, target, result, err)
 }

@@ -86,7 +86,10 @@ func (c *call) copyObject(requested volume.Target) error {
 		}
 		return target, c.checkCopyConditions(file)
 	})
-	if result, err = api.RecallCopy(c.ctx, c.Volume, requested, result, err); err != nil {
+	if api.CopyNeedsRecall(err) {
+		result, err = c.Volume.RecallSave(c.ctx, requested, err)
+	}
+	if err != nil {
 		return err
 	}
 	return c.writeResult("CopyObjectResult", summarizeFile(result.File))

@@ -7,10 +7,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
-const maxDeleteKeyCount = 1000
+const (
+	maxDeleteKeyCount = 1000
+	// deletionCost is the memory that the volume needs for one key.
+	deletionCost = 2 << 10
+)
 
 type objectIdentifier struct {
 	Key                          string
@@ -24,35 +30,69 @@ type deleteOutcome struct {
 	Message string `xml:",omitempty"`
 }
 
-func (c *call) deleteObject() error {
-	if err := c.deletePath(c.path, c.request.Header); err != nil {
-		return err
-	}
-	c.writer.WriteHeader(http.StatusNoContent)
-	return nil
+// objectDeletion is the delete of one key, and its outcome.
+type objectDeletion struct {
+	path core.Path
+	// conditions may be nil.
+	conditions http.Header
+	// isAbsent means that the conditions were not evaluated, because there was no object.
+	isAbsent bool
+	err      error
 }
 
-// deletePath deletes path under the conditions in header. As in S3, an absent path is a success
-// whatever the conditions are.
-func (c *call) deletePath(path core.Path, header http.Header) error {
-	deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
-	if header["If-Match"] != nil || header["If-None-Match"] != nil {
-		switch file, err := c.Volume.Stat(c.ctx, path); {
-		case errors.Is(err, core.ErrNotFound):
-			// This delete removes nothing, but records the result for other attempts.
-			deletion.Precondition.MustNotExist = true
-			if err := c.Volume.Delete(c.ctx, deletion); !errors.Is(err, core.ErrPrecondition) {
-				return api.IgnoreNotFound(err)
-			}
-			return nil
-		case err != nil:
-			return err
-		default:
-			replaceETags(header, file)
-			deletion.Precondition = api.ParsePrecondition(header)
+func (c *call) deleteObject() error {
+	deletion := objectDeletion{path: c.path, conditions: c.request.Header}
+	c.applyDeletions([]*objectDeletion{&deletion})
+	if deletion.err == nil {
+		c.writer.WriteHeader(http.StatusNoContent)
+	}
+	return deletion.err
+}
+
+// applyDeletions sets the errors of deletions. As in S3, an absent path is a success whatever the conditions are.
+func (c *call) applyDeletions(deletions []*objectDeletion) {
+	c.resolveConditions(deletions)
+	var pending []*objectDeletion
+	var requests []volume.DeleteRequest
+	for _, deletion := range deletions {
+		if deletion.err != nil {
+			continue
+		}
+		request := volume.DeleteRequest{Path: deletion.path, Idempotency: c.getIdempotency(deletion.path, 0)}
+		if deletion.isAbsent { // This delete removes nothing, but records the result for other attempts.
+			request.Precondition.MustNotExist = true
+		} else {
+			request.Precondition = api.ParsePrecondition(deletion.conditions)
+		}
+		pending, requests = append(pending, deletion), append(requests, request)
+	}
+	for index, err := range c.Volume.DeleteAll(c.ctx, requests) {
+		if !pending[index].isAbsent || !errors.Is(err, core.ErrPrecondition) {
+			pending[index].err = api.IgnoreNotFound(err)
 		}
 	}
-	return api.IgnoreNotFound(c.Volume.Delete(c.ctx, deletion))
+}
+
+// resolveConditions reads the files whose deletions have conditions, and replaces the ETags in those with fingerprints.
+func (c *call) resolveConditions(deletions []*objectDeletion) {
+	var conditional []*objectDeletion
+	var paths []core.Path
+	for _, deletion := range deletions {
+		hasConditions := deletion.conditions["If-Match"] != nil || deletion.conditions["If-None-Match"] != nil
+		if hasConditions && deletion.err == nil {
+			conditional, paths = append(conditional, deletion), append(paths, deletion.path)
+		}
+	}
+	if len(paths) == 0 {
+		return
+	}
+	for index, outcome := range c.Volume.StatAll(c.ctx, paths) {
+		deletion := conditional[index]
+		deletion.isAbsent, deletion.err = errors.Is(outcome.Err, core.ErrNotFound), api.IgnoreNotFound(outcome.Err)
+		if outcome.Err == nil {
+			replaceETags(deletion.conditions, outcome.File)
+		}
+	}
 }
 
 func (c *call) deleteObjects() error {
@@ -66,35 +106,44 @@ func (c *call) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {
 		return malformedXML.errorf("the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
+	memory := admission.NewReservation(c.ctx)
+	if err := memory.GrowDecoded(c.ctx, deletionCost*int64(len(request.Objects)), c.request.ContentLength); err != nil {
+		return err
+	}
+	deletions := batching.Map(request.Objects, c.prepareDeletion)
+	c.applyDeletions(deletions)
 	var result struct{ Deleted, Error []deleteOutcome }
-	for index, err := range api.DeleteConcurrently(request.Objects, c.deleteListedObject) {
-		key := xmlText(request.Objects[index].Key)
-		if err != nil {
-			result.Error = append(result.Error, deleteOutcome{Key: key, Code: classifyError(err).name, Message: err.Error()})
+	for index, deletion := range deletions {
+		outcome := deleteOutcome{Key: xmlText(request.Objects[index].Key)}
+		if deletion.err != nil {
+			outcome.Code, outcome.Message = classifyError(deletion.err).name, deletion.err.Error()
+			result.Error = append(result.Error, outcome)
 		} else if !request.Quiet {
-			result.Deleted = append(result.Deleted, deleteOutcome{Key: key})
+			result.Deleted = append(result.Deleted, outcome)
 		}
 	}
 	return c.writeResult("DeleteResult", result)
 }
 
-func (c *call) deleteListedObject(object objectIdentifier) error {
+func (c *call) prepareDeletion(object objectIdentifier) *objectDeletion {
+	var deletion objectDeletion
+	deletion.path, deletion.err = c.authorizeListedObject(object)
+	if object.ETag != "" {
+		deletion.conditions = http.Header{"If-Match": {object.ETag}}
+	}
+	return &deletion
+}
+
+func (c *call) authorizeListedObject(object objectIdentifier) (core.Path, error) {
 	if object.VersionID != "" && object.VersionID != nullVersion || object.LastModifiedTime != "" || object.Size != "" {
-		return notImplemented.errorf("VersionId, LastModifiedTime and Size are not implemented")
+		return "", notImplemented.errorf("VersionId, LastModifiedTime and Size are not implemented")
 	}
 	if object.Key == "" {
-		return invalidArgument.errorf("the key is empty")
+		return "", invalidArgument.errorf("the key is empty")
 	}
 	path, err := parsePath(string(c.path) + object.Key)
 	if err != nil {
-		return err
+		return "", err
 	}
-	if err := c.token.Authorize(auth.Delete, path); err != nil {
-		return err
-	}
-	conditions := http.Header{}
-	if object.ETag != "" {
-		conditions.Set("If-Match", object.ETag)
-	}
-	return c.deletePath(path, conditions)
+	return path, c.token.Authorize(auth.Delete, path)
 }

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -48,7 +47,7 @@ var elementNamePattern = regexp.MustCompile(`^[a-z][a-z0-9._-]*$`)
 
 // listMetadata uses MinIO's letter case: canonical for user metadata, and lower for content headers.
 func listMetadata(attributes core.Attributes) *listedMetadata {
-	entries := []namedElement{newElement("content-type", cmp.Or(attributes.ContentType, api.DefaultContentType))}
+	entries := []namedElement{newElement("content-type", cmp.Or(attributes.ContentType, core.DefaultContentType))}
 	for _, key := range slices.Sorted(maps.Keys(attributes.Metadata)) {
 		switch name := http.CanonicalHeaderKey(key); {
 		case !elementNamePattern.MatchString(key):

@@ -58,7 +58,9 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 		request.AmendAttributes = body.storeChecksums
 	}
 	result, err := c.Volume.Put(c.ctx, request)
-	result, err = api.RecallUpload(c.ctx, c.Volume, target, result, err)
+	if api.UploadNeedsRecall(err) {
+		result, err = c.Volume.RecallSave(c.ctx, target, err)
+	}
 	if errors.Is(err, core.ErrHashMismatch) && c.request.Header.Get(sha256Algorithm.metadataKey) != "" {
 		err = badDigest.errorf("%v", err)
 	}

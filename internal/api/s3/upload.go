@@ -188,7 +188,10 @@ func (c *call) uploadPart() error {
 	if c.request.Header[copySourceHeader] != nil {
 		target.Idempotency = c.getIdempotency(target.Path, core.UnknownSize)
 		result, err := c.copyPart(target, open.getAlgorithm())
-		if result, err = api.RecallCopy(c.ctx, c.Volume, target, result, err); err != nil {
+		if api.CopyNeedsRecall(err) {
+			result, err = c.Volume.RecallSave(c.ctx, target, err)
+		}
+		if err != nil {
 			return err
 		}
 		if err := c.confirmOpen(open); err != nil {

@@ -1,5 +1,5 @@
-// Package wire holds the header names, limits and batch framing of the native HTTP API. It has no
-// dependencies, so that the server and the public client can share it.
+// Package wire holds the header names, limits and batch framing of the native HTTP API. It imports no
+// other package of the project, so that the server and the public client can share it.
 package wire
 
 // Routes.

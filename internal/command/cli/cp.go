@@ -16,7 +16,7 @@ func newCopyCommand() *cli.Command {
 	return &cli.Command{
 		Name: "cp", Usage: "copy a file or a directory tree inside the volume, moving no bytes", ArgsUsage: "SOURCE TARGET",
 		Description: `A TARGET that ends in "/" gets the name of SOURCE appended.`,
-		Flags:       newTransferFlags("copy everything under SOURCE/ to TARGET/", defaultParallelism),
+		Flags:       newTransferFlags("copy everything under SOURCE/ to TARGET/"),
 		Action:      withSourcePath(runCopy),
 	}
 }
@@ -36,11 +36,9 @@ func runCopy(ctx context.Context, command *cli.Command, remote *client.Client) e
 		if err := checkCopyConflicts(ctx, command, remote, source, target); err != nil {
 			return err
 		}
-		files := counters.expectFiles(listTree(ctx, remote, source))
-		return runTransfers(ctx, command, transferWorker{remote: remote, progress: counters}, files, func(_ context.Context, worker *transferWorker, file client.File) error {
-			worker.batch.Copy(file.Path, target+strings.TrimPrefix(file.Path, source))
-			return nil
-		})
+		files := expectBytes(counters, listTree(ctx, remote, source), func(file client.File) int64 { return file.Size })
+		addCopy := func(batch *client.Batch, path string) { batch.Copy(path, target+strings.TrimPrefix(path, source)) }
+		return transfer{remote, counters}.writeListed(ctx, command, files, addCopy, nil)
 	})
 }
 

@@ -5,54 +5,82 @@ import (
 	"sync"
 )
 
-// directoryCache shares the handle of a subdirectory of root among the workers that use it at the
-// same time. An os.Root opens every element of a path in every call, so operations on a file are
-// cheapest through a handle of its own directory (journal/recursive-get.md).
+// retainedDirectoryCount is the number of recently opened directories whose handles outlive their uses.
+const retainedDirectoryCount = 64
+
+// directoryCache shares the handle of a subdirectory of root among its users. An os.Root opens every element
+// of a path in every call, so operations on a file are cheapest through a handle of its own directory
+// (journal/recursive-get.md).
 type directoryCache struct {
 	root    *os.Root
 	mutex   sync.Mutex
 	entries map[string]*cachedDirectory
+	// retained is in the order of opening. It counts as a user of its entries.
+	retained []*cachedDirectory
 }
 
 type cachedDirectory struct {
-	getHandle func() (*os.Root, error)
+	name      string
+	opening   sync.Once
+	handle    *os.Root
+	err       error
 	userCount int
 }
 
-// useDirectory creates the directory name if it is absent, and calls use with its handle.
+func newDirectoryCache(root *os.Root) *directoryCache {
+	return &directoryCache{root: root, entries: map[string]*cachedDirectory{}}
+}
+
+// useDirectory calls use with the handle of the directory name.
 func (c *directoryCache) useDirectory(name string, use func(*os.Root) error) error {
 	entry := c.acquireEntry(name)
-	handle, err := entry.getHandle()
-	if err == nil {
-		err = use(handle)
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.releaseEntry(entry)
+	}()
+	entry.opening.Do(func() { entry.handle, entry.err = c.root.OpenRoot(name) })
+	if entry.err != nil {
+		return entry.err
 	}
-	if wasLast := c.releaseEntry(name); wasLast && handle != nil {
-		_ = handle.Close()
-	}
-	return err
+	return use(entry.handle)
 }
 
 func (c *directoryCache) acquireEntry(name string) *cachedDirectory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries[name] == nil {
-		c.entries[name] = &cachedDirectory{getHandle: sync.OnceValues(func() (*os.Root, error) {
-			if err := c.root.MkdirAll(name, 0o777); err != nil {
-				return nil, err
-			}
-			return c.root.OpenRoot(name)
-		})}
+	entry := c.entries[name]
+	if entry == nil {
+		entry = &cachedDirectory{name: name, userCount: 1}
+		c.entries[name], c.retained = entry, append(c.retained, entry)
+		c.trimRetained(retainedDirectoryCount)
 	}
-	c.entries[name].userCount++
-	return c.entries[name]
+	entry.userCount++
+	return entry
 }
 
-func (c *directoryCache) releaseEntry(name string) (wasLast bool) {
+// trimRetained requires c.mutex.
+func (c *directoryCache) trimRetained(maxCount int) {
+	for ; len(c.retained) > maxCount; c.retained = c.retained[1:] {
+		c.releaseEntry(c.retained[0])
+	}
+}
+
+// releaseEntry requires c.mutex.
+func (c *directoryCache) releaseEntry(entry *cachedDirectory) {
+	if entry.userCount--; entry.userCount > 0 {
+		return
+	}
+	delete(c.entries, entry.name)
+	if entry.handle != nil {
+		_ = entry.handle.Close() // Nothing was written through it.
+	}
+}
+
+// closeHandles also closes root.
+func (c *directoryCache) closeHandles() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries[name].userCount--
-	if wasLast = c.entries[name].userCount == 0; wasLast {
-		delete(c.entries, name)
-	}
-	return wasLast
+	c.trimRetained(0)
+	_ = c.root.Close()
 }

@@ -1,28 +1,32 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestDirectoryHandleIsSharedUntilItsLastUseEnds(t *testing.T) {
+func TestDirectoryHandleIsSharedUntilItIsUnusedAndOld(t *testing.T) {
 	root, err := os.OpenRoot(t.TempDir())
 	require.NoError(t, err)
-	defer root.Close()
-	cache := directoryCache{root: root, entries: map[string]*cachedDirectory{}}
+	require.NoError(t, root.MkdirAll("a/b", 0o777))
+	cache := newDirectoryCache(root)
 	var shared *os.Root
-	require.NoError(t, cache.useDirectory("a/b", func(outer *os.Root) error {
-		require.NoError(t, cache.useDirectory("a/b", func(inner *os.Root) error {
-			shared = inner
-			return nil
-		}))
-		require.Same(t, outer, shared)
-		return outer.WriteFile("file", nil, 0o600)
+	require.NoError(t, cache.useDirectory("a/b", func(first *os.Root) error {
+		shared = first
+		return nil
+	}))
+	require.NoError(t, cache.useDirectory("a/b", func(second *os.Root) error {
+		require.Same(t, shared, second)
+		for index := range retainedDirectoryCount {
+			require.ErrorIs(t, cache.useDirectory(fmt.Sprint(index), nil), os.ErrNotExist)
+		}
+		return second.WriteFile("file", nil, 0o600)
 	}))
 	require.FileExists(t, root.Name()+"/a/b/file")
 	require.ErrorIs(t, shared.Remove("file"), os.ErrClosed)
-	require.Error(t, cache.useDirectory("a/b/file", nil))
+	cache.closeHandles()
 	require.Empty(t, cache.entries)
 }

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,7 +11,6 @@ import (
 	"sync"
 	"testing"
 	"testing/fstest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,38 +120,6 @@ func TestFileCommands(t *testing.T) {
 		requireFailure(t, "get -r linked inside", "link")
 		requireEntryCount(t, "outside", 0)
 	})
-}
-
-func TestGetReadsMoreSmallFilesAtOnceThanLargeOnes(t *testing.T) {
-	t.Setenv(tokenVariable, "test")
-	for size, expected := range map[int]int{1 << 20: 64, 1<<20 + 1: 16} {
-		var files []string
-		for index := range 100 {
-			files = append(files, fmt.Sprintf(`{"path": "tree/%03d", "size": %d}`, index, size))
-		}
-		var requestedPaths sync.Map
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.Contains(r.URL.Path, "/tree/") {
-				requestedPaths.Store(r.URL.Path, nil)
-				<-r.Context().Done()
-			}
-			fmt.Fprintf(w, `{"files": [%s]}`, strings.Join(files, ","))
-		}))
-		t.Cleanup(server.Close)
-		countPaths := func() (count int) {
-			for range requestedPaths.Range {
-				count++
-			}
-			return count
-		}
-		ctx, cancel := context.WithCancel(t.Context())
-		arguments, result := []string{"dedupvol", "--endpoints", server.URL, "get", "-r", "tree", t.TempDir()}, make(chan error, 1)
-		go func() { result <- newRootCommand().Run(ctx, arguments) }()
-		require.Eventually(t, func() bool { return countPaths() >= expected }, time.Minute, 50*time.Millisecond)
-		cancel()
-		require.ErrorIs(t, <-result, context.Canceled)
-		require.Equal(t, expected, countPaths())
-	}
 }
 
 func TestFailedGetKeepsExistingFile(t *testing.T) {

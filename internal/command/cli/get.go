@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
@@ -26,14 +26,19 @@ var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 func newGetCommand() *cli.Command {
 	return &cli.Command{
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
-		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
-		Flags:       newTransferFlags("read everything under PATH/ into the directory LOCAL", smallFileFactor*defaultParallelism),
-		Action:      withSourcePath(runGet),
+		Description:               `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
+		Flags:                     append(newTransferFlags("read everything under PATH/ into the directory LOCAL"), newExcludeFlag()),
+		DisableSliceFlagSeparator: true,
+		Action:                    withSourcePath(runGet),
 	}
 }
 
 func runGet(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	source, local := command.Args().Get(0), command.Args().Get(1)
+	excluded, err := parseExclusions(command)
+	if err != nil {
+		return err
+	}
 	if local == "-" {
 		if command.Bool("recursive") {
 			return errors.New("-r needs a directory, not standard output")
@@ -47,7 +52,7 @@ func runGet(ctx context.Context, command *cli.Command, remote *client.Client) er
 	}
 	return reportProgress(command, "read", func(counters *progress) error {
 		if command.Bool("recursive") {
-			return getTree(ctx, command, transferWorker{remote: remote, progress: counters}, formatDirectoryPrefix(source), local)
+			return transfer{remote, counters}.getTree(ctx, command, formatDirectoryPrefix(source), local, excluded)
 		}
 		reader, err := remote.Get(ctx, source, nil)
 		if err != nil {
@@ -81,16 +86,16 @@ func writeLocalFile(local string, reader *client.Reader, counters *progress) err
 		return err
 	}
 	defer root.Close()
-	return writeRegularFile(root, name, reader, counters)
+	return writeRegularFile(root, name, reader, parseFileType(&reader.File), counters)
 }
 
-func writeRegularFile(root *os.Root, name string, reader *client.Reader, counters *progress) error {
-	mode := fs.FileMode(0o666)
-	if existing, err := root.Lstat(name); err == nil {
-		mode &= existing.Mode() // A private file stays private.
-	}
-	if reader.Metadata[fileTypeKey] == executableType {
-		mode |= mode & 0o444 >> 2
+func writeRegularFile(root *os.Root, name string, content io.Reader, attributes localAttributes, counters *progress) error {
+	mode := attributes.mode
+	if !attributes.hasMode {
+		mode = attributes.deriveMode(0o666)
+		if existing, err := root.Lstat(name); err == nil {
+			mode = attributes.deriveMode(existing.Mode())
+		}
 	}
 	return replaceAtomically(root, name, func(temporary string) error {
 		// O_NONBLOCK has no effect on a regular file, but without it package os makes four fcntl calls.
@@ -98,7 +103,14 @@ func writeRegularFile(root *os.Root, name string, reader *client.Reader, counter
 		if err != nil {
 			return err
 		}
-		if err = copyContent(file, reader, counters); err == nil {
+		err = copyContent(file, content, counters)
+		if err == nil && attributes.hasMode && mode&umask != 0 {
+			err = file.Chmod(mode)
+		}
+		if err == nil && !attributes.modified.IsZero() {
+			err = root.Chtimes(temporary, time.Time{}, attributes.modified)
+		}
+		if err == nil {
 			err = file.Sync() // Otherwise a power loss could leave a partial file under the final name.
 		}
 		return errors.Join(err, file.Close())
@@ -122,10 +134,18 @@ func replaceAtomically(root *os.Root, name string, create func(temporary string)
 	return nil
 }
 
-func copyContent(destination io.Writer, reader *client.Reader, counters *progress) error {
+func copyContent(destination io.Writer, content io.Reader, counters *progress) error {
+	defer counters.fileCount.Add(1)
+	return copyPooled(io.MultiWriter(destination, counters), content)
+}
+
+func copyPooled(destination io.Writer, source io.Reader) error {
+	if buffered, ok := source.(io.WriterTo); ok {
+		_, err := buffered.WriteTo(destination)
+		return err
+	}
 	buffer := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)
-	_, err := io.CopyBuffer(io.MultiWriter(destination, counters), reader, buffer[:])
-	counters.fileCount.Add(1)
+	_, err := io.CopyBuffer(destination, source, buffer[:])
 	return err
 }

@@ -1,17 +1,24 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/urfave/cli/v3"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/client"
@@ -19,38 +26,120 @@ import (
 
 const (
 	maxSymlinkSize = 4096
-	// A file of up to maxSmallFileSize mostly waits for its fsync, so smallFileFactor times as many are
-	// read at once as of larger ones, which need buffers on both ends (journal/recursive-get.md).
-	maxSmallFileSize = 1 << 20
-	smallFileFactor  = 4
+	// maxConcurrentWrites is high because a small file mostly waits for its fsync (journal/recursive-get.md).
+	maxConcurrentWrites = 128
 )
 
-// getTree writes only through an os.Root, so no stored path or symbolic link leads outside
-// directory. It creates symbolic links last, so that none redirects a file of the same tree.
-func getTree(ctx context.Context, command *cli.Command, worker transferWorker, prefix, directory string) error {
-	if err := checkTree(ctx, worker.remote, prefix); err != nil {
+// treeDownload is one run of get -r.
+type treeDownload struct {
+	transfer
+	prefix     string
+	exclusions exclusions
+	target     targetTree
+	writeSlots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// symlinks maps local names to targets.
+	symlinks map[string]string
+}
+
+// plannedFile is a listed file whose local directory exists.
+type plannedFile struct {
+	client.File
+	directory *targetDirectory
+	baseName  string
+}
+
+func (f plannedFile) getSize() int64 { return f.Size }
+
+// getTree reads the files under prefix into directory. It creates symbolic links last, so that none redirects a
+// file of the same tree.
+func (t transfer) getTree(ctx context.Context, command *cli.Command, prefix, directory string, excluded exclusions) error {
+	download := &treeDownload{
+		transfer: t, prefix: prefix, exclusions: excluded,
+		writeSlots: semaphore.NewWeighted(maxConcurrentWrites), symlinks: map[string]string{},
+	}
+	files := expectBytes(t.progress, download.planFiles(ctx, directory), plannedFile.getSize)
+	err := runTransfers(ctx, command, groupBySize(files, plannedFile.getSize), download.getFiles)
+	if download.target.handles == nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o777); err != nil {
-		return err
-	}
-	root, err := os.OpenRoot(directory)
+	defer download.target.handles.closeHandles()
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	tree := treeWriter{directories: directoryCache{root: root, entries: map[string]*cachedDirectory{}}, prefix: prefix, symlinks: map[string]string{}}
-	tree.largeFileSlots = semaphore.NewWeighted(int64(max(defaultParallelism, command.Int("parallel")/smallFileFactor)))
-	files := worker.progress.expectFiles(rejectNameConflicts(listTree(ctx, worker.remote, prefix)))
-	if err := runTransfers(ctx, command, worker, files, tree.writeEntry); err != nil {
-		return err
-	}
-	for name, target := range tree.symlinks {
-		if err := replaceAtomically(root, name, func(temporary string) error { return root.Symlink(target, temporary) }); err != nil {
+	root := download.target.handles.root
+	for name, target := range download.symlinks {
+		if existing, err := root.Readlink(name); err == nil && existing == target {
+			continue
+		}
+		err := replaceAtomically(root, name, func(temporary string) error { return root.Symlink(target, temporary) })
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return download.target.finishDirectories()
+}
+
+// planFiles lists the tree, and creates its directories. It creates nothing if there is no such tree.
+func (d *treeDownload) planFiles(ctx context.Context, directory string) iter.Seq2[plannedFile, error] {
+	return func(yield func(plannedFile, error) bool) {
+		for file, err := range rejectNameConflicts(d.listIncluded(ctx, directory)) {
+			var planned plannedFile
+			if err == nil {
+				planned, err = d.planFile(file)
+			}
+			if !yield(planned, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// listIncluded omits the excluded files, but creates the directories that contain them, as put -r saves those.
+func (d *treeDownload) listIncluded(ctx context.Context, directory string) iter.Seq2[client.File, error] {
+	return func(yield func(client.File, error) bool) {
+		for file, err := range listTree(ctx, d.remote, d.prefix) {
+			if err == nil && d.target.handles == nil {
+				err = d.target.openRoot(directory)
+			}
+			parent, isExcluded := d.exclusions.matchPath(strings.TrimPrefix(file.Path, d.prefix))
+			if name, nameErr := localizeDirectory(parent); err == nil && isExcluded && nameErr == nil {
+				_, err = d.target.createDirectory(name)
+			}
+			if (err != nil || !isExcluded) && !yield(file, err) {
+				return
+			}
+		}
+	}
+}
+
+// localizeDirectory converts a relative path that is empty or ends in a slash.
+func localizeDirectory(relativePath string) (string, error) {
+	return filepath.Localize(cmp.Or(strings.TrimSuffix(relativePath, "/"), "."))
+}
+
+func (d *treeDownload) planFile(file client.File) (planned plannedFile, err error) {
+	planned.File = file
+	relativePath, localize := strings.TrimPrefix(file.Path, d.prefix), filepath.Localize
+	if isDirectoryMarker(&file) {
+		localize = localizeDirectory
+	}
+	name, err := localize(relativePath)
+	if err != nil {
+		return planned, fmt.Errorf("get %q: %q is not a valid name inside the target directory", file.Path, relativePath)
+	}
+	if !isDirectoryMarker(&file) {
+		name, planned.baseName = filepath.Dir(name), filepath.Base(name)
+	}
+	if planned.directory, err = d.target.createDirectory(name); err != nil {
+		return planned, err
+	}
+	if isDirectoryMarker(&file) {
+		return planned, d.target.applyMarker(planned.directory, parseTreeAttributes(&file))
+	}
+	planned.directory.recordEntryTime(parseTreeAttributes(&file).modified)
+	return planned, nil
 }
 
 // rejectNameConflicts ends the sorted files with an error at a path whose directory is a file too.
@@ -72,47 +161,115 @@ func rejectNameConflicts(files iter.Seq2[client.File, error]) iter.Seq2[client.F
 	}
 }
 
-type treeWriter struct {
-	directories    directoryCache
-	largeFileSlots *semaphore.Weighted
-	prefix         string
-	mutex          sync.Mutex
-	// symlinks maps local names to targets.
-	symlinks map[string]string
+// getFiles also requests markers and the files that match, because a retention rule may count their reads.
+func (d *treeDownload) getFiles(ctx context.Context, files []plannedFile) error {
+	requests := make([]client.ReadRequest, len(files))
+	for index := range files {
+		if requests[index].Path = files[index].Path; d.hasLocalContent(&files[index]) {
+			requests[index].IfNoneMatch = files[index].SHA256
+		}
+	}
+	if file := &files[0]; file.Size > client.MaxBatchFileSize && requests[0].IfNoneMatch == "" {
+		return d.getFile(ctx, file) // A large file is alone in its group.
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.Go(func() error {
+		for index, result := range d.remote.GetBatch(ctx, requests) {
+			if err := d.startWrite(ctx, writes, &files[index], &result); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return writes.Wait()
 }
 
-func (t *treeWriter) writeEntry(ctx context.Context, worker *transferWorker, file client.File) error {
-	relativePath := strings.TrimPrefix(file.Path, t.prefix)
-	isDirectoryMarker := file.Size == 0 && strings.HasSuffix(file.Path, "/") // S3 tools create these.
-	if isDirectoryMarker {
-		relativePath = cmp.Or(strings.TrimSuffix(relativePath, "/"), ".")
+func (d *treeDownload) getFile(ctx context.Context, file *plannedFile) error {
+	reader, err := d.remote.Get(ctx, file.Path, nil)
+	if err != nil {
+		return err
 	}
-	name, err := filepath.Localize(relativePath)
+	defer reader.Close()
+	return d.writeFile(file, &client.ReadResult{File: reader.File, Body: reader})
+}
+
+// keepFile updates the attributes of a local file that has the right content.
+func (d *treeDownload) keepFile(ctx context.Context, file *plannedFile, stored *client.File) error {
+	err := d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
+		return parseTreeAttributes(stored).updateEntry(directory, file.baseName)
+	})
+	if errors.Is(err, os.ErrPermission) { // Another user's file can still be replaced.
+		return d.getFile(ctx, file)
+	}
+	d.progress.addUnchanged(stored.Size)
+	return err
+}
+
+func (d *treeDownload) startWrite(
+	ctx context.Context, writes *errgroup.Group, file *plannedFile, result *client.ReadResult,
+) error {
 	switch {
-	case err != nil:
-		return fmt.Errorf("get %q: %q is not a valid name inside the target directory", file.Path, relativePath)
-	case isDirectoryMarker:
-		return t.directories.root.MkdirAll(name, 0o777)
-	case file.Size > maxSmallFileSize:
-		if err := t.largeFileSlots.Acquire(ctx, 1); err != nil {
+	case result.Err != nil || isDirectoryMarker(&file.File):
+		return result.Err
+	case result.IsUnchanged:
+		return d.keepFile(ctx, file, &result.File)
+	case result.Body != nil:
+		return d.writeFile(file, result)
+	}
+	if err := d.writeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	writes.Go(func() error {
+		defer d.writeSlots.Release(1)
+		return d.writeFile(file, result)
+	})
+	return nil
+}
+
+// hasLocalContent reports whether the local name is a regular file with the SHA-256 of file.
+func (d *treeDownload) hasLocalContent(file *plannedFile) (isEqual bool) {
+	if file.directory.isNew || file.baseName == "" || isSymlink(&file.File) {
+		return false
+	}
+	// After any failure the file is downloaded.
+	_ = d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
+		info, err := directory.Lstat(file.baseName)
+		if err != nil || !info.Mode().IsRegular() || info.Size() != file.Size {
 			return err
 		}
-		defer t.largeFileSlots.Release(1)
-	}
-	return t.directories.useDirectory(filepath.Dir(name), func(directory *os.Root) error {
-		reader, err := worker.remote.Get(ctx, file.Path, nil)
+		local, err := directory.OpenFile(file.baseName, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		if err != nil {
 			return err
 		}
-		defer reader.Close()
-		if reader.Metadata[fileTypeKey] != symlinkType || reader.Size > maxSymlinkSize {
-			return writeRegularFile(directory, filepath.Base(name), reader, worker.progress)
-		}
-		var target strings.Builder
-		err = copyContent(&target, reader, worker.progress)
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.symlinks[name] = target.String()
+		defer local.Close()
+		hash := sha256.New()
+		err = copyPooled(hash, io.LimitReader(local, file.Size+1))
+		isEqual = err == nil && hex.EncodeToString(hash.Sum(nil)) == file.SHA256
 		return err
+	})
+	return isEqual
+}
+
+func isSymlink(file *client.File) bool {
+	return file.Metadata[fileTypeKey] == symlinkType && file.Size <= maxSymlinkSize
+}
+
+// writeFile takes the attributes from result, because the path may have changed since it was listed.
+func (d *treeDownload) writeFile(file *plannedFile, result *client.ReadResult) error {
+	content := result.Body
+	if content == nil {
+		content = bytes.NewReader(result.Data)
+	}
+	if isSymlink(&result.File) {
+		var target strings.Builder
+		err := copyContent(&target, content, d.progress)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.symlinks[filepath.Join(file.directory.name, file.baseName)] = target.String()
+		return err
+	}
+	attributes := parseTreeAttributes(&result.File)
+	return d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
+		return writeRegularFile(directory, file.baseName, content, attributes, d.progress)
 	})
 }

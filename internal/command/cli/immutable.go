@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"net/http"
 	"net/url"
@@ -108,7 +107,7 @@ func (s plannedSave) checkConflict(ctx context.Context, remote *client.Client) e
 	if err != nil {
 		return err
 	}
-	if difference := compare.FindDifference(&stored, &planned); difference != "" {
+	if difference := compare.FindConflict(&stored, &planned); difference != "" {
 		return fmt.Errorf("%w: %q exists, and its %s differs", client.ErrImmutable, s.path, difference)
 	}
 	return nil
@@ -126,15 +125,12 @@ func checkCopyConflicts(ctx context.Context, command *cli.Command, remote *clien
 	})
 }
 
-// checkPutConflicts is checkConflicts for a save of the local directory under prefix.
+// checkPutConflicts is checkConflicts for a save of tree under prefix.
 func checkPutConflicts(
-	ctx context.Context, command *cli.Command, remote *client.Client, directory, prefix string, options client.WriteOptions,
+	ctx context.Context, command *cli.Command, remote *client.Client, tree localTree, prefix string, options client.WriteOptions,
 ) error {
 	return checkConflicts(ctx, command, remote, prefix, func(yield func(plannedSave, error) bool) {
-		for file, err := range walkTree(directory, &progress{}) {
-			if err == nil && file.info.Mode().Type()&^fs.ModeSymlink != 0 {
-				continue
-			}
+		for file, err := range tree.walkFiles() {
 			path := prefix + file.relativePath
 			if !yield(plannedSave{path, func() (client.File, error) { return file.describeSave(path, options) }}, err) {
 				return
@@ -148,10 +144,7 @@ func (f localFile) describeSave(path string, options client.WriteOptions) (clien
 	if options.IfNoneMatch != "" {
 		return client.File{}, fmt.Errorf("%w: %q exists", client.ErrPrecondition, path)
 	}
-	options = addFileType(options, f.info.Mode())
-	if f.info.Mode().IsRegular() {
-		options.ContentType = chooseContentType(options, path, f.name)
-	}
+	options = f.buildOptions(path, options)
 	hash := sha256.New()
 	err := f.copyContent(hash)
 	return client.File{SHA256: hex.EncodeToString(hash.Sum(nil)), ContentType: options.ContentType, Metadata: options.Metadata}, err
@@ -159,6 +152,9 @@ func (f localFile) describeSave(path string, options client.WriteOptions) (clien
 
 // copyContent writes the bytes of a regular file, or the target of a symbolic link.
 func (f localFile) copyContent(destination io.Writer) error {
+	if f.info.IsDir() {
+		return nil
+	}
 	if !f.info.Mode().IsRegular() {
 		target, readErr := os.Readlink(f.name)
 		_, writeErr := io.WriteString(destination, target)

@@ -35,10 +35,10 @@ func TestRefusedCommandsChangeNothing(t *testing.T) {
 
 	for line, message := range map[string]string{
 		"cp -r team/builds/bytes team/rel/1":   `immutable: "team/rel/1/tool"`,
-		"cp -r team/builds/mode team/rel/1":    "file-type",
+		"cp -r team/builds/mode team/rel/1":    "file-mode",
 		"cp -r team/builds team":               "inside the source",
 		"put -r bytes team/rel/1":              `immutable: "team/rel/1/tool"`,
-		"put -r mode team/rel/1":               "file-type",
+		"put -r mode team/rel/1":               "file-mode",
 		"put -r --if-absent more team/rel/1":   "precondition",
 		"rm -r team":                           "immutable",
 		"rm --dry-run -r team":                 "immutable",

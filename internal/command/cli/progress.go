@@ -19,7 +19,7 @@ import (
 
 // progress counts the work of one command. expectedBytes grows while the files are enumerated.
 type progress struct {
-	fileCount, byteCount, deduplicatedBytes, expectedBytes atomic.Int64
+	fileCount, unchangedCount, byteCount, deduplicatedBytes, expectedBytes atomic.Int64
 }
 
 // reportProgress runs work with a progress bar if standard error is a terminal. After a recursive
@@ -42,6 +42,9 @@ func reportProgress(command *cli.Command, verb string, work func(*progress) erro
 	}
 	if byteCount := counters.deduplicatedBytes.Load(); byteCount > 0 {
 		summary += " (" + formatSize(byteCount) + " already stored)"
+	}
+	if count := counters.unchangedCount.Load(); count > 0 {
+		summary += fmt.Sprintf(" (%d unchanged)", count)
 	}
 	_, err = fmt.Fprintf(output, "%s in %s\n", summary, time.Since(start).Round(time.Millisecond))
 	return err
@@ -88,6 +91,9 @@ func (p *progress) formatFileCount() string {
 
 // addSave counts a finished write, of which countedBytes were counted during its upload.
 func (p *progress) addSave(result client.SaveResult, countedBytes int64) {
+	if isDirectoryMarker(&result.File) {
+		return
+	}
 	p.fileCount.Add(1)
 	p.byteCount.Add(result.Size - countedBytes)
 	if result.Deduplicated {
@@ -101,12 +107,20 @@ func (p *progress) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// expectFiles adds the size of each of files to the total as it passes.
-func (p *progress) expectFiles(files iter.Seq2[client.File, error]) iter.Seq2[client.File, error] {
-	return func(yield func(client.File, error) bool) {
-		files(func(file client.File, err error) bool {
-			p.expectedBytes.Add(file.Size)
-			return yield(file, err)
+// addUnchanged counts a file that needs no download.
+func (p *progress) addUnchanged(size int64) {
+	p.unchangedCount.Add(1)
+	p.expectedBytes.Add(-size)
+}
+
+// expectBytes adds the size of each of items to the total as it passes.
+func expectBytes[Item any](counters *progress, items iter.Seq2[Item, error], getSize func(Item) int64) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		items(func(item Item, err error) bool {
+			if err == nil {
+				counters.expectedBytes.Add(getSize(item))
+			}
+			return yield(item, err)
 		})
 	}
 }

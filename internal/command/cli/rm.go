@@ -17,7 +17,7 @@ var errEmptyPath = errors.New("PATH is empty")
 func newRemoveCommand() *cli.Command {
 	return &cli.Command{
 		Name: "rm", Usage: "delete a file or a directory tree", ArgsUsage: "PATH",
-		Flags: append(newTransferFlags("also delete everything under PATH/", defaultParallelism),
+		Flags: append(newTransferFlags("also delete everything under PATH/"),
 			&cli.BoolFlag{Name: "dry-run", Usage: "print the paths that would be deleted, and delete nothing"}),
 		Action: withSourcePath(runRemove),
 	}
@@ -44,11 +44,8 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 		if !continuesWithTree(command, fileErr) {
 			return fileErr
 		}
-		worker := transferWorker{remote: remote, progress: counters, ignoresAbsence: true}
-		err := runTransfers(ctx, command, worker, listTree(ctx, remote, formatDirectoryPrefix(path)), func(_ context.Context, worker *transferWorker, file client.File) error {
-			worker.batch.Delete(file.Path)
-			return nil
-		})
+		files := listTree(ctx, remote, formatDirectoryPrefix(path))
+		err := transfer{remote, counters}.writeListed(ctx, command, files, (*client.Batch).Delete, client.ErrNotFound)
 		if fileErr == nil && errors.Is(err, client.ErrNotFound) {
 			return nil
 		}
@@ -68,7 +65,8 @@ func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Cl
 	path, output := command.Args().First(), bufio.NewWriter(command.Root().Writer)
 	printFile := func(file client.File) {
 		fmt.Fprintln(output, quoteUnprintable(file.Path))
-		totals.addSave(client.SaveResult{File: file}, 0)
+		totals.fileCount.Add(1)
+		totals.byteCount.Add(file.Size)
 	}
 	file, err := remote.Stat(ctx, path)
 	if err == nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +17,16 @@ import (
 const (
 	defaultParallelism = 16
 	maxParallelism     = 1024
+	// maxGroupSize spreads the reading and hashing of a tree over the workers.
+	maxGroupSize = 4 << 20
 )
 
 func newRecursiveFlag(usage string) cli.Flag {
 	return &cli.BoolFlag{Name: "recursive", Aliases: []string{"r"}, Usage: usage}
 }
 
-func newTransferFlags(recursiveUsage string, parallelism int) []cli.Flag {
-	return []cli.Flag{newRecursiveFlag(recursiveUsage), newQuietFlag(), newParallelFlag(parallelism)}
+func newTransferFlags(recursiveUsage string) []cli.Flag {
+	return []cli.Flag{newRecursiveFlag(recursiveUsage), newQuietFlag(), newParallelFlag(defaultParallelism)}
 }
 
 func newQuietFlag() cli.Flag {
@@ -92,61 +95,84 @@ func withSourcePath(action func(context.Context, *cli.Command, *client.Client) e
 	})
 }
 
-// transferWorker is one of the goroutines of a recursive command. It owns a batch of small writes.
-type transferWorker struct {
+// transfer holds what the steps of one command share.
+type transfer struct {
 	remote   *client.Client
 	progress *progress
-	batch    client.Batch
-	// ignoresAbsence accepts client.ErrNotFound as the result of a batched write.
-	ignoresAbsence bool
 }
 
-// runTransfers calls transfer for each item on --parallel workers, and stops at the first error.
-func runTransfers[Item any](ctx context.Context, command *cli.Command, prototype transferWorker, items iter.Seq2[Item, error], transfer func(context.Context, *transferWorker, Item) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	queue := make(chan Item, 1000) // One page, so that listing overlaps the transfers.
-	for range command.Int("parallel") {
-		worker := prototype
-		group.Go(func() error {
-			for item := range queue {
-				err := context.Cause(ctx)
-				if err == nil {
-					err = transfer(ctx, &worker, item)
-				}
-				if err == nil && worker.batch.IsFull() {
-					err = worker.flushBatch(ctx)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return worker.flushBatch(ctx)
-		})
-	}
-	group.Go(func() error {
-		defer close(queue)
-		for item, err := range items {
-			if err != nil {
+// runTransfers calls process for up to --parallel items at once, and stops at the first error.
+func runTransfers[Item any](
+	ctx context.Context, command *cli.Command, items iter.Seq2[Item, error], process func(context.Context, Item) error,
+) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(command.Int("parallel"))
+	for item, err := range items {
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return cmp.Or(workers.Wait(), err)
+		}
+		workers.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
 				return err
 			}
-			select {
-			case queue <- item:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-		return nil
-	})
-	return group.Wait()
+			return process(ctx, item)
+		})
+	}
+	return workers.Wait()
 }
 
-func (w *transferWorker) flushBatch(ctx context.Context) error {
-	results, _ := w.remote.ApplyBatch(ctx, &w.batch)
-	w.batch = client.Batch{}
+// groupBySize yields consecutive small items together, which then share a namespace shard, and each large one alone.
+func groupBySize[Item any](items iter.Seq2[Item, error], getSize func(Item) int64) iter.Seq2[[]Item, error] {
+	return func(yield func([]Item, error) bool) {
+		var group []Item
+		var groupSize int64
+		for item, err := range items {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if getSize(item) > client.MaxBatchFileSize {
+				if !yield([]Item{item}, nil) {
+					return
+				}
+				continue
+			}
+			group, groupSize = append(group, item), groupSize+getSize(item)
+			if len(group) == client.MaxBatchLength || groupSize >= maxGroupSize {
+				if !yield(group, nil) {
+					return
+				}
+				group, groupSize = nil, 0
+			}
+		}
+		if len(group) > 0 {
+			yield(group, nil)
+		}
+	}
+}
+
+// writeListed applies the write that addWrite chooses for each of files, in batches. It ignores the error ignored.
+func (t transfer) writeListed(
+	ctx context.Context, command *cli.Command, files iter.Seq2[client.File, error],
+	addWrite func(batch *client.Batch, path string), ignored error,
+) error {
+	groups := groupBySize(files, func(client.File) int64 { return 0 })
+	return runTransfers(ctx, command, groups, func(ctx context.Context, files []client.File) error {
+		var batch client.Batch
+		for _, file := range files {
+			addWrite(&batch, file.Path)
+		}
+		return t.applyBatch(ctx, &batch, ignored)
+	})
+}
+
+// applyBatch returns the first error that is not ignored, which may be nil.
+func (t transfer) applyBatch(ctx context.Context, batch *client.Batch, ignored error) error {
+	results, _ := t.remote.ApplyBatch(ctx, batch)
 	for _, result := range results {
 		if result.Err == nil {
-			w.progress.addSave(result.SaveResult, 0)
-		} else if !w.ignoresAbsence || !errors.Is(result.Err, client.ErrNotFound) {
+			t.progress.addSave(result.SaveResult, 0)
+		} else if !errors.Is(result.Err, ignored) {
 			return result.Err
 		}
 	}

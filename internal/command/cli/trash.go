@@ -33,11 +33,13 @@ func newTrashCommand() *cli.Command {
 		{
 			Name: "restore", Usage: "restore the last version of a file, of NAME:TAG or of NAME@DIGEST", ArgsUsage: "PATH",
 			Description: "A restore is a save: what it overwrites goes to the trash in turn.",
-			Flags: append(newTransferFlags("restore the deleted paths and images under PATH/", 4*defaultParallelism),
+			Flags: []cli.Flag{
+				newRecursiveFlag("restore the deleted paths and images under PATH/"),
+				newQuietFlag(), newParallelFlag(4 * defaultParallelism),
 				newNonEmptyFlag("version", "restore the version `ID` from \"trash ls\""),
 				&cli.BoolFlag{Name: "overwrite", Usage: "with -r, also restore the paths that exist"},
 				&cli.DurationFlag{Name: "within", Usage: "with -r, restore only what was trashed in the last `DURATION`"},
-			),
+			},
 			Action: withClient(runTrashRestore),
 		},
 		{
@@ -127,39 +129,39 @@ func runTrashRestore(ctx context.Context, command *cli.Command, remote *client.C
 		return restoreVersion(ctx, remote, path, command.String("version"), false)
 	}
 	return reportProgress(command, "restored", func(counters *progress) error {
-		return restoreTree(ctx, command, transferWorker{remote: remote, progress: counters})
+		return transfer{remote, counters}.restoreTree(ctx, command)
 	})
 }
 
-func restoreTree(ctx context.Context, command *cli.Command, worker transferWorker) error {
+func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 	var skippedCount atomic.Int64
 	var since time.Time
 	if command.IsSet("within") {
 		since = time.Now().Add(-command.Duration("within"))
 	}
 	prefix, needsAbsence := formatDirectoryPrefix(command.Args().First()), !command.Bool("overwrite")
-	entries := listTrash(ctx, worker.remote, prefix, func(versions []schema.TrashEntry) []schema.TrashEntry {
+	entries := listTrash(ctx, t.remote, prefix, func(versions []schema.TrashEntry) []schema.TrashEntry {
 		if last := versions[len(versions)-1:]; last[0].Deleted.After(since) {
 			return last
 		}
 		return nil
 	})
-	err := runTransfers(ctx, command, worker, entries, func(ctx context.Context, _ *transferWorker, entry schema.TrashEntry) error {
-		switch err := restoreVersion(ctx, worker.remote, entry.Path, entry.Version, needsAbsence); {
+	err := runTransfers(ctx, command, entries, func(ctx context.Context, entry schema.TrashEntry) error {
+		switch err := restoreVersion(ctx, t.remote, entry.Path, entry.Version, needsAbsence); {
 		case errors.Is(err, client.ErrPrecondition):
 			skippedCount.Add(1)
 		case errors.Is(err, client.ErrNotFound) && isManifest(entry): // restored together with its tag or index
 		case err != nil:
 			return err
 		default:
-			worker.progress.fileCount.Add(1)
-			worker.progress.byteCount.Add(entry.Size)
+			t.progress.fileCount.Add(1)
+			t.progress.byteCount.Add(entry.Size)
 		}
 		return nil
 	})
 	if count := int(skippedCount.Load()); count > 0 {
 		fmt.Fprintf(command.Root().ErrWriter, "left %s; --overwrite restores those too\n", english.Plural(count, "existing path", ""))
-	} else if err == nil && worker.progress.fileCount.Load() == 0 {
+	} else if err == nil && t.progress.fileCount.Load() == 0 {
 		return fmt.Errorf("%w: the trash has nothing to restore under %q", client.ErrNotFound, prefix)
 	}
 	return err

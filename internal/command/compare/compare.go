@@ -12,13 +12,20 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// FindDifference returns "content", or the name of a header in which a and b differ. It returns "" for files
-// that an immutable prefix takes as the same.
+// FindDifference returns "content", the name of a header in which a and b differ, or "".
 func FindDifference(a, b *client.File) string {
 	if a.SHA256 != b.SHA256 {
 		return "content"
 	}
 	return convertAttributes(a).FindDifference(convertAttributes(b))
+}
+
+// FindConflict is FindDifference, but returns "" for files that an immutable prefix takes as the same.
+func FindConflict(a, b *client.File) string {
+	if a.SHA256 != b.SHA256 {
+		return "content"
+	}
+	return convertAttributes(a).FindConflict(convertAttributes(b))
 }
 
 func convertAttributes(file *client.File) *core.Attributes {

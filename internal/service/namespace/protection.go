@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"sync/atomic"
 	"time"
 
@@ -126,8 +125,7 @@ func isNamedByUser(file *core.File) bool {
 
 // isIdentical reports whether two links differ only in their refs and times.
 func isIdentical(a, b *core.File) bool {
-	return a.Fingerprint == b.Fingerprint && a.Attributes.ContentType == b.Attributes.ContentType &&
-		maps.Equal(a.Attributes.Metadata, b.Attributes.Metadata)
+	return a.Fingerprint == b.Fingerprint && a.Attributes.IsEquivalent(&b.Attributes)
 }
 
 // isRewrite reports whether next is the tag or manifest that current is. The registry writes those again to
@@ -140,7 +138,7 @@ func isRewrite(current, next *core.File) bool {
 // keepImmutableLink answers a save of the content that the immutable link current has. It succeeds only if a
 // read returns the requested attributes too.
 func keepImmutableLink(current *core.File, requested *core.Attributes, policy *core.Policy) (linkResult, error) {
-	if name := current.Attributes.FindDifference(requested); name != "" {
+	if name := current.Attributes.FindConflict(requested); name != "" {
 		return linkResult{}, fmt.Errorf("%w; the content is the same, but %.80q differs",
 			newImmutableError(current.Path, policy), name)
 	}

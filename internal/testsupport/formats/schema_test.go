@@ -73,6 +73,8 @@ func loadSchema(t *testing.T) *schema {
 		"./node/...", "./api/...")
 	require.NoError(t, err)
 	require.Zero(t, packages.PrintErrors(loaded))
+	// Its messages belong to the HTTP API, and are neither stored nor sent to peers.
+	loaded = slices.DeleteFunc(loaded, func(source *packages.Package) bool { return source.Name == "wire" })
 	s := &schema{lines: map[string]scope{}, messages: map[*types.Named]scope{}}
 	for _, addPackage := range []func(*packages.Package){s.addUses, s.addUnusedMessages, s.addDeclarations} {
 		for _, source := range loaded {

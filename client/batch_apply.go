@@ -1,0 +1,204 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+)
+
+// batchRetryDelay stands for the Retry-After that the results of a batch lack.
+const batchRetryDelay = time.Second
+
+// batchRun is the state of one call of ApplyBatch. Its lists hold indexes of writes.
+type batchRun struct {
+	client  *Client
+	writes  []batchWrite
+	results []BatchResult
+	// unlinked lists the writes that are first sent without their content, and unsent those that are sent whole.
+	unlinked, unsent []int
+	// isIndivisible keeps the writes in one request, in which the server orders them.
+	isIndivisible bool
+	// forbiddenLinks marks the saves by hash that got a 403. If the upload succeeds, the token lacks the link grant.
+	forbiddenLinks []bool
+}
+
+// ApplyBatch returns one result per write, in order, and the first error among them. If the batch has much content, it
+// sends the hashes first, and then only the bytes that the cluster lacks.
+func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, error) {
+	run := batchRun{
+		client: c, writes: batch.writes, results: make([]BatchResult, len(batch.writes)), isIndivisible: batch.hasCopy,
+		forbiddenLinks: make([]bool, len(batch.writes)),
+	}
+	indexes := make([]int, len(batch.writes))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	if batch.contentSize > maxSingleRequestSize && !batch.hasCopy && !c.lacksLinkGrant.Load() {
+		run.unlinked = indexes
+	} else {
+		run.unsent = indexes
+	}
+	err := c.runWrite(wire.Put, batch.encodedSize, func(write *writeState) error { return run.sendWrites(ctx, write) })
+	for _, index := range append(run.unlinked, run.unsent...) {
+		run.results[index].Err = err
+	}
+	var firstError error
+	for index := range run.results {
+		result, write := &run.results[index], &batch.writes[index]
+		result.Err = wrapError(write.Kind, write.Path, result.Err)
+		firstError = cmp.Or(firstError, result.Err)
+	}
+	return run.results, firstError
+}
+
+// sendWrites repeats only unfinished writes, because the others would deepen an overload.
+func (r *batchRun) sendWrites(ctx context.Context, write *writeState) (err error) {
+	for len(r.unlinked) > 0 && err == nil {
+		err = r.sendRequest(ctx, write, &r.unlinked, false)
+	}
+	for len(r.unsent) > 0 && err == nil {
+		err = r.sendRequest(ctx, write, &r.unsent, true)
+	}
+	return err
+}
+
+// sendRequest sends the first writes of queue, and removes those that need not be sent in the same form again.
+func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]int, hasContent bool) error {
+	count, size := r.countFitting(*queue, hasContent)
+	sent, buffer := (*queue)[:count], newBodyBuffer(size)
+	call := write.newRequest(http.MethodPost, wire.PackedWriteRoute, nil)
+	call.checkReply = checkBatchReply
+	var err error
+	if call.data, err = r.encodeWrites(buffer.AvailableBuffer(), sent, hasContent); err != nil {
+		return err
+	}
+	reply, err := r.client.sendBatchRequest(ctx, call)
+	if err != nil {
+		return err
+	}
+	if call.attemptCount == 1 { // Otherwise the transport may still read the body for an abandoned attempt.
+		buffer.release()
+	}
+	results, err := decodeResults(reply.data, count)
+	if err != nil {
+		return markOutcomeUnknown(err)
+	}
+	var repeated []int
+	isOverloaded := false
+	for position, index := range sent {
+		if r.recordResult(write, index, &results[position], hasContent) {
+			repeated = append(repeated, index)
+			isOverloaded = isOverloaded || results[position].Status == http.StatusTooManyRequests
+		}
+	}
+	if *queue = append(repeated, (*queue)[count:]...); isOverloaded {
+		return sleep(ctx, batchRetryDelay)
+	}
+	return nil
+}
+
+// countFitting returns how many of the writes at indexes share a request, and a bound for its size.
+func (r *batchRun) countFitting(indexes []int, hasContent bool) (count int, size int64) {
+	for _, index := range indexes {
+		writeSize := r.writes[index].estimateSize()
+		if !hasContent {
+			writeSize -= r.writes[index].Size
+		}
+		// The rest of a request is for files that have grown since they were hashed.
+		isFull := count == MaxBatchLength || count > 0 && size+writeSize > fullBatchSize
+		if isFull && !r.isIndivisible {
+			break
+		}
+		count, size = count+1, size+writeSize
+	}
+	return count, size
+}
+
+func (r *batchRun) encodeWrites(body []byte, indexes []int, hasContent bool) (_ []byte, err error) {
+	content := newBodyBuffer(MaxBatchFileSize)
+	defer content.release()
+	for _, index := range indexes {
+		write := r.writes[index]
+		switch {
+		case write.Kind != wire.Put:
+		case !hasContent:
+			write.Kind, write.Data = wire.AdvisoryLink, nil
+		case write.localName != "":
+			if err := readLocalFile(write.localName, &content.Buffer); err != nil {
+				return nil, err
+			}
+			write.setContent(content.Bytes())
+		}
+		if body, err = write.MarshalMsg(body); err != nil {
+			return nil, err
+		}
+	}
+	return body, nil
+}
+
+// recordResult returns true if the write at index must be sent again in the same form.
+func (r *batchRun) recordResult(state *writeState, index int, result *wire.PackedResult, hasContent bool) (isRepeated bool) {
+	write, failure := &r.writes[index], convertFailure(result)
+	switch isByHash := write.Kind == wire.Put && !hasContent; {
+	case failure == nil:
+		if write.Kind != wire.Delete {
+			r.results[index].SaveResult = write.convertResult(result)
+		}
+	case isRetryable(failure):
+		state.mayHaveApplied = state.mayHaveApplied || !isRefusal(failure)
+		return true
+	case isByHash && (errors.Is(failure, ErrContentMissing) || errors.Is(failure, ErrForbidden)):
+		r.unsent = append(r.unsent, index)
+		r.forbiddenLinks[index] = errors.Is(failure, ErrForbidden)
+	default:
+		r.results[index].Err = state.qualifyError(write.Kind, failure)
+	}
+	if failure == nil && r.forbiddenLinks[index] {
+		r.client.lacksLinkGrant.Store(true)
+	}
+	return false
+}
+
+// convertResult adds the attributes that the server does not repeat.
+func (w *batchWrite) convertResult(result *wire.PackedResult) SaveResult {
+	saved := SaveResult{File: convertFile(w.Path, result), Deduplicated: result.Deduplicated}
+	if w.Kind != wire.Copy {
+		saved.ContentType, saved.Metadata, saved.Headers = w.ContentType, w.Metadata, w.headers
+	}
+	return saved
+}
+
+func decodeResults(data []byte, count int) (_ []wire.PackedResult, err error) {
+	results := make([]wire.PackedResult, count)
+	for index := range results {
+		if data, err = results[index].UnmarshalMsg(data); err != nil {
+			return nil, fmt.Errorf("decode result %d of %d: %w", index+1, count, err)
+		}
+	}
+	return results, nil
+}
+
+// checkBatchReply fails an attempt in which no write got a final result.
+func checkBatchReply(data []byte) (err error) {
+	var reported *Error
+	for reported == nil || len(data) > 0 {
+		var result wire.PackedResult
+		if data, err = result.UnmarshalMsg(data); err != nil {
+			return fmt.Errorf("decode a result: %w", err)
+		}
+		failure := convertFailure(&result)
+		if failure == nil || !isRetryable(failure) {
+			return nil
+		}
+		if reported == nil || !isRefusal(failure) {
+			reported = failure
+		}
+	}
+	reported.retryAfter = batchRetryDelay
+	return reported
+}

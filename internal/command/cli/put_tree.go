@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+
+	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/client"
+)
+
+// localFile is a regular file, a symbolic link, or a directory that needs a marker.
+type localFile struct {
+	name string
+	// relativePath is slash-separated. That of a directory ends in a slash, or is empty for the root.
+	relativePath string
+	info         fs.FileInfo
+}
+
+func (f localFile) getSize() int64 {
+	if f.info.IsDir() {
+		return 0
+	}
+	return f.info.Size()
+}
+
+// buildOptions returns the options with which put -r saves f at path.
+func (f localFile) buildOptions(path string, options client.WriteOptions) client.WriteOptions {
+	options = addTreeAttributes(options, f.info)
+	if f.info.Mode().IsRegular() {
+		options.ContentType = chooseContentType(options, path, f.name)
+	}
+	return options
+}
+
+// localTree is a directory to save.
+type localTree struct {
+	directory  string
+	exclusions exclusions
+	// reportSkipped, if not nil, receives the names of sockets, pipes and devices.
+	reportSkipped func(name string)
+}
+
+// walkFiles follows no symbolic link below the directory. It yields a directory only if its files would not
+// recreate it, so that an ordinary tree has one path for each file.
+func (t localTree) walkFiles() iter.Seq2[localFile, error] {
+	return func(yield func(localFile, error) bool) {
+		info, err := os.Stat(t.directory)
+		if err != nil {
+			yield(localFile{}, err)
+			return
+		}
+		t.walkDirectory(localFile{name: t.directory, info: info}, yield)
+	}
+}
+
+// walkDirectory returns false once the walk has ended.
+func (t localTree) walkDirectory(directory localFile, yield func(localFile, error) bool) bool {
+	entries, err := os.ReadDir(directory.name)
+	if err != nil {
+		yield(directory, err)
+		return false
+	}
+	isEmpty := true
+	for _, entry := range entries {
+		// filepath.Join would resolve a ".." in the name lexically, which differs after a symbolic link.
+		file := localFile{
+			name: formatDirectoryPrefix(directory.name) + entry.Name(), relativePath: directory.relativePath + entry.Name(),
+		}
+		if t.exclusions.matchEntry(file.relativePath, entry.IsDir()) {
+			continue
+		}
+		if file.info, err = entry.Info(); err != nil {
+			yield(file, err)
+			return false
+		}
+		switch file.info.Mode().Type() {
+		case fs.ModeDir:
+			file.relativePath += "/"
+			if isEmpty = false; !t.walkDirectory(file, yield) {
+				return false
+			}
+		case 0, fs.ModeSymlink:
+			if isEmpty = false; !yield(file, nil) {
+				return false
+			}
+		default:
+			if t.reportSkipped != nil {
+				t.reportSkipped(file.name)
+			}
+		}
+	}
+	needsMarker := isEmpty || directory.relativePath != "" && !hasDefaultMode(directory.info)
+	return !needsMarker || yield(directory, nil)
+}
+
+// putTree saves tree under prefix.
+func (t transfer) putTree(
+	ctx context.Context, command *cli.Command, tree localTree, prefix string, options client.WriteOptions,
+) error {
+	if err := checkPutConflicts(ctx, command, t.remote, tree, prefix, options); err != nil {
+		return err
+	}
+	tree.reportSkipped = func(name string) {
+		fmt.Fprintf(command.Root().ErrWriter, "skipped %q: not a regular file or a symbolic link\n", name)
+	}
+	groups := groupBySize(expectBytes(t.progress, tree.walkFiles(), localFile.getSize), localFile.getSize)
+	return runTransfers(ctx, command, groups, func(ctx context.Context, files []localFile) error {
+		var batch client.Batch
+		for _, file := range files {
+			path := prefix + file.relativePath
+			if err := t.addTreeEntry(ctx, &batch, file, path, file.buildOptions(path, options)); err != nil {
+				return err
+			}
+		}
+		return t.applyBatch(ctx, &batch, nil)
+	})
+}
+
+// addTreeEntry saves a large file at once, and adds any other to batch.
+func (t transfer) addTreeEntry(
+	ctx context.Context, batch *client.Batch, file localFile, path string, options client.WriteOptions,
+) error {
+	switch {
+	case path == "": // The root of the volume needs no marker.
+	case file.info.IsDir():
+		batch.PutBytes(path, nil, &options)
+	case !file.info.Mode().IsRegular():
+		target, err := os.Readlink(file.name)
+		if err != nil {
+			return err
+		}
+		batch.PutBytes(path, []byte(target), &options)
+	case file.info.Size() > client.MaxBatchFileSize:
+		return t.putFile(ctx, file.name, path, options)
+	default:
+		return batch.PutFile(path, file.name, &options)
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// targetTree creates the directories of a download, and gives them their attributes after their files were written.
+// It writes only through an os.Root, so no stored path or symbolic link leads outside. Only handles is safe for
+// concurrent use.
+type targetTree struct {
+	handles *directoryCache
+	byName  map[string]*targetDirectory
+	// ordered has each directory after its parent.
+	ordered []*targetDirectory
+}
+
+type targetDirectory struct {
+	name   string
+	parent *targetDirectory
+	// isNew means that this command has created the directory.
+	isNew bool
+	// attributes come from the directory's marker, if it has one.
+	attributes localAttributes
+	// newestTime is the latest modification time of an entry.
+	newestTime time.Time
+}
+
+// openRoot creates the directory name if it is absent. The caller must close t.handles.
+func (t *targetTree) openRoot(name string) error {
+	_, statErr := os.Stat(name)
+	if err := os.MkdirAll(name, 0o777); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(name)
+	if err != nil {
+		return err
+	}
+	top := &targetDirectory{name: ".", isNew: errors.Is(statErr, fs.ErrNotExist)}
+	t.handles, t.byName, t.ordered = newDirectoryCache(root), map[string]*targetDirectory{".": top}, []*targetDirectory{top}
+	return nil
+}
+
+// createDirectory creates the directory name and its parents, unless they exist.
+func (t *targetTree) createDirectory(name string) (*targetDirectory, error) {
+	if known := t.byName[name]; known != nil {
+		return known, nil
+	}
+	parent, err := t.createDirectory(filepath.Dir(name))
+	if err != nil {
+		return nil, err
+	}
+	directory, base := &targetDirectory{name: name, parent: parent}, filepath.Base(name)
+	err = t.handles.useDirectory(parent.name, func(handle *os.Root) error { return handle.Mkdir(base, 0o777) })
+	if directory.isNew = err == nil; errors.Is(err, fs.ErrExist) {
+		err = t.handles.useDirectory(name, func(*os.Root) error { return nil })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create directory %q: %w", filepath.Join(t.handles.root.Name(), name), err)
+	}
+	t.byName[name], t.ordered = directory, append(t.ordered, directory)
+	return directory, nil
+}
+
+// applyMarker must precede the files of directory. It hides those of a private directory from the start, and makes a
+// read-only one writable until finishDirectories. A root that existed keeps its attributes.
+func (t *targetTree) applyMarker(directory *targetDirectory, attributes localAttributes) error {
+	if directory.parent == nil && !directory.isNew {
+		return nil
+	}
+	if directory.attributes = attributes; !attributes.hasMode {
+		return nil
+	}
+	return localAttributes{hasMode: true, mode: attributes.mode | 0o700}.updateEntry(t.handles.root, directory.name)
+}
+
+func (d *targetDirectory) recordEntryTime(modified time.Time) {
+	if modified.After(d.newestTime) {
+		d.newestTime = modified
+	}
+}
+
+// finishDirectories gives a new directory without a marker the time of its newest entry, so that it does not look
+// changed to a build tool.
+func (t *targetTree) finishDirectories() error {
+	for _, directory := range slices.Backward(t.ordered) {
+		attributes := directory.attributes
+		if attributes.modified.IsZero() && directory.isNew {
+			attributes.modified = directory.newestTime
+		}
+		if attributes == (localAttributes{}) {
+			continue
+		}
+		if err := attributes.updateEntry(t.handles.root, directory.name); err != nil {
+			return err
+		}
+		if directory.parent != nil {
+			directory.parent.recordEntryTime(attributes.modified)
+		}
+	}
+	return nil
+}
