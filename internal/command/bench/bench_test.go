@@ -44,7 +44,7 @@ func TestWorkloads(t *testing.T) {
 		if workload.Name == "storm" {
 			parameters.Size = 2 << 20
 		}
-		if workload.Name == "headline" {
+		if strings.HasSuffix(workload.Name, "headline") {
 			parameters.Count = 2
 		}
 		var connectionCount atomic.Int64
@@ -78,7 +78,7 @@ func TestWorkloads(t *testing.T) {
 
 func TestRateSearchFindsLimitDespiteOneStall(t *testing.T) {
 	for _, limit := range []float64{300, 1500, 5000} {
-		var search rateSearch
+		search := rateSearch{maxP99: headlineP99}
 		for number, rate := 0, 1000.0; number < 12; number, rate = number+1, chooseNextRate(&search) {
 			row := Row{Count: 1}
 			if number == 0 || rate > limit {

@@ -45,7 +45,7 @@ type Row struct {
 	P50                Latency `json:"p50_ms"`
 	P99                Latency `json:"p99_ms"`
 	Max                Latency `json:"max_ms"`
-	// MaxRate is the result of a search: the mean rate of all saves in the trial that the row describes.
+	// MaxRate is the result of a search: the mean rate of saves or jobs in the trial that the row describes.
 	MaxRate float64 `json:"max_rate,omitempty"`
 }
 
@@ -78,14 +78,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "  %s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%s\t%s\t%s\n", row.Class, row.Count, row.FailureCount,
 			row.Seconds, row.RequestsPerSecond, row.MegabytesPerSecond, row.P50, row.P99, row.Max)
 	}
-	for _, trial := range r.Trials {
-		fmt.Fprintf(table, "  trial at %.0f saves/s: p99 of duplicates %s ms, new %s ms, start lag %s ms; %d failures\n",
-			trial.Rate, trial.DuplicateP99, trial.NewP99, trial.StartLagP99, trial.FailureCount)
-	}
-	if len(r.Trials) > 0 {
-		fmt.Fprintf(table, "  highest rate that passed: %.0f saves/s for duplicates, %.0f for new files\n",
-			r.findRow(duplicateClass).MaxRate, r.findRow(newClass).MaxRate)
-	}
+	r.writeTrials(table)
 	if count := float64(r.Cost.RequestCount); count > 0 {
 		fmt.Fprintf(table, "  CPU per request: servers %.3f ms, load generator %.3f ms\n",
 			1e3*r.Cost.ServerCPUSeconds/count, 1e3*r.Cost.GeneratorCPUSeconds/count)
@@ -99,6 +92,27 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "  start lag p99: %s ms\n", r.StartLagP99)
 	}
 	return table.Flush()
+}
+
+func (r *Report) writeTrials(w io.Writer) {
+	jobs := r.findRow(jobClass)
+	isJobSearch := slices.Contains(r.Rows, jobs)
+	for _, trial := range r.Trials {
+		latencies := fmt.Sprintf("saves/s: p99 of duplicates %s ms, new %s ms", trial.DuplicateP99, trial.NewP99)
+		if isJobSearch {
+			latencies = fmt.Sprintf("jobs/s: p99 %s ms", trial.JobP99)
+		}
+		fmt.Fprintf(w, "  trial at %.0f %s, start lag %s ms; %d failures\n",
+			trial.Rate, latencies, trial.StartLagP99, trial.FailureCount)
+	}
+	switch {
+	case len(r.Trials) == 0:
+	case isJobSearch:
+		fmt.Fprintf(w, "  highest rate that passed: %.0f jobs/s\n", jobs.MaxRate)
+	default:
+		fmt.Fprintf(w, "  highest rate that passed: %.0f saves/s for duplicates, %.0f for new files\n",
+			r.findRow(duplicateClass).MaxRate, r.findRow(newClass).MaxRate)
+	}
 }
 
 // recorder keeps every latency, so percentiles are exact.

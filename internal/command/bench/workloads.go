@@ -55,6 +55,16 @@ var Workloads = []Workload{
 		runHeadline,
 	},
 	{
+		"jobs", "open loop: 50 jobs a second, each saving 3 to 200 files of 16 KiB in batches (native only)",
+		Parameters{Rate: 50, Duration: 30 * time.Second, Size: smallSize},
+		runJobs,
+	},
+	{
+		"jobs-headline", "the highest rate of jobs with a p99 under 100 ms, in 10 trials (native only)",
+		Parameters{Count: 10, Rate: 50, Duration: 5 * time.Second, Size: smallSize},
+		runJobSearch,
+	},
+	{
 		"cron", "10,000 saves of 16 KiB within 250 ms from 5,000 new connections, half under one prefix",
 		Parameters{Clients: 5000, Count: 10_000, Duration: 250 * time.Millisecond, Size: smallSize},
 		runCron,
