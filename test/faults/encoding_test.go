@@ -26,10 +26,10 @@ const (
 // encodingSteps lists the steps in the order in which an encoding reaches them.
 var encodingSteps = []faultinject.Step{
 	faultinject.StepStartFragment,
-	faultinject.StepSealFragment, // written
-	faultinject.StepPinFragment,  // durable
-	faultinject.StepProbe,        // verified
-	faultinject.StepDelete,       // listed
+	faultinject.StepSealFragment,   // written
+	faultinject.StepVerifyFragment, // durable
+	faultinject.StepProbe,          // verified
+	faultinject.StepDelete,         // listed
 }
 
 // suspendedEncoding is a file whose encoding has reached a breakpoint.

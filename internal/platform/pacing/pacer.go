@@ -21,7 +21,7 @@ type Policy struct {
 var (
 	// RepairPolicy counts the bytes that rebuilds and large copies read.
 	RepairPolicy = Policy{MinRate: 20e6, criticalRate: 125e6, FullRate: 250e6, AgingDelay: 30 * time.Minute}
-	// encodingPolicy counts the content, and its fragments when they are written and when they are read back.
+	// encodingPolicy counts the content and its fragments.
 	encodingPolicy = Policy{MinRate: 16e6, FullRate: 500e6, AgingDelay: time.Minute}
 	// smallRepairPolicy counts the replacements of small blobs that the node directs.
 	smallRepairPolicy = Policy{MinRate: 16e6, criticalRate: 64e6, FullRate: 500e6, AgingDelay: time.Minute}

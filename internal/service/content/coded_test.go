@@ -20,7 +20,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/download"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
-	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -382,26 +381,4 @@ func TestFailedTargetIsNoLossAndLeavesNoUpload(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestSlowVerificationOutlivesTheFenceOfItsBlobs(t *testing.T) {
-	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
-		c.preferSecondNode()
-		content, target := c.saveData(c.generateData(largeSize)), c.nodes[4]
-		c.network.SetFaults(rpctest.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 51 * time.Millisecond})
-		const laterEpoch = 100
-		go func() {
-			for target.readCount.Load() < 5 {
-				time.Sleep(time.Millisecond)
-			}
-			pending, _ := target.Store.ListPending(blob.Key{}, 1)
-			_ = target.Store.Delete([]blob.Key{pending[0].Key})
-			c.getEncoder(content).Endpoint.Epochs().Observe(laterEpoch)
-		}()
-		encoding, epoch, err := c.nodes[0].Encode(t.Context(), content, testScheme, listTargets(testScheme))
-		require.NoError(t, err)
-		require.EqualValues(t, laterEpoch, epoch)
-		require.NoError(t, target.Store.CheckPresence(blob.Key{Fingerprint: content.Fingerprint, ID: encoding.Fragments[3].Blob}))
-		time.Sleep(blobrpc.IdleTimeout)
-	})
 }

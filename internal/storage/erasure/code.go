@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -60,22 +59,6 @@ func (c *Code) RebuildCells(stripe int64, cells [][]byte, fragments []int) error
 		if err := c.CheckCell(stripe, fragment, cells[fragment]); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// checkParity decodes the first ParityCount payloads of a stripe from the others, and compares them. If they
-// match, any DataCount payloads yield the same data. scratch holds ParityCount buffers to reuse.
-func (c *Code) checkParity(payloads, scratch [][]byte) error {
-	decoded := slices.Clone(payloads)
-	for fragment := range scratch {
-		decoded[fragment] = scratch[fragment][:0]
-	}
-	if err := c.codec.Reconstruct(decoded); err != nil {
-		return err
-	}
-	if !slices.EqualFunc(decoded[:c.ParityCount], payloads[:c.ParityCount], bytes.Equal) {
-		return fmt.Errorf("%w: the parity does not match the data", core.ErrCorrupt)
 	}
 	return nil
 }

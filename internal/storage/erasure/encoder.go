@@ -1,94 +1,127 @@
 package erasure
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
-	"io"
-	"slices"
-
-	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// Encoder turns encoded blocks into stripes. It holds one stripe, as stream and as cells, and 8 bytes for
-// each block. After an error it must not be used.
-type Encoder struct {
-	code        *Code // its StoredSize counts the bytes so far
-	writeStripe func(cells [][]byte) error
-	offsets     []int64
-	// pending holds the bytes of the stream that follow the last stripe.
-	pending []byte
-	cells   [][]byte
+// Sink receives the output of an Encoder, and supplies its memory.
+type Sink interface {
+	// Allocate returns size bytes with any values, which the Encoder uses until it is discarded.
+	Allocate(size int) []byte
+	// VerifyBlock is called in order with each block as the cells hold it, once their parity has been decoded.
+	VerifyBlock(index int64, encoded []byte) error
+	// WriteStripe is called in order with each stripe. The Encoder reuses cells after a success.
+	WriteStripe(cells [][]byte) error
 }
 
-// NewEncoder returns an Encoder that calls writeStripe with each stripe. It reuses cells once that call has
-// succeeded. layout.StoredSize is only an estimate.
-func NewEncoder(layout Layout, writeStripe func(cells [][]byte) error) (*Encoder, error) {
+// Encoder turns encoded blocks into verified stripes. It holds up to two stripes, and 8 bytes for each block.
+// After an error it must not be used.
+type Encoder struct {
+	code     *Code // its StoredSize counts the bytes so far
+	sink     Sink
+	verifier stripeVerifier
+	offsets  []int64
+	// cells has full size, and is allocated on demand. Its payloads hold the pendingSize bytes that follow the
+	// last stripe.
+	cells       [][]byte
+	pendingSize int
+}
+
+// NewEncoder returns an Encoder for layout, whose StoredSize it ignores.
+func NewEncoder(layout Layout, sink Sink) (*Encoder, error) {
 	code, err := NewCode(layout)
 	if err != nil {
 		return nil, err
 	}
 	code.StoredSize = 0
 	return &Encoder{
-		code:        code,
-		writeStripe: writeStripe,
-		offsets:     []int64{0},
-		pending:     make([]byte, 0, layout.GetStripeSize(0)),
-		cells:       make([][]byte, layout.CountBlobs()),
+		code:     code,
+		sink:     sink,
+		verifier: stripeVerifier{code: code, sink: sink},
+		offsets:  []int64{0},
+		cells:    make([][]byte, layout.CountBlobs()),
 	}, nil
 }
 
-// AppendBlock adds the next encoded block to the stream.
+// AppendBlock adds the next encoded block to the stream. It does not retain encoded.
 func (e *Encoder) AppendBlock(encoded []byte) error {
 	e.offsets = append(e.offsets, e.code.StoredSize+int64(len(encoded)))
 	return e.appendBytes(encoded)
 }
 
-// Finish writes the table and the last stripe, and returns the final layout.
+// Finish writes the table and the last stripe, and returns the final layout. After a success, any DataCount cells
+// of each stripe yield the table and the blocks that Sink.VerifyBlock has accepted.
 func (e *Encoder) Finish() (Layout, error) {
-	err := e.appendBytes(e.encodeTable())
-	if err == nil && len(e.pending) > 0 {
-		err = e.flushStripe()
-	}
-	return e.code.Layout, err
-}
-
-func (e *Encoder) encodeTable() []byte {
 	table := make([]byte, 0, offsetSize*len(e.offsets))
 	for _, offset := range e.offsets {
 		table = binary.BigEndian.AppendUint64(table, uint64(offset))
 	}
-	return table
+	err := e.appendBytes(table)
+	if err == nil && e.pendingSize > 0 {
+		err = e.flushStripe(e.shrinkCells())
+	}
+	if err == nil {
+		err = e.verifier.checkTable(table)
+	}
+	return e.code.Layout, err
+}
+
+func (e *Encoder) getCell(fragment int) []byte {
+	if e.cells[fragment] == nil {
+		e.cells[fragment] = e.sink.Allocate(e.code.CellSize)
+	}
+	return e.cells[fragment]
+}
+
+// getPending returns the space from offset in the pending stripe to the end of that cell.
+func (e *Encoder) getPending(offset int) []byte {
+	headerSize := e.code.GetHeaderSize()
+	payloadSize := e.code.CellSize - headerSize
+	return e.getCell(offset / payloadSize)[headerSize+offset%payloadSize:]
 }
 
 func (e *Encoder) appendBytes(data []byte) error {
-	capacity := int(e.code.getStripeCapacity())
 	for len(data) > 0 {
-		count := min(len(data), capacity-len(e.pending))
-		e.pending, data = append(e.pending, data[:count]...), data[count:]
+		count := copy(e.getPending(e.pendingSize), data)
+		data = data[count:]
+		e.pendingSize += count
 		e.code.StoredSize += int64(count)
-		if len(e.pending) == capacity {
-			if err := e.flushStripe(); err != nil {
-				return err
-			}
+		if int64(e.pendingSize) < e.code.getStripeCapacity() {
+			continue
+		}
+		for fragment := range e.cells {
+			e.getCell(fragment)
+		}
+		if err := e.flushStripe(e.cells); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (e *Encoder) flushStripe() error {
-	stripe := e.code.CountStripes() - 1
-	cellSize := e.code.GetCellSize(stripe)
-	for fragment, cell := range e.cells {
-		e.cells[fragment] = slices.Grow(cell[:0], cellSize)[:cellSize]
+// shrinkCells spreads the pending bytes over the smaller cells of the last stripe.
+func (e *Encoder) shrinkCells() [][]byte {
+	cellSize, headerSize := e.code.GetCellSize(e.code.CountStripes()-1), e.code.GetHeaderSize()
+	cells := make([][]byte, len(e.cells))
+	for fragment := range cells {
+		cells[fragment] = e.sink.Allocate(cellSize)
 	}
-	payloads, remaining := e.code.getPayloads(e.cells), e.pending
-	for _, payload := range payloads[:e.code.DataCount] {
-		count := copy(payload, remaining)
-		clear(payload[count:])
-		remaining = remaining[count:]
+	offset := 0
+	for _, cell := range cells[:e.code.DataCount] {
+		space := cell[headerSize:]
+		for len(space) > 0 && offset < e.pendingSize {
+			count := copy(space[:min(len(space), e.pendingSize-offset)], e.getPending(offset))
+			space, offset = space[count:], offset+count
+		}
+		clear(space)
 	}
-	e.pending = e.pending[:0]
+	return cells
+}
+
+// flushStripe completes cells, whose data payloads are filled, and passes them to the sink.
+func (e *Encoder) flushStripe(cells [][]byte) error {
+	stripe, payloads := e.code.CountStripes()-1, e.code.getPayloads(cells)
+	e.pendingSize = 0
 	if err := e.code.codec.Encode(payloads); err != nil {
 		return err
 	}
@@ -96,65 +129,11 @@ func (e *Encoder) flushStripe() error {
 	for _, payload := range payloads {
 		checksums = appendChecksum(checksums, payload)
 	}
-	for fragment, cell := range e.cells {
+	for fragment, cell := range cells {
 		e.code.writeHeader(stripe, fragment, checksums, cell)
 	}
-	return e.writeStripe(e.cells)
-}
-
-// StripeSource returns all cells of stripe, checked by CheckCell. They must stay valid until the next call.
-type StripeSource func(stripe int64) (cells [][]byte, err error)
-
-// VerifyStored reads all stripes back after Finish. It checks their parity and the table, and calls
-// verifyBlock with each block in order.
-func (e *Encoder) VerifyStored(readStripe StripeSource, verifyBlock func(index int64, encoded []byte) error) error {
-	stream := &streamReader{code: e.code, readStripe: readStripe, scratch: e.cells[:e.code.ParityCount]}
-	block := e.pending
-	for index, end := range e.offsets[1:] {
-		size := int(end - e.offsets[index])
-		block = slices.Grow(block[:0], size)[:size]
-		if _, err := io.ReadFull(stream, block); err != nil {
-			return err
-		}
-		if err := verifyBlock(int64(index), block); err != nil {
-			return err
-		}
-	}
-	table := make([]byte, offsetSize*len(e.offsets))
-	if _, err := io.ReadFull(stream, table); err != nil {
+	if err := e.verifier.verifyStripe(stripe, cells, e.offsets); err != nil {
 		return err
 	}
-	if !bytes.Equal(table, e.encodeTable()) {
-		return fmt.Errorf("%w: the stored table does not match the blocks", core.ErrCorrupt)
-	}
-	return nil
-}
-
-// streamReader returns the stream from stripes whose parity it has checked. The caller knows where it ends.
-type streamReader struct {
-	code       *Code
-	readStripe StripeSource
-	scratch    [][]byte
-	nextStripe int64
-	unread     [][]byte
-}
-
-func (r *streamReader) Read(destination []byte) (int, error) {
-	if len(r.unread) == 0 {
-		cells, err := r.readStripe(r.nextStripe)
-		if err != nil {
-			return 0, err
-		}
-		payloads := r.code.getPayloads(cells)
-		if err := r.code.checkParity(payloads, r.scratch); err != nil {
-			return 0, fmt.Errorf("stripe %d: %w", r.nextStripe, err)
-		}
-		r.unread = payloads[:r.code.DataCount]
-		r.nextStripe++
-	}
-	count := copy(destination, r.unread[0])
-	if r.unread[0] = r.unread[0][count:]; len(r.unread[0]) == 0 {
-		r.unread = r.unread[1:]
-	}
-	return count, nil
+	return e.sink.WriteStripe(cells)
 }

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/reedsolomon"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -18,10 +20,31 @@ const testCellSize = 256
 // codedContent is some blocks and their stripes.
 type codedContent struct {
 	*Code
-	encoder *Encoder
-	blocks  [][]byte
-	stripes [][][]byte
+	recordingSink
+	blocks [][]byte
 }
+
+type recordingSink struct {
+	verifiedBlocks [][]byte
+	stripes        [][][]byte
+}
+
+func (*recordingSink) Allocate(size int) []byte { return bytes.Repeat([]byte{0xEE}, size) }
+
+func (s *recordingSink) VerifyBlock(_ int64, encoded []byte) error {
+	s.verifiedBlocks = append(s.verifiedBlocks, slices.Clone(encoded))
+	return nil
+}
+
+func (s *recordingSink) WriteStripe(cells [][]byte) error {
+	s.stripes = append(s.stripes, cloneCells(cells))
+	return nil
+}
+
+type discardingSink struct{ recordingSink }
+
+func (*discardingSink) VerifyBlock(int64, []byte) error { return nil }
+func (*discardingSink) WriteStripe([][]byte) error      { return nil }
 
 func cloneCells(cells [][]byte) (cloned [][]byte) {
 	for _, cell := range cells {
@@ -32,20 +55,16 @@ func cloneCells(cells [][]byte) (cloned [][]byte) {
 
 func encodeBlocks(t *testing.T, id byte, scheme core.Scheme, blockCount int) *codedContent {
 	c, source := &codedContent{}, rand.NewChaCha8([32]byte{})
-	var err error
 	layout := Layout{Scheme: scheme, ID: core.EncodingID{id}, CellSize: testCellSize}
-	c.encoder, err = NewEncoder(layout, func(cells [][]byte) error {
-		c.stripes = append(c.stripes, cloneCells(cells))
-		return nil
-	})
+	encoder, err := NewEncoder(layout, &c.recordingSink)
 	require.NoError(t, err)
 	for range blockCount {
 		block := make([]byte, 1+source.Uint64()%testCellSize)
 		_, _ = source.Read(block)
 		c.blocks = append(c.blocks, block)
-		require.NoError(t, c.encoder.AppendBlock(block))
+		require.NoError(t, encoder.AppendBlock(block))
 	}
-	layout, err = c.encoder.Finish()
+	layout, err = encoder.Finish()
 	require.NoError(t, err)
 	c.Code, err = NewCode(layout)
 	require.NoError(t, err)
@@ -70,15 +89,6 @@ func (c *codedContent) readRange(part Range) (data []byte) {
 	return data
 }
 
-func (c *codedContent) verifyStored() (blocks [][]byte, err error) {
-	readStripe := func(stripe int64) ([][]byte, error) { return c.stripes[stripe], nil }
-	err = c.encoder.VerifyStored(readStripe, func(_ int64, encoded []byte) error {
-		blocks = append(blocks, slices.Clone(encoded))
-		return nil
-	})
-	return blocks, err
-}
-
 func TestDataCellsHoldTheBlocks(t *testing.T) {
 	runWithEachShape(t, func(t *testing.T, c *codedContent) {
 		table := Table{StoredSize: c.StoredSize, BlockCount: int64(len(c.blocks)), MaxBlockSize: testCellSize}
@@ -97,9 +107,7 @@ func TestDataCellsHoldTheBlocks(t *testing.T) {
 		require.EqualValues(t, fragmentSize, c.GetFragmentSize())
 		paddingSize := c.DataCount*(fragmentSize-len(c.stripes)*c.GetHeaderSize()) - int(c.StoredSize)
 		require.Less(t, paddingSize, c.DataCount)
-		blocks, err := c.verifyStored()
-		require.NoError(t, err)
-		require.Equal(t, c.blocks, blocks)
+		require.Equal(t, c.blocks, c.verifiedBlocks)
 	})
 }
 
@@ -133,8 +141,6 @@ func TestDamageIsDetected(t *testing.T) {
 	for fragment, cell := range c.stripes[1] {
 		cell[len(cell)-1] ^= 1
 		require.ErrorIs(t, c.CheckCell(1, fragment, cell), core.ErrCorrupt)
-		_, err := c.verifyStored()
-		require.ErrorIs(t, err, core.ErrCorrupt)
 		cells, lost := slices.Clone(c.stripes[1]), []int{(fragment + 1) % 6, (fragment + 2) % 6}
 		cells[lost[0]], cells[lost[1]] = nil, nil
 		require.ErrorIs(t, c.RebuildCells(1, cells, lost), core.ErrCorrupt)
@@ -146,6 +152,33 @@ func TestDamageIsDetected(t *testing.T) {
 	for index := range int64(2) {
 		_, err := table.LocateBlock(index, page)
 		require.ErrorIs(t, err, core.ErrCorrupt)
+	}
+}
+
+// faultyCodec changes the last byte of one payload after it has computed the parity.
+type faultyCodec struct {
+	reedsolomon.Encoder
+	fragment int
+}
+
+func (c faultyCodec) Encode(payloads [][]byte) error {
+	err := c.Encoder.Encode(payloads)
+	payloads[c.fragment][len(payloads[c.fragment])-1] ^= 1
+	return err
+}
+
+func TestEncoderWritesNoStripeWithWrongParity(t *testing.T) {
+	for _, scheme := range []core.Scheme{{DataCount: 4, ParityCount: 2}, {DataCount: 2, ParityCount: 3}} {
+		for fragment := range scheme.CountBlobs() {
+			sink := &recordingSink{}
+			encoder, err := NewEncoder(Layout{Scheme: scheme, CellSize: 1 << 20}, sink)
+			require.NoError(t, err)
+			encoder.code.codec = faultyCodec{encoder.code.codec, fragment}
+			require.NoError(t, encoder.AppendBlock(make([]byte, 5*parityChunkSize)))
+			_, err = encoder.Finish()
+			require.ErrorIs(t, err, core.ErrCorrupt)
+			require.Empty(t, sink.stripes)
+		}
 	}
 }
 
@@ -166,7 +199,7 @@ func TestEncoderMemoryFollowsOnlyTheBlockCount(t *testing.T) {
 	}
 	initialHeap, block := measureHeap(), make([]byte, 48)
 	layout := Layout{Scheme: core.Scheme{DataCount: 16, ParityCount: 4}, CellSize: 1 << 20, StoredSize: core.MaxFileSize}
-	encoder, err := NewEncoder(layout, func([][]byte) error { return nil })
+	encoder, err := NewEncoder(layout, &discardingSink{})
 	for index := int64(0); index < blockCount && err == nil; index++ {
 		err = encoder.AppendBlock(block)
 	}

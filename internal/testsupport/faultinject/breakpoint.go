@@ -6,7 +6,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -29,10 +28,10 @@ const (
 
 // The steps of an encoding. StepProbe precedes the change of the index entry, and StepDelete follows it.
 const (
-	StepStartFragment Step = "start fragment"
-	StepSealFragment  Step = "seal fragment"
-	StepPinFragment   Step = "pin fragment"
-	StepDelete        Step = "delete"
+	StepStartFragment  Step = "start fragment"
+	StepSealFragment   Step = "seal fragment"
+	StepVerifyFragment Step = "verify fragment"
+	StepDelete         Step = "delete"
 )
 
 // matchersByStep refers to the declaration of each call, so the removal of one is a compile error.
@@ -45,10 +44,10 @@ var matchersByStep = map[Step]func(request []byte) bool{
 	StepCommitAndLink: func(request []byte) bool {
 		return index.IsCommitRequest(request) || namespace.IsLinkRequest(request)
 	},
-	StepStartFragment: upload.IsFragmentStart,
-	StepSealFragment:  upload.IsFragmentSeal,
-	StepPinFragment:   fragment.IsLeaseRequest,
-	StepDelete:        blobrpc.IsDeleteRequest,
+	StepStartFragment:  upload.IsFragmentStart,
+	StepSealFragment:   upload.IsFragmentSeal,
+	StepVerifyFragment: upload.IsFragmentVerification,
+	StepDelete:         blobrpc.IsDeleteRequest,
 }
 
 // Breakpoint suspends the calls of one step that name Fingerprint, for as long as it is set. A call

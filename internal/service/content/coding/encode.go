@@ -2,29 +2,35 @@ package coding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
-	"github.com/wutong-build/dedupvol/internal/service/content/download"
-	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 )
+
+// encodingBlockCount bounds the blocks that an encoding holds beside its cells: those that it reads ahead,
+// compresses and verifies.
+const encodingBlockCount = 8
+
+var errUnverified = fmt.Errorf("%w: the cells could not be verified against the fingerprint", core.ErrUnavailable)
 
 var encodeMethod = rpc.NewStreamMethod[Job]("content.Encode")
 
 // Encode creates a new encoding of content, from its replicas or its fragments, with fragment i on targets[i].
 // If the same encoding is in progress for an earlier caller, it returns that one, on that caller's targets.
-// A host of a replica does the work, if one is alive. On return the fragments are durable, pending blobs that
-// were read back, parity included, and matched the fingerprint; the epoch is the lowest of their seals. The
-// error is core.ErrContentMissing only if content is definitely unreadable.
+// A host of a replica does the work, if one is alive. On return the fragments are durable, pending blobs, and the
+// epoch is the lowest of their seals. Their cells were decoded, parity included, and matched the fingerprint, and
+// each host has read its fragment back and found the hash of those cells. The error is core.ErrContentMissing only
+// if content is definitely unreadable.
 func (c *Coder) Encode(
 	ctx context.Context, content core.Content, scheme core.Scheme, targets []core.NodeID,
 ) (core.Encoding, core.Epoch, error) {
@@ -53,15 +59,67 @@ func (c *Coder) chooseEncoder(content core.Content, targets []core.NodeID) core.
 	return targets[0]
 }
 
-// estimateEncodeMemory counts a stripe as stream and as cells, and the readahead or the stripe that is read back.
+// estimateEncodeMemory counts a full stripe and the last one, the blocks before and after them, and the streams.
 func (c *Coder) estimateEncodeMemory(job *Job) int64 {
-	fragmentCount := int64(job.Scheme.CountBlobs())
-	stripeBytes := fragmentCount * c.getCellCost(job)
-	readaheadBytes := min(job.Content.Size, download.MaxReadaheadDepth*int64(c.Store.BlockSize()))
-	return 2*stripeBytes + max(readaheadBytes, stripeBytes) + 2*fragmentCount*blobrpc.StreamCost
+	blockCost := buffer.GetCost(int(min(job.Content.Size, int64(c.Store.BlockSize()))))
+	fragmentCost := 2 * (c.getCellCost(job) + blobrpc.StreamCost)
+	return int64(job.Scheme.CountBlobs())*fragmentCost + encodingBlockCount*blockCost
 }
 
+// encodeContent first tries the local replica without verifying it, because the verification of the cells covers
+// their source. After a failure, a verifying read finds the damaged replica and avoids it.
 func (c *Coder) encodeContent(ctx context.Context, job *Job) (*jobResult, error) {
+	isLocal := func(replica core.Location) bool { return replica.Node == c.Self }
+	if index := slices.IndexFunc(job.Content.Replicas, isLocal); index >= 0 {
+		key := blob.Key{Fingerprint: job.Content.Fingerprint, ID: job.Content.Replicas[index].Blob}
+		result, err := c.encodeBlocks(ctx, job, func(consume blockConsumer) error {
+			return c.readLocalReplica(ctx, key, consume)
+		})
+		if !errors.Is(err, errUnverified) {
+			return result, err
+		}
+	}
+	return c.encodeBlocks(ctx, job, func(consume blockConsumer) error {
+		return c.downloader.PullEncodedBlocks(ctx, job.Content, true, func(index int64, encoded []byte) error {
+			return consume(index, encoded, false)
+		})
+	})
+}
+
+// blockConsumer takes the encoded blocks of some content in order. isFinal is that of blob.StoredBlock.
+type blockConsumer func(index int64, encoded []byte, isFinal bool) error
+
+func (c *Coder) readLocalReplica(ctx context.Context, key blob.Key, consume blockConsumer) error {
+	if !c.Group.Enter() {
+		return core.ErrStopped
+	}
+	defer c.Group.Leave()
+	reader, err := c.Store.OpenReader(key)
+	if err != nil {
+		return newUnverifiedError(err)
+	}
+	defer reader.Close()
+	scratch := buffer.New(reader.Layout().GetDataSize(0))
+	defer scratch.Release()
+	for index := range reader.Layout().CountBlocks() {
+		if err := reader.PrefetchBlock(ctx, index, disk.Background); err != nil {
+			return err
+		}
+		encoded, err := reader.ReadUnverifiedBlock(index, scratch.Data)
+		if err != nil {
+			return newUnverifiedError(err)
+		}
+		if len(encoded) <= reader.Layout().GetProofSize(index) {
+			return fmt.Errorf("%w: block %d of blob %s is empty", errUnverified, index, key)
+		}
+		if err := consume(index, encoded, !reader.GetInfo().AwaitsCompression); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Coder) encodeBlocks(ctx context.Context, job *Job, readBlocks func(blockConsumer) error) (*jobResult, error) {
 	// One block stands for the fixed cost of a job: its streams, files and fsyncs.
 	if err := c.paceEncoding(ctx, c.Store.BlockSize()); err != nil {
 		return nil, err
@@ -71,41 +129,46 @@ func (c *Coder) encodeContent(ctx context.Context, job *Job) (*jobResult, error)
 		return nil, err
 	}
 	defer writer.Close()
-	encoding := core.Encoding{ID: core.NewID[core.EncodingID](), Scheme: job.Scheme, StoredSize: job.Content.Size}
-	writeStripe := func(cells [][]byte) error {
-		batch := pacing.Batch{Count: len(cells), Size: len(cells[0]), Nodes: job.Targets}
-		schedule, err := c.Pacers.Encodings.ScheduleBatch(ctx, batch)
-		if err != nil {
+	sink := &stripeSink{ctx: ctx, pacer: c.Pacers.Encodings, targets: job.Targets, writer: writer}
+	sink.verifier.Layout = c.Store.GetLayout(job.Content.Fingerprint, job.Content.Size)
+	encoding := core.Encoding{ID: core.NewID[core.EncodingID](), Scheme: job.Scheme}
+	layout, err := c.writeStripes(ctx, erasure.NewLayout(&encoding, c.Store.BlockSize()), readBlocks, sink)
+	if err != nil {
+		return nil, err // A session may still read the buffers of sink, so they are left to the garbage collector.
+	}
+	buffer.ReleaseAll(sink.buffers)
+	locations, epoch, err := writer.SealFragments(ctx, job.Content, layout)
+	encoding.StoredSize, encoding.Fragments = layout.StoredSize, locations
+	return &jobResult{Encoding: encoding, Epoch: epoch}, err
+}
+
+// writeStripes compresses the blocks that still await it, because a fragment never changes.
+func (c *Coder) writeStripes(
+	ctx context.Context, layout erasure.Layout, readBlocks func(blockConsumer) error, sink *stripeSink,
+) (erasure.Layout, error) {
+	encoder, err := erasure.NewEncoder(layout, sink)
+	if err != nil {
+		return layout, err
+	}
+	blocks := sink.verifier.Layout
+	getScratch := sync.OnceValue(func() []byte { return sink.Allocate(blocks.GetDataSize(0)) })
+	err = readBlocks(func(index int64, encoded []byte, isFinal bool) error {
+		size := blocks.GetDataSize(index)
+		if err := c.paceEncoding(ctx, size); err != nil {
 			return err
 		}
-		return writer.AppendCells(ctx, cells, schedule)
-	}
-	encoder, err := erasure.NewEncoder(erasure.NewLayout(&encoding, c.Store.BlockSize()), writeStripe)
+		if !isFinal && !blocks.IsCompressed(index, encoded) {
+			if stored := blob.CompressBlock(encoded[:size], getScratch()); stored.IsCompressed() {
+				encoded = append(stored.Data, encoded[size:]...)
+			}
+		}
+		return classifyEncoderError(encoder.AppendBlock(encoded))
+	})
 	if err != nil {
-		return nil, err
+		return layout, err
 	}
-	if err := c.appendContent(ctx, job.Content, encoder); err != nil {
-		return nil, err
-	}
-	layout, err := encoder.Finish()
-	if err != nil {
-		return nil, err
-	}
-	sealedAt := time.Now()
-	locations, epoch, err := writer.SealFragments(ctx, job.Content, layout)
-	if err != nil {
-		return nil, err
-	}
-	encoding.StoredSize, encoding.Fragments = layout.StoredSize, locations
-	if err := c.verifyEncoding(ctx, job.Content, &encoding, encoder); err != nil {
-		return nil, blobrpc.NewUnavailableError(fmt.Errorf("verify the stored fragments: %w", err))
-	}
-	// The index fences a pending blob after an epoch, so a long verification is followed by new blobs, which
-	// are links to the verified files.
-	if time.Since(sealedAt) > c.Endpoint.Epochs().Interval()/2 {
-		encoding.Fragments, epoch, err = writer.SealFragments(ctx, job.Content, layout)
-	}
-	return &jobResult{Encoding: encoding, Epoch: epoch}, err
+	layout, err = encoder.Finish()
+	return layout, classifyEncoderError(err)
 }
 
 // paceEncoding returns when an encoding may process size bytes on this node.
@@ -114,87 +177,12 @@ func (c *Coder) paceEncoding(ctx context.Context, size int) error {
 	return err
 }
 
-// appendContent passes each verified block of content to encoder. It compresses the raw ones, which a replica
-// may not have done yet, because a fragment never changes.
-func (c *Coder) appendContent(ctx context.Context, content core.Content, encoder *erasure.Encoder) error {
-	layout := c.Store.GetLayout(content.Fingerprint, content.Size)
-	scratch := buffer.New(layout.GetDataSize(0))
-	defer scratch.Release()
-	return c.downloader.PullEncodedBlocks(ctx, content, true, func(index int64, encoded []byte) error {
-		if err := c.paceEncoding(ctx, layout.GetDataSize(index)); err != nil {
-			return err
-		}
-		if !layout.IsCompressed(index, encoded) {
-			data, proof := encoded[:layout.GetDataSize(index)], encoded[layout.GetDataSize(index):]
-			stored := blob.CompressBlock(data, scratch.Data).Data
-			encoded = append(append(scratch.Data[:0], stored...), proof...)
-		}
-		return encoder.AppendBlock(encoded)
-	})
-}
+func newUnverifiedError(err error) error { return fmt.Errorf("%w: %s", errUnverified, err.Error()) }
 
-// verifyEncoding reads every cell back from its host, and decodes the content from them.
-func (c *Coder) verifyEncoding(
-	ctx context.Context, content core.Content, encoding *core.Encoding, encoder *erasure.Encoder,
-) error {
-	fragments := c.fragments.NewSet(content, encoding)
-	fragments.IsBackground = true
-	reader := &cellReader{fragments: fragments, pacer: c.Pacers.Encodings}
-	pinCtx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
-	defer cancel()
-	pinned, err := fragments.PinFragments(pinCtx, len(encoding.Fragments))
-	if err != nil {
-		return err
+// classifyEncoderError keeps a failed verification from passing for a loss of the content.
+func classifyEncoderError(err error) error {
+	if core.IsLost(err) {
+		return newUnverifiedError(err)
 	}
-	defer pinned.Release()
-	var cells []*buffer.Buffer
-	defer func() { buffer.ReleaseAll(cells) }()
-	readStripe := func(stripe int64) (_ [][]byte, err error) {
-		buffer.ReleaseAll(cells)
-		cells, err = reader.readCells(ctx, stripe, fragments.ListFragments(), len(encoding.Fragments))
-		return buffer.ListData(cells), err
-	}
-	verifier := blob.ContentVerifier{Layout: c.Store.GetLayout(content.Fingerprint, content.Size)}
-	return encoder.VerifyStored(readStripe, verifier.VerifyBlock)
-}
-
-// cellReader reads the stripes of a job.
-type cellReader struct {
-	fragments *fragment.Set
-	pacer     *pacing.Pacer
-	// IsCritical is the value of pacing.Batch.IsCritical.
-	isCritical bool
-}
-
-// readCells returns the verified cells of stripe from any count of candidates, by fragment index.
-func (r *cellReader) readCells(
-	ctx context.Context, stripe int64, candidates []int, count int,
-) ([]*buffer.Buffer, error) {
-	fragments := r.fragments
-	schedule, err := r.pacer.ScheduleBatch(ctx, pacing.Batch{
-		Count: count, Size: fragments.Layout.GetCellSize(stripe),
-		Nodes: core.ListNodes(fragments.Locations), IsCritical: r.isCritical,
-	})
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
-	defer cancel()
-	return fragment.Operation[*buffer.Buffer]{
-		RequiredCount: count,
-		Candidates:    candidates,
-		HedgeDelay:    schedule.Duration + r.getHedgeDelay(),
-		Attempt: func(ctx context.Context, fragment int) (*buffer.Buffer, error) {
-			schedule.WaitForStart(ctx)
-			return fragments.ReadCell(ctx, stripe, fragment)
-		},
-		Discard: (*buffer.Buffer).Release,
-	}.RunOnFragments(ctx, fragments)
-}
-
-func (r *cellReader) getHedgeDelay() time.Duration {
-	if r.fragments.IsOnDisks(r.fragments.ContentSize) {
-		return hedge.BackgroundDiskDelay
-	}
-	return hedge.StallDelay
+	return err
 }

@@ -7,12 +7,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 )
 
@@ -100,7 +103,7 @@ func (c *Coder) estimateRebuildMemory(job *Job) int64 {
 func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, error) {
 	r := &rebuild{}
 	r.fragments, r.pacer = c.fragments.NewSet(job.Content, job.Content.Encoding), c.Pacers.Repairs
-	r.fragments.IsBackground = true
+	r.fragments.IsBackground, r.fragments.IsSequential = true, true
 	layout := r.fragments.Layout
 	writer, err := c.uploader.OpenFragmentWriter(ctx, job.Targets, job.Content.Size, layout.GetFragmentSize())
 	if err != nil {
@@ -127,8 +130,11 @@ func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, err
 
 // rebuild is the state of one job.
 type rebuild struct {
-	cellReader
-	required []int
+	fragments *fragment.Set
+	pacer     *pacing.Pacer
+	// isCritical is the value of pacing.Batch.IsCritical.
+	isCritical bool
+	required   []int
 	// sources is in random order, so that the hosts of parity share the reads of a repair.
 	sources []int
 	// isCopying holds until a required fragment turns out to be unreadable.
@@ -165,4 +171,37 @@ func (r *rebuild) readStripe(ctx context.Context, stripe int64) ([]*buffer.Buffe
 		r.isCopying = false
 	}
 	return r.readCells(ctx, stripe, r.sources, r.fragments.Layout.DataCount)
+}
+
+// readCells returns the verified cells of stripe from any count of candidates, by fragment index.
+func (r *rebuild) readCells(
+	ctx context.Context, stripe int64, candidates []int, count int,
+) ([]*buffer.Buffer, error) {
+	fragments := r.fragments
+	schedule, err := r.pacer.ScheduleBatch(ctx, pacing.Batch{
+		Count: count, Size: fragments.Layout.GetCellSize(stripe),
+		Nodes: core.ListNodes(fragments.Locations), IsCritical: r.isCritical,
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
+	defer cancel()
+	return fragment.Operation[*buffer.Buffer]{
+		RequiredCount: count,
+		Candidates:    candidates,
+		HedgeDelay:    schedule.Duration + r.getHedgeDelay(),
+		Attempt: func(ctx context.Context, fragment int) (*buffer.Buffer, error) {
+			schedule.WaitForStart(ctx)
+			return fragments.ReadCell(ctx, stripe, fragment)
+		},
+		Discard: (*buffer.Buffer).Release,
+	}.RunOnFragments(ctx, fragments)
+}
+
+func (r *rebuild) getHedgeDelay() time.Duration {
+	if r.fragments.IsOnDisks(r.fragments.ContentSize) {
+		return hedge.BackgroundDiskDelay
+	}
+	return hedge.StallDelay
 }

@@ -42,7 +42,7 @@ type rangeReader func(ctx context.Context, offset int64, destination []byte) err
 
 func newCodedSource(state *readState, content core.Content) *codedSource {
 	fragments := state.downloader.fragments.NewSet(content, content.Encoding)
-	fragments.IsBackground = state.isBackground
+	fragments.IsBackground, fragments.IsSequential = state.isBackground, state.isSequential(fragments.Layout)
 	return &codedSource{
 		Set:      fragments,
 		state:    state,
@@ -55,10 +55,16 @@ func newCodedSource(state *readState, content core.Content) *codedSource {
 	}
 }
 
+// isSequential reports whether the read needs most of the content, or several cells of each fragment.
+func (s *readState) isSequential(layout erasure.Layout) bool {
+	return s.blockCount > min(s.layout.CountBlocks()/2, int64(2*layout.DataCount))
+}
+
 func (s *codedSource) pinContent(ctx context.Context) (blobrpc.Pin, error) {
 	var routing sync.WaitGroup
 	defer routing.Wait()
 	routing.Go(func() { s.isCold = !s.routeBlock(ctx, wholeContentIndex).IsHot })
+	s.IsSequential = s.state.isSequential(s.Layout)
 	pinned, err := s.PinFragments(ctx, s.Layout.DataCount)
 	pinned.IsCompressed = s.Layout.StoredSize < s.state.layout.Size
 	return pinned, err
@@ -124,7 +130,7 @@ func (s *codedSource) readCachedPage(ctx context.Context, offset int64, destinat
 
 func (s *codedSource) readUnverifiedRange(ctx context.Context, offset int64, destination []byte) error {
 	return s.forEachExtent(offset, destination, func(extent erasure.Extent, part []byte) error {
-		if s.state.isSequential && s.copyFromStripe(ctx, extent, part) {
+		if s.state.blockCount > 0 && s.copyFromStripe(ctx, extent, part) {
 			return nil
 		}
 		return s.copyExtent(ctx, extent, s.ReadUnverifiedExtent, part)

@@ -32,9 +32,9 @@ type readState struct {
 	// These are the values of blockRequest.Cacher and blockRequest.IsBackground.
 	cacher       core.NodeID
 	isBackground bool
-	// isSequential is set by pinContent.
-	isSequential bool
-	affinity     diskAffinity
+	// blockCount is set by pinContent, and so is zero in a read of one block.
+	blockCount int64
+	affinity   diskAffinity
 }
 
 // fetcher is the blockSource that reads the replicas or fragments of some content. Each block fails over

@@ -16,7 +16,8 @@ type sourcePin struct {
 }
 
 // pinContent pins the nearest replica that responds, or enough fragments.
-func (f *fetcher) pinContent(ctx context.Context) (blobrpc.Pin, error) {
+func (f *fetcher) pinContent(ctx context.Context, blockCount int64) (blobrpc.Pin, error) {
+	f.blockCount = blockCount
 	pinned, err := sourceOperation[sourcePin]{
 		attempt: func(ctx context.Context, node core.NodeID, key blob.Key) (sourcePin, error) {
 			pinned, err := f.downloader.pinBlob(ctx, node, key)
@@ -28,7 +29,7 @@ func (f *fetcher) pinContent(ctx context.Context) (blobrpc.Pin, error) {
 			return sourcePin{Pin: pinned, fragments: source}, err
 		},
 	}.runOnSources(ctx, f)
-	f.pinned, f.isSequential, f.affinity.isEnabled = pinned.replicas, true, pinned.IsOnDisk
+	f.pinned, f.affinity.isEnabled = pinned.replicas, pinned.IsOnDisk
 	f.pinnedFragments = pinned.fragments
 	return pinned.Pin, err
 }

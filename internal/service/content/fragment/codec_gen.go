@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *cellRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -21,6 +21,7 @@ func (z *cellRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Length)
 	o = msgp.AppendBool(o, z.Verify)
 	o = msgp.AppendBool(o, z.IsBackground)
+	o = msgp.AppendBool(o, z.IsSequential)
 	return
 }
 
@@ -81,6 +82,14 @@ func (z *cellRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSequential, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSequential")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -95,7 +104,7 @@ func (z *cellRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *cellRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -12,9 +12,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 )
 
-// IsLeaseRequest reports whether frame, an encoded call to a peer, pins a fragment.
-func IsLeaseRequest(frame []byte) bool { return leaseMethod.DecodeRequest(frame) != nil }
-
 // A lease pins a fragment for blobrpc.IdleTimeout, or until it is released. Unlike the pin of a replica it occupies
 // no connection, of which a read would need one for each fragment.
 var (

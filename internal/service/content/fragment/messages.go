@@ -15,6 +15,8 @@ type cellRequest struct {
 	Verify bool
 	// IsBackground means that no client waits for the cell.
 	IsBackground bool
+	// IsSequential means that the sender also reads the cells around this one, so the disk should load them too.
+	IsSequential bool
 }
 
 type cellResponse struct {

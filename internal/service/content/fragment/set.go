@@ -23,8 +23,8 @@ type Set struct {
 	Layout      erasure.Layout
 	Locations   []core.Location
 	hasFailed   []atomic.Bool
-	// IsBackground is the value of cellRequest.IsBackground.
-	IsBackground bool
+	// IsBackground means that no client waits, and IsSequential that whole fragments or long runs of them are read.
+	IsBackground, IsSequential bool
 	// GetCode is lazy, because a healthy read decodes nothing.
 	GetCode func() (*erasure.Code, error)
 }

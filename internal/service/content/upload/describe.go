@@ -16,3 +16,9 @@ func IsFragmentSeal(frame []byte) bool {
 	command := rpc.DecodeMessage[uploadCommand](frame)
 	return command != nil && command.Kind == commandSealFragment
 }
+
+// IsFragmentVerification reports whether frame, sent on a stream, asks for the hash of a sealed fragment.
+func IsFragmentVerification(frame []byte) bool {
+	command := rpc.DecodeMessage[uploadCommand](frame)
+	return command != nil && command.Kind == commandVerifyFragment
+}

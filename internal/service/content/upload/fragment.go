@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"math"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,11 +15,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 )
 
+// progressBlockCount is the number of blocks that a host verifies between two reports of its progress.
+const progressBlockCount = 4
+
 // FragmentWriter streams some fragments of one encoding to their hosts. None of its errors is a loss of content.
 type FragmentWriter struct {
+	epochs        *core.EpochClock
 	fragmentCount int
 	uploads       []*fragmentUpload
 }
@@ -28,7 +34,9 @@ type fragmentUpload struct {
 	node     core.NodeID
 	digest   hash.Hash
 	session  *session
-	epoch    core.Epoch
+	// key and epoch are those of the last seal.
+	key   blob.Key
+	epoch core.Epoch
 }
 
 // OpenFragmentWriter starts a fragment of about size bytes on each nonzero node of targets. The caller
@@ -36,7 +44,7 @@ type fragmentUpload struct {
 func (u *Uploader) OpenFragmentWriter(
 	ctx context.Context, targets []core.NodeID, contentSize, size int64,
 ) (*FragmentWriter, error) {
-	w := &FragmentWriter{fragmentCount: len(targets)}
+	w := &FragmentWriter{epochs: u.Endpoint.Epochs(), fragmentCount: len(targets)}
 	request := uploadRequest{ExpectedSize: size, IsFragment: true, IsSmallContent: u.IsSmall(contentSize)}
 	for fragment, node := range targets {
 		if node != 0 {
@@ -64,6 +72,9 @@ func (w *FragmentWriter) forEachUpload(run func(*fragmentUpload) error) error {
 	for _, upload := range w.uploads {
 		group.Go(func() error {
 			if err := run(upload); err != nil {
+				if core.IsLost(err) {
+					err = blobrpc.NewUnavailableError(err)
+				}
 				return fmt.Errorf("write fragment %d to node %s: %w", upload.fragment, upload.node, err)
 			}
 			return nil
@@ -86,30 +97,78 @@ func (w *FragmentWriter) AppendCells(ctx context.Context, cells [][]byte, schedu
 	})
 }
 
-// SealFragments makes the fragments durable as pending blobs with new IDs. It returns their
-// locations by fragment index, and their lowest epoch.
+// SealFragments makes the fragments durable as pending blobs, and has each host read its fragment back and confirm
+// the hash. It returns their locations by fragment index, and their lowest epoch.
 func (w *FragmentWriter) SealFragments(
 	ctx context.Context, content core.Content, layout erasure.Layout,
 ) ([]core.Location, core.Epoch, error) {
-	locations := make([]core.Location, w.fragmentCount)
-	err := w.forEachUpload(func(upload *fragmentUpload) (err error) {
-		digest := core.Fingerprint(upload.digest.Sum(nil))
-		command := uploadCommand{
-			Kind:       commandSealFragment,
-			Key:        blob.Key{Fingerprint: content.Fingerprint, ID: blob.NewFragmentID(digest)},
-			Size:       layout.GetFragmentSize(),
-			SavedBytes: max(content.Size-layout.StoredSize, 0) / int64(layout.DataCount),
-			Digest:     digest,
+	seal := func(upload *fragmentUpload) error { return upload.sealBlob(ctx, content, layout) }
+	start := time.Now()
+	err := w.forEachUpload(func(upload *fragmentUpload) error {
+		if err := seal(upload); err != nil {
+			return err
 		}
-		locations[upload.fragment] = core.Location{Node: upload.node, Blob: command.Key.ID}
-		upload.epoch, err = upload.session.callCommand(ctx, command)
+		command := uploadCommand{Kind: commandVerifyFragment, Key: upload.key, Digest: upload.getDigest()}
+		_, err := upload.session.callCommand(ctx, command)
 		return err
 	})
-	epoch := core.Epoch(math.MaxUint64)
+	// The index fences a pending blob after an epoch, so a long verification is followed by new blobs, which
+	// have the same stored bytes.
+	if err == nil && time.Since(start) > w.epochs.Interval()/2 {
+		err = w.forEachUpload(seal)
+	}
+	locations, epoch := make([]core.Location, w.fragmentCount), core.Epoch(math.MaxUint64)
 	for _, upload := range w.uploads {
+		locations[upload.fragment] = core.Location{Node: upload.node, Blob: upload.key.ID}
 		epoch = min(epoch, upload.epoch)
 	}
 	return locations, epoch, err
+}
+
+func (u *fragmentUpload) getDigest() core.Fingerprint { return core.Fingerprint(u.digest.Sum(nil)) }
+
+// sealBlob seals the fragment under a new blob ID.
+func (u *fragmentUpload) sealBlob(ctx context.Context, content core.Content, layout erasure.Layout) (err error) {
+	u.key = blob.Key{Fingerprint: content.Fingerprint, ID: blob.NewFragmentID(u.getDigest())}
+	u.epoch, err = u.session.callCommand(ctx, uploadCommand{
+		Kind:       commandSealFragment,
+		Key:        u.key,
+		Size:       layout.GetFragmentSize(),
+		SavedBytes: max(content.Size-layout.StoredSize, 0) / int64(layout.DataCount),
+		Digest:     u.getDigest(),
+	})
+	return err
+}
+
+// verifyFragment reads the stored blocks of a sealed fragment, and checks that their SHA-256 is digest.
+func (r *receiver) verifyFragment(
+	ctx context.Context, key blob.Key, digest core.Fingerprint, reportProgress func() error,
+) error {
+	reader, err := r.Store.OpenReader(key)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	layout := reader.Layout()
+	if layout.Fingerprint != digest {
+		return fmt.Errorf("%w: fragment %s has the digest %s, expected %s", core.ErrCorrupt, key, layout.Fingerprint, digest)
+	}
+	scratch := buffer.New(layout.GetDataSize(0))
+	defer scratch.Release()
+	for index := range layout.CountBlocks() {
+		if index%progressBlockCount == progressBlockCount-1 {
+			if err := reportProgress(); err != nil {
+				return err
+			}
+		}
+		if err := reader.PrefetchBlock(ctx, index, disk.Background); err != nil {
+			return err
+		}
+		if _, err := reader.ReadBlock(index, scratch.Data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close starts the removal of the unsealed bytes on all hosts. Sealed fragments remain.

@@ -66,11 +66,12 @@ type uploadRequest struct {
 type commandKind uint8
 
 const (
-	commandPing         commandKind = iota
-	commandAppend                   // has Checkpoint, Size, IsNew and IsFinal; a stored block follows; no response
-	commandPull                     // has Source
-	commandSeal                     // has Key and Size
-	commandSealFragment             // has Key, Size, Digest and SavedBytes
+	commandPing           commandKind = iota
+	commandAppend                     // has Checkpoint, Size, IsNew and IsFinal; a stored block follows; no response
+	commandPull                       // has Source
+	commandSeal                       // has Key and Size
+	commandSealFragment               // has Key, Size, Digest and SavedBytes
+	commandVerifyFragment             // has Key and Digest
 )
 
 type uploadCommand struct {

@@ -58,6 +58,8 @@ func (r *receiver) executeOperation(
 			return r.vetoSeal(writer.SealFragment(command.Key, command.Digest, command.Size))
 		}
 		return r.vetoSeal(writer.Seal(command.Key, command.Size))
+	case commandVerifyFragment:
+		return 0, r.verifyFragment(ctx, command.Key, command.Digest, reportProgress)
 	case commandPull:
 		writer.BypassPageCache() // a copy is never a duplicate, and should not evict what clients read
 		if command.Source.IsPaced {

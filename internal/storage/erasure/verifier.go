@@ -1,0 +1,99 @@
+package erasure
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// parityChunkSize keeps a range of all payloads of a stripe in the CPU's cache while it is decoded and compared.
+const parityChunkSize = 32 << 10
+
+// stripeVerifier reads the stream back from finished cells, in the way that a reader of the fragments would.
+type stripeVerifier struct {
+	code *Code
+	sink Sink
+	// scratch has a chunk for each parity fragment.
+	scratch [][]byte
+	// partial holds the bytes of block nextIndex so far. After the last block, it holds those of the table.
+	partial   []byte
+	nextIndex int
+}
+
+// verifyStripe checks the next stripe, and verifies the blocks that end in it. offsets has the start of each block
+// so far, and the end of the last.
+func (v *stripeVerifier) verifyStripe(stripe int64, cells [][]byte, offsets []int64) error {
+	for fragment, cell := range cells {
+		if err := v.code.CheckCell(stripe, fragment, cell); err != nil {
+			return err
+		}
+	}
+	payloads := v.code.getPayloads(cells)
+	if err := v.checkParity(payloads); err != nil {
+		return fmt.Errorf("stripe %d: %w", stripe, err)
+	}
+	whole := Range{Offset: stripe * v.code.getStripeCapacity(), Length: v.code.GetStripeSize(stripe)}
+	for _, extent := range v.code.MapRange(whole) {
+		if err := v.verifyBytes(payloads[extent.Fragment][extent.Offset:][:extent.Length], offsets); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkParity decodes the first ParityCount payloads from the others, and compares them. If they match, any
+// DataCount payloads yield the same data.
+func (v *stripeVerifier) checkParity(payloads [][]byte) error {
+	for len(v.scratch) < v.code.ParityCount {
+		v.scratch = append(v.scratch, v.sink.Allocate(parityChunkSize))
+	}
+	expected, decoded := make([][]byte, len(payloads)), make([][]byte, len(payloads))
+	for offset := 0; offset < len(payloads[0]); offset += parityChunkSize {
+		for fragment, payload := range payloads {
+			expected[fragment] = payload[offset:min(offset+parityChunkSize, len(payload))]
+		}
+		copy(decoded, expected)
+		for fragment, chunk := range v.scratch {
+			decoded[fragment] = chunk[:0]
+		}
+		if err := v.code.codec.Reconstruct(decoded); err != nil {
+			return err
+		}
+		if !slices.EqualFunc(decoded[:len(v.scratch)], expected[:len(v.scratch)], bytes.Equal) {
+			return fmt.Errorf("%w: the parity does not match the data", core.ErrCorrupt)
+		}
+	}
+	return nil
+}
+
+// verifyBytes takes the next bytes of the stream.
+func (v *stripeVerifier) verifyBytes(data []byte, offsets []int64) error {
+	for len(data) > 0 && v.nextIndex+1 < len(offsets) {
+		blockSize := int(offsets[v.nextIndex+1] - offsets[v.nextIndex])
+		if cap(v.partial) < blockSize {
+			v.partial = v.sink.Allocate(max(blockSize, min(2*cap(v.partial), v.code.CellSize)))[:0]
+		}
+		count := min(len(data), blockSize-len(v.partial))
+		v.partial, data = append(v.partial, data[:count]...), data[count:]
+		if len(v.partial) < blockSize {
+			break
+		}
+		if err := v.sink.VerifyBlock(int64(v.nextIndex), v.partial); err != nil {
+			return err
+		}
+		v.partial = v.partial[:0]
+		v.nextIndex++
+	}
+	v.partial = append(v.partial, data...)
+	return nil
+}
+
+// checkTable follows the last stripe.
+func (v *stripeVerifier) checkTable(expected []byte) error {
+	if !bytes.Equal(v.partial, expected) {
+		return fmt.Errorf("%w: the table in the cells does not match the blocks", core.ErrCorrupt)
+	}
+	return nil
+}
