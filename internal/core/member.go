@@ -54,6 +54,8 @@ type Member struct {
 	// IsSlow means that the node's disk or network is much slower than those of its peers. It should lead
 	// no shard and get no new blob.
 	IsSlow bool
+	// HasDisks means that the node keeps large blobs on hard disks, where each fragment of a read costs a seek.
+	HasDisks bool
 }
 
 // AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.

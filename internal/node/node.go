@@ -117,6 +117,7 @@ func (n *Node) openControl() error {
 		Self: core.Member{
 			ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint,
 			Host: c.Host, Zone: c.Zone, BootID: c.BootID, DefaultHost: c.DefaultHost,
+			HasDisks: len(c.Blob.Disks.Directories) > 0,
 		},
 		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode, HeartbeatFanout: c.HeartbeatFanout,
 	})

@@ -78,6 +78,32 @@ func TestChooseScheme(t *testing.T) {
 	}
 }
 
+func TestDisksGetFragmentsOfABlock(t *testing.T) {
+	members := listMembers(24)
+	chooseScheme := func(size int64, listed core.Scheme) core.Scheme {
+		return NewTopology(members, blockSize).ChooseScheme(Class{StoredSize: RoundSize(size), Scheme: listed})
+	}
+	replicas := core.NewReplicaScheme(2)
+	for index := range 11 {
+		members[index].HasDisks = true
+	}
+	require.Equal(t, newCode(16, 4), chooseScheme(5e6, replicas), "most hosts have no disks")
+	members[11].HasDisks = true
+	for size, expected := range map[int64]core.Scheme{
+		128 << 10:  newCode(2, 2),
+		900 << 10:  newCode(4, 2),
+		5e6:        newCode(4, 2),
+		6 << 20:    newCode(6, 3),
+		8 << 20:    newCode(8, 3),
+		16<<20 - 1: newCode(12, 4),
+		16 << 20:   newCode(16, 4),
+	} {
+		require.Equal(t, expected, chooseScheme(size, replicas), "%d bytes", size)
+		require.Equal(t, expected, chooseScheme(size, expected), "%d bytes are not encoded again", size)
+	}
+	require.Equal(t, newCode(16, 4), chooseScheme(5e6, newCode(16, 4)), "older content keeps its code")
+}
+
 func TestFullHostsBlockNoRepair(t *testing.T) {
 	members := listMembers(12)
 	coded := Class{StoredSize: 32 << 20, Scheme: newCode(4, 2)}

@@ -17,7 +17,10 @@ const (
 	spareHostCount = 2
 	// minFragmentsPerBlock gives the smallest fragment as a fraction of a block: 64 KiB.
 	minFragmentsPerBlock = 16
-	maxFragmentCount     = 20
+	// On hard disks, a code with more data fragments than this needs fragments of a whole block, because a read
+	// seeks once for each. See journal/fragment-width.md.
+	maxNarrowDataCount = 4
+	maxFragmentCount   = 20
 )
 
 // codes lists the erasure codes by space, and then by tolerated failures. The list is short, so that a
@@ -79,6 +82,9 @@ func (t *Topology) isEligible(code core.Scheme, class Class) bool {
 	fragmentSize := class.StoredSize / int64(code.DataCount)
 	if code == class.Scheme {
 		return 4*fragmentSize >= t.minFragmentSize
+	}
+	if code.DataCount > maxNarrowDataCount && fragmentSize < t.minWideFragmentSize {
+		return false
 	}
 	hasSpareHosts := t.isLarge() && code.CountBlobs()+spareHostCount <= t.hostCount
 	hasSpace := code.CountBlobs() <= t.writableHostCount

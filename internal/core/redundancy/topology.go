@@ -27,8 +27,9 @@ type Topology struct {
 	zoneHostCounts  map[string]int
 	activeHostCount int
 	// destinations has the nodes of each zone to which a blob can move.
-	destinations    map[string][]destination
-	minFragmentSize int64
+	destinations map[string][]destination
+	// A new code with more than maxNarrowDataCount data fragments needs minWideFragmentSize.
+	minFragmentSize, minWideFragmentSize int64
 }
 
 type destination struct {
@@ -55,6 +56,12 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 		return !member.NeedsReplacement() && member.FreeBytes >= member.CapacityBytes/1000*minWritablePermille
 	})
 	t.zoneHostCounts, t.activeHostCount = countZoneHosts(members)
+	diskHostCount := countHosts(members, func(member core.Member) bool {
+		return member.Role != core.Removed && member.HasDisks
+	})
+	if 2*diskHostCount >= t.hostCount {
+		t.minWideFragmentSize = int64(blockSize)
+	}
 	return t
 }
 

@@ -99,7 +99,7 @@ func (s *Service) serveAsLeader(ctx context.Context, active *detector, request *
 // isRecordOutdated extends needsRegistration by the fields that do not affect readiness, so that a
 // rebooted node serves while the control shard has no quorum.
 func isRecordOutdated(recorded, actual core.Member) bool {
-	return needsRegistration(recorded, actual) ||
+	return needsRegistration(recorded, actual) || recorded.HasDisks != actual.HasDisks ||
 		recorded.BootID != actual.BootID || recorded.DefaultHost != actual.DefaultHost
 }
 
