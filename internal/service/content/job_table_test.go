@@ -16,6 +16,7 @@ func TestSecondCallerTakesOverAnEncoding(t *testing.T) {
 		runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 			c.preferSecondNode()
 			content, targets := c.saveData(c.generateData(largeSize)), listTargets(testScheme)
+			c.getEncoder(content).Pacers.Encodings.Policy = newFixedPolicy(largeSize / 3)
 			c.network.SetFaults(rpctest.Faults{MinDelay: 300 * time.Millisecond, MaxDelay: 301 * time.Millisecond})
 			go func() { _, _, _ = c.nodes[8].Encode(t.Context(), content, testScheme, targets) }()
 			time.Sleep(2 * time.Second)
