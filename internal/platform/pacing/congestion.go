@@ -59,8 +59,8 @@ func (c *CongestionControl) hasRecentRequest() bool {
 	return time.Since(time.Unix(0, c.lastRequestTime.Load())).Abs() < ForegroundWindow
 }
 
-// GetLevel returns a value from 0, for the lowest rates, to 1.
-func (c *CongestionControl) GetLevel() float64 {
+// getLevel returns a value from 0, for the lowest rates, to 1.
+func (c *CongestionControl) getLevel() float64 {
 	if !c.hasRecentRequest() {
 		return 1
 	}

@@ -14,28 +14,49 @@ import (
 type Policy struct {
 	// CongestionControl selects a rate from MinRate to FullRate. A critical batch gets at least criticalRate.
 	MinRate, criticalRate, FullRate float64
-	// After a backlog of AgingDelay, the lowest level rises, so that the work converges on a congested node too.
+	// After a backlog of AgingDelay, the lowest rate rises toward AgedRate, so that the work converges on a
+	// congested node too.
+	AgedRate   float64
 	AgingDelay time.Duration
 }
 
-var (
-	// RepairPolicy counts the bytes that rebuilds and large copies read.
-	RepairPolicy = Policy{MinRate: 20e6, criticalRate: 125e6, FullRate: 250e6, AgingDelay: 30 * time.Minute}
-	// encodingPolicy counts the content and its fragments.
-	encodingPolicy = Policy{MinRate: 16e6, FullRate: 500e6, AgingDelay: time.Minute}
-	// smallRepairPolicy counts the replacements of small blobs that the node directs.
-	smallRepairPolicy = Policy{MinRate: 16e6, criticalRate: 64e6, FullRate: 500e6, AgingDelay: time.Minute}
-	// smallCopyPolicy counts the third replicas of small blobs that the node directs.
-	smallCopyPolicy = Policy{MinRate: 4e6, FullRate: 500e6, AgingDelay: time.Minute}
+// No congestion keeps a lasting repair below these rates, on which the loss model of docs/sizing.md relies. The
+// hard disks of a node hold weeks of writes, and small saves do not use them. See journal/repair-floor.md.
+const (
+	RepairFloor     = 125e6
+	DiskRepairFloor = 250e6
 )
 
-// getMaxAge returns the age at which a backlog gets FullRate.
-func (p Policy) getMaxAge() time.Duration { return 4 * p.AgingDelay }
+var (
+	// RepairPolicy counts the bytes that rebuilds and large copies read.
+	RepairPolicy = Policy{
+		MinRate: 10e6, criticalRate: RepairFloor, FullRate: 500e6, AgedRate: RepairFloor, AgingDelay: 30 * time.Second,
+	}
+	// encodingPolicy counts the content and its fragments.
+	encodingPolicy = Policy{MinRate: 16e6, FullRate: 500e6, AgedRate: 500e6, AgingDelay: time.Minute}
+	// smallRepairPolicy counts the replacements of small blobs that the node directs.
+	smallRepairPolicy = Policy{
+		MinRate: 16e6, criticalRate: 64e6, FullRate: 500e6, AgedRate: 500e6, AgingDelay: time.Minute,
+	}
+	// smallCopyPolicy counts the third replicas of small blobs that the node directs.
+	smallCopyPolicy = Policy{MinRate: 4e6, FullRate: 500e6, AgedRate: 500e6, AgingDelay: time.Minute}
+)
+
+// GetMaxAge returns the age at which a backlog gets AgedRate.
+func (p Policy) GetMaxAge() time.Duration { return 4 * p.AgingDelay }
+
+// raiseLevel returns the higher of level and the one to which a backlog of backlogAge is entitled.
+func (p Policy) raiseLevel(level float64, backlogAge time.Duration) float64 {
+	if backlogAge <= p.AgingDelay || p.AgedRate <= p.MinRate {
+		return level
+	}
+	agedLevel := math.Log(p.AgedRate/p.MinRate) / math.Log(p.FullRate/p.MinRate)
+	return max(level, agedLevel*float64(backlogAge-p.AgingDelay)/float64(p.GetMaxAge()-p.AgingDelay))
+}
 
 // computeRate interpolates geometrically, so that a step of level changes the rate by a constant factor.
 func (p Policy) computeRate(level float64, backlogAge time.Duration, isCritical bool) float64 {
-	level = max(level, float64(backlogAge-p.AgingDelay)/float64(p.getMaxAge()-p.AgingDelay))
-	rate := p.MinRate * math.Pow(p.FullRate/p.MinRate, level)
+	rate := p.MinRate * math.Pow(p.FullRate/p.MinRate, p.raiseLevel(level, backlogAge))
 	if isCritical {
 		return max(rate, p.criticalRate)
 	}
@@ -62,6 +83,8 @@ type Pacer struct {
 	nextTime time.Time
 	// backlogAge is the busy time minus the idle time. It settles where the rate is twice that of the arrivals.
 	backlogAge time.Duration
+	// publishedAge is a copy of backlogAge that needs no lock.
+	publishedAge atomic.Int64
 }
 
 // Pacers holds a pacer for each kind of work, so that no kind queues behind another.
@@ -72,7 +95,11 @@ type Pacers struct {
 }
 
 // NewPacers returns the pacers of a node whose blocks have blockSize bytes.
-func NewPacers(congestion *CongestionControl, blockSize int) Pacers {
+func NewPacers(congestion *CongestionControl, blockSize int, hasDisks bool) Pacers {
+	repairPolicy := RepairPolicy
+	if hasDisks {
+		repairPolicy.criticalRate, repairPolicy.AgedRate = DiskRepairFloor, DiskRepairFloor
+	}
 	newPacer := func(policy Policy) *Pacer {
 		return &Pacer{
 			congestion: congestion, Policy: policy,
@@ -82,7 +109,7 @@ func NewPacers(congestion *CongestionControl, blockSize int) Pacers {
 	return Pacers{
 		Congestion:   congestion,
 		Bulk:         &BulkGate{permit: make(chan struct{}, 1)},
-		Repairs:      newPacer(RepairPolicy),
+		Repairs:      newPacer(repairPolicy),
 		Encodings:    newPacer(encodingPolicy),
 		SmallRepairs: newPacer(smallRepairPolicy),
 		SmallCopies:  newPacer(smallCopyPolicy),
@@ -111,14 +138,20 @@ func (p *Pacer) ScheduleBatch(ctx context.Context, batch Batch) (*Schedule, erro
 	} else if idleTime < 0 && !core.Sleep(ctx, -idleTime) {
 		return nil, ctx.Err()
 	}
-	rate := p.Policy.computeRate(p.congestion.GetLevel(), p.backlogAge, batch.IsCritical)
+	rate := p.Policy.computeRate(p.congestion.getLevel(), p.backlogAge, batch.IsCritical)
 	seconds := float64(max(batch.Size, p.minBytes)) / rate
 	schedule := &Schedule{start: p.nextTime, interval: time.Duration(seconds * float64(time.Second))}
 	schedule.Duration = time.Duration(batch.Count) * schedule.interval
 	p.nextTime = p.nextTime.Add(schedule.Duration)
-	p.backlogAge = min(p.backlogAge+schedule.Duration, p.Policy.getMaxAge())
+	p.backlogAge = min(p.backlogAge+schedule.Duration, p.Policy.GetMaxAge())
+	p.publishedAge.Store(int64(p.backlogAge))
 	p.congestion.watchNodes(batch.Nodes, p.nextTime)
 	return schedule, nil
+}
+
+// GetLevel returns the position of the present rate between 0, for Policy.MinRate, and 1.
+func (p *Pacer) GetLevel() float64 {
+	return p.Policy.raiseLevel(p.congestion.getLevel(), time.Duration(p.publishedAge.Load()))
 }
 
 // Schedule holds the start times of the transfers of one batch. It is safe for concurrent use.

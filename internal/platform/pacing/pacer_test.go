@@ -13,7 +13,7 @@ import (
 )
 
 func TestRatePolicy(t *testing.T) {
-	policy := Policy{MinRate: 10, criticalRate: 200, FullRate: 1000, AgingDelay: 2 * time.Minute}
+	policy := Policy{MinRate: 10, criticalRate: 200, FullRate: 1000, AgedRate: 1000, AgingDelay: 2 * time.Minute}
 	require.InDelta(t, 10, policy.computeRate(0, time.Minute, false), 0.01)
 	require.InDelta(t, 100, policy.computeRate(0.5, 0, false), 0.01)
 	require.InDelta(t, 200, policy.computeRate(0.5, 0, true), 0.01)
@@ -27,7 +27,7 @@ func TestBacklogReachesFullRateUnderAnyCongestion(t *testing.T) {
 		group := core.NewGroup()
 		defer group.Close()
 		congestion := NewCongestionControl(1, group, func(context.Context, core.NodeID) error { return core.ErrUnavailable })
-		encodings := NewPacers(congestion, size).Encodings
+		encodings := NewPacers(congestion, size, false).Encodings
 		scheduleFor := func(duration time.Duration) (lastRate float64) {
 			for start := time.Now(); time.Since(start) < duration; {
 				congestion.RecordRequest()
@@ -38,10 +38,36 @@ func TestBacklogReachesFullRateUnderAnyCongestion(t *testing.T) {
 			return lastRate
 		}
 		require.InEpsilon(t, encodingPolicy.MinRate, scheduleFor(encodingPolicy.AgingDelay/2), 0.01)
-		require.InEpsilon(t, encodingPolicy.FullRate, scheduleFor(encodingPolicy.getMaxAge()), 0.01)
-		time.Sleep(encodingPolicy.getMaxAge())
+		require.InEpsilon(t, encodingPolicy.FullRate, scheduleFor(encodingPolicy.GetMaxAge()), 0.01)
+		time.Sleep(encodingPolicy.GetMaxAge())
 		require.InEpsilon(t, encodingPolicy.MinRate, scheduleFor(time.Second), 0.01)
 	})
+}
+
+func TestLastingRepairKeepsItsFloorUnderAnyCongestion(t *testing.T) {
+	for hasDisks, floor := range map[bool]float64{false: RepairFloor, true: DiskRepairFloor} {
+		synctest.Test(t, func(t *testing.T) {
+			const size = 10e6
+			group := core.NewGroup()
+			defer group.Close()
+			failSample := func(context.Context, core.NodeID) error { return core.ErrUnavailable }
+			congestion := NewCongestionControl(1, group, failSample)
+			repairs := NewPacers(congestion, size, hasDisks).Repairs
+			measureRate := func(duration time.Duration) (rate float64) {
+				for start := time.Now(); time.Since(start) < duration; rate += size / duration.Seconds() {
+					congestion.RecordRequest()
+					_, err := repairs.ScheduleBatch(t.Context(), Batch{Count: 1, Size: size})
+					require.NoError(t, err)
+				}
+				return rate
+			}
+			require.InEpsilon(t, RepairPolicy.MinRate, measureRate(RepairPolicy.AgingDelay), 0.05)
+			require.Less(t, repairs.GetLevel(), 0.05)
+			measureRate(RepairPolicy.GetMaxAge() - RepairPolicy.AgingDelay)
+			require.InEpsilon(t, floor, measureRate(time.Minute), 0.01)
+			require.Greater(t, repairs.GetLevel(), 0.5)
+		})
+	}
 }
 
 func TestRateFollowsQueueDelayOnlyDuringSmallRequests(t *testing.T) {
@@ -56,7 +82,8 @@ func TestRateFollowsQueueDelayOnlyDuringSmallRequests(t *testing.T) {
 			time.Sleep(distance + time.Duration(queueDelay.Load()))
 			return nil
 		})
-		repairs := NewPacers(congestion, blockSize).Repairs
+		repairs := NewPacers(congestion, blockSize, false).Repairs
+		repairs.Policy.AgingDelay = time.Hour
 		measureRate := func(hasRequests bool) (rate float64) {
 			for start := time.Now(); time.Since(start) < duration; rate += blockSize / duration.Seconds() {
 				if hasRequests {

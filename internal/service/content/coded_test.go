@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/download"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
@@ -310,22 +309,17 @@ func TestRebuildRunsOnASourceIfItsTargetIsBusy(t *testing.T) {
 			return rebuilt[index], time.Since(start)
 		}
 		// Only a job on the target takes a second or more.
-		target.Pacers.Repairs.Policy = newFixedPolicy(float64(content.Size))
-		rebuildBesideAnother := func() (core.Location, time.Duration) {
-			var other sync.WaitGroup
-			defer other.Wait()
-			other.Go(func() { rebuildFragment(1) })
-			synctest.Wait()
-			return rebuildFragment(0)
-		}
-		target.Pacers.Congestion.RecordRequest()
+		target.Pacers.Repairs.Policy = newFixedPolicy(float64(content.Size) / 2)
 		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
-		rebuildFragment(0)
-		_, duration := rebuildBesideAnother()
-		require.Greater(t, duration, time.Second, "during congestion")
-		time.Sleep(pacing.ForegroundWindow)
-		rebuildFragment(0)
-		content.Encoding.Fragments[0], duration = rebuildBesideAnother()
+		var first sync.WaitGroup
+		first.Go(func() {
+			_, duration := rebuildFragment(1)
+			assert.Greater(t, duration, time.Second)
+		})
+		synctest.Wait()
+		rebuilt, duration := rebuildFragment(0)
+		first.Wait()
+		content.Encoding.Fragments[0] = rebuilt
 		require.Less(t, duration, time.Second)
 
 		require.Equal(t, target.Self, content.Encoding.Fragments[0].Node)

@@ -50,7 +50,8 @@ func NewHost(
 	}
 	h.Peers = peerhealth.NewTracker(h.Self, members, endpoint.Silence().IsSilent)
 	h.Placer = placement.New(h.Self, members, h.Peers)
-	h.Pacers = pacing.NewPacers(pacing.NewCongestionControl(h.Self, h.Group, h.syncNode), store.BlockSize())
+	congestion := pacing.NewCongestionControl(h.Self, h.Group, h.syncNode)
+	h.Pacers = pacing.NewPacers(congestion, store.BlockSize(), store.HasDisks())
 	deleteMethod.Handle(endpoint, core.GuardHandler(h.Group, h.serveDelete))
 	storedSizeMethod.Handle(endpoint, core.GuardHandler(h.Group, h.serveStoredSize))
 	return h

@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
@@ -36,9 +36,7 @@ type Coder struct {
 	downloader          *download.Downloader
 	uploader            *upload.Uploader
 	encodings, rebuilds *jobRunner
-	// spreadsRebuilds is jobResult.IsUncongested of the last rebuild that this node directed.
-	spreadsRebuilds atomic.Bool
-	rebuildCounts   nodeCounter
+	rebuildCounts       nodeCounter
 }
 
 // New returns a coder and registers its handlers.
@@ -46,8 +44,8 @@ func New(
 	local *blobrpc.Host, fragments *fragment.Client, downloads *download.Downloader, uploads *upload.Uploader,
 ) *Coder {
 	c := &Coder{Host: local, fragments: fragments, downloader: downloads, uploader: uploads}
-	c.encodings = newJobRunner(local, encodeMethod, c.estimateEncodeMemory, c.encodeContent)
-	c.rebuilds = newJobRunner(local, rebuildMethod, c.estimateRebuildMemory, c.rebuildFragments)
+	c.encodings = newJobRunner(local, encodeMethod, local.Pacers.Encodings, c.estimateEncodeMemory, c.encodeContent)
+	c.rebuilds = newJobRunner(local, rebuildMethod, local.Pacers.Repairs, c.estimateRebuildMemory, c.rebuildFragments)
 	return c
 }
 
@@ -81,6 +79,7 @@ type jobFunc func(context.Context, *Job) (*jobResult, error)
 type jobRunner struct {
 	*blobrpc.Host
 	method           rpc.StreamMethod[Job]
+	pacer            *pacing.Pacer
 	estimateMemory   func(*Job) int64
 	execute          jobFunc
 	memory, longJobs *semaphore.Weighted
@@ -88,11 +87,13 @@ type jobRunner struct {
 }
 
 func newJobRunner(
-	local *blobrpc.Host, method rpc.StreamMethod[Job], estimateMemory func(*Job) int64, execute jobFunc,
+	local *blobrpc.Host, method rpc.StreamMethod[Job], pacer *pacing.Pacer,
+	estimateMemory func(*Job) int64, execute jobFunc,
 ) *jobRunner {
 	r := &jobRunner{
 		Host:           local,
 		method:         method,
+		pacer:          pacer,
 		estimateMemory: estimateMemory,
 		execute:        execute,
 		memory:         semaphore.NewWeighted(maxJobMemoryBytes),
@@ -151,7 +152,7 @@ func (r *jobRunner) executeJob(ctx context.Context, job *Job) (*jobResult, error
 	cost := min(r.estimateMemory(job), maxJobMemoryBytes)
 	if !r.IsSmall(job.Content.Size) {
 		// Two jobs sustain the lowest rate. More would share it, and then all seal their fragments at once.
-		cost = max(cost, int64((1-r.Pacers.Congestion.GetLevel())*maxJobMemoryBytes/2))
+		cost = max(cost, int64((1-r.pacer.GetLevel())*maxJobMemoryBytes/2))
 	}
 	if err := r.memory.Acquire(ctx, cost); err != nil {
 		return nil, err

@@ -18,6 +18,4 @@ type jobResult struct {
 	Epoch    core.Epoch
 	// IsPartial marks a keepalive, which another result follows.
 	IsPartial bool
-	// IsUncongested means that small requests hardly slow the rebuilds of the node.
-	IsUncongested bool
 }

@@ -19,9 +19,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 )
 
-// minUncongestedLevel is a level of pacing.CongestionControl.
-const minUncongestedLevel = 0.75
-
 var rebuildMethod = rpc.NewStreamMethod[Job]("content.Rebuild")
 
 // Rebuild creates a verified, durable, pending blob on each node of targets, for that fragment index of
@@ -45,7 +42,6 @@ func (c *Coder) Rebuild(
 	if err != nil {
 		return nil, 0, fmt.Errorf("rebuild fragments of content %s on node %s: %w", content.Fingerprint, node, err)
 	}
-	c.spreadsRebuilds.Store(result.IsUncongested)
 	locations := map[int]core.Location{}
 	for fragment := range targets {
 		locations[fragment] = result.Encoding.Fragments[fragment]
@@ -55,10 +51,9 @@ func (c *Coder) Rebuild(
 
 // chooseRebuilder returns the node with the fewest rebuilds among target and the sources. A lost host has few
 // successors in its zone and placement groups, and decoding on those alone would limit the repair to their rate.
-// Spreading multiplies the lowest rate of the pacers too, so it stops during congestion. A copy stays on target,
-// and so does a long job, which the next index leader must be able to find.
+// A copy stays on target, and so does a long job, which the next index leader must be able to find.
 func (c *Coder) chooseRebuilder(job *Job, target core.NodeID) core.NodeID {
-	if !c.spreadsRebuilds.Load() || job.isLong(c.Store.BlockSize()) {
+	if job.isLong(c.Store.BlockSize()) {
 		return target
 	}
 	chosen := target
@@ -124,8 +119,7 @@ func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, err
 		}
 	}
 	locations, epoch, err := writer.SealFragments(ctx, job.Content, layout)
-	isUncongested := c.Pacers.Congestion.GetLevel() >= minUncongestedLevel
-	return &jobResult{Encoding: core.Encoding{Fragments: locations}, Epoch: epoch, IsUncongested: isUncongested}, err
+	return &jobResult{Encoding: core.Encoding{Fragments: locations}, Epoch: epoch}, err
 }
 
 // rebuild is the state of one job.

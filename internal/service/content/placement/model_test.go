@@ -13,13 +13,13 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/ring"
+	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/testsupport/durability"
 )
 
 const (
 	modelFileCount       = 200_000
 	modelUtilization     = 0.75
-	modelBytesPerSecond  = 100e6
 	modelDetectionDelay  = 3 * time.Minute
 	modelFailuresPerYear = 0.02
 	secondsPerYear       = 365 * 24 * 3600
@@ -98,7 +98,7 @@ func (m placementModel) computeRepairSeconds(files [][]core.NodeID, lost core.No
 		}
 	}
 	delete(sentBytes, lost)
-	return slices.Max(slices.Collect(maps.Values(sentBytes))) / modelBytesPerSecond
+	return slices.Max(slices.Collect(maps.Values(sentBytes))) / pacing.RepairFloor
 }
 
 func (m placementModel) reportMetrics(b *testing.B) {
@@ -116,7 +116,8 @@ func (m placementModel) reportMetrics(b *testing.B) {
 		maxUtilization = max(maxUtilization, getUtilization(&member))
 	}
 	// A fatal set is lost when one of its hosts fails while all the others await their repair.
-	downFraction := modelFailuresPerYear * (modelDetectionDelay.Seconds() + repairSeconds) / secondsPerYear
+	startDelay := modelDetectionDelay + pacing.RepairPolicy.GetMaxAge()
+	downFraction := modelFailuresPerYear * (startDelay.Seconds() + repairSeconds) / secondsPerYear
 	parityCount := float64(m.scheme.ParityCount)
 	lossesPerSet := (parityCount + 1) * modelFailuresPerYear * math.Pow(downFraction, parityCount)
 	b.ReportMetric(0, "ns/op")
