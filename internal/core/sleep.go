@@ -17,6 +17,14 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+// Backoff doubles the delay between attempts from Min to Max.
+type Backoff struct{ Min, Max time.Duration }
+
+// GetNextDelay returns the delay that follows previous, which is zero before the first.
+func (b Backoff) GetNextDelay(previous time.Duration) time.Duration {
+	return min(max(2*previous, b.Min), b.Max)
+}
+
 // tickPhase is added to the system clock, in nanoseconds.
 var tickPhase atomic.Int64
 

@@ -194,7 +194,7 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 		t.leader.TransferLeadership(next.node)
 		// A successful handover ends ctx. A failed one stalls writes, so the retries slow down.
 		core.Sleep(ctx, transferTimeout)
-		t.backoff = min(max(2*t.backoff, transferTimeout), t.LearnerTimeout)
+		t.backoff = core.Backoff{Min: transferTimeout, Max: t.LearnerTimeout}.GetNextDelay(t.backoff)
 		t.backoffEnd = time.Now().Add(t.backoff)
 		return nil
 	}

@@ -35,12 +35,13 @@ var defaultS3Timeouts = s3Timeouts{connection: time.Minute, read: 10 * time.Seco
 var errInterrupted = errors.New("the response was interrupted")
 
 func retryInterrupted(ctx context.Context, attempt func() error) error {
-	for attemptCount := 1; ; attemptCount++ {
+	backoff := core.Backoff{Min: s3RetryDelay, Max: s3RetryDelay << maxS3Attempts}
+	for attemptCount, delay := 1, backoff.Min; ; attemptCount, delay = attemptCount+1, backoff.GetNextDelay(delay) {
 		err := attempt()
 		if !errors.Is(err, errInterrupted) || attemptCount == maxS3Attempts {
 			return err
 		}
-		if !core.Sleep(ctx, s3RetryDelay<<(attemptCount-1)) {
+		if !core.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
 	}

@@ -3,7 +3,7 @@ package hedge
 import (
 	"time"
 
-	"github.com/wutong-build/dedupvol/internal/platform/peerhealth"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // The delays after which an operation also tries another node.
@@ -22,7 +22,7 @@ const (
 const latencySampleCount = 16
 
 // AdaptiveDelay follows the latency of one kind of call, so that general overload triggers no hedging.
-type AdaptiveDelay struct{ latency peerhealth.LatencyEstimator }
+type AdaptiveDelay struct{ latency core.LatencyEstimator }
 
 // RecordSince records an operation that began at start and has just ended.
 func (d *AdaptiveDelay) RecordSince(start time.Time) {

@@ -3,6 +3,8 @@ package rpc
 import (
 	"sync"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
@@ -20,9 +22,9 @@ const (
 //
 // It is safe for concurrent use.
 type suspicionEstimator struct {
-	mu             sync.Mutex
-	averageLatency time.Duration
-	recordedAt     time.Time
+	mu         sync.Mutex
+	latency    core.LatencyEstimator
+	recordedAt time.Time
 }
 
 // GetSuspicionDelay returns SuspicionDelay, or more while most calls are slow.
@@ -30,17 +32,17 @@ func (e *suspicionEstimator) GetSuspicionDelay() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if time.Since(e.recordedAt) > latencyLifetime {
-		e.averageLatency = 0
+		e.latency.Reset()
 	}
-	return computeSuspicionDelay(e.averageLatency)
+	return computeSuspicionDelay(e.latency.GetMean())
 }
 
 // RecordCallLatency caps the sample, so that long polls and short bursts do not slow the detection of a failure.
 func (e *suspicionEstimator) RecordCallLatency(latency time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	sample := min(latency, computeSuspicionDelay(e.averageLatency))
-	e.averageLatency += (sample - e.averageLatency) / latencySampleCount
+	sample := min(latency, computeSuspicionDelay(e.latency.GetMean()))
+	e.latency.RecordSample(sample, latencySampleCount)
 	e.recordedAt = time.Now()
 }
 

@@ -44,9 +44,9 @@ type uplink struct {
 func (s *Service) runHeartbeats(ctx context.Context) {
 	warning := rate.Sometimes{Interval: warningInterval}
 	var bypassEnd time.Time
-	for delay := minRetryDelay; core.Sleep(ctx, delay); delay = min(2*delay, maxRetryDelay) {
+	for delay := retryBackoff.Min; core.Sleep(ctx, delay); delay = retryBackoff.GetNextDelay(delay) {
 		if _, isKnown := s.mirror.shards.Lookup(shard.Control, ""); !isKnown {
-			delay = minRetryDelay
+			delay = retryBackoff.Min
 			continue
 		}
 		var err error
@@ -57,7 +57,7 @@ func (s *Service) runHeartbeats(ctx context.Context) {
 		}
 		for err == nil && ctx.Err() == nil && s.chooseRelay(bypassEnd) == relay {
 			if err = s.pollParent(ctx, link); err == nil {
-				delay = minRetryDelay
+				delay = retryBackoff.Min
 			}
 		}
 		if err == nil {
@@ -65,7 +65,7 @@ func (s *Service) runHeartbeats(ctx context.Context) {
 		}
 		if s.setLeader(0); link.isRelay {
 			bypassEnd = time.Now().Add(bypassIntervalCount * s.heartbeatInterval)
-		} else if delay == maxRetryDelay && ctx.Err() == nil {
+		} else if delay == retryBackoff.Max && ctx.Err() == nil {
 			warning.Do(func() { s.config.Logger.Warn("heartbeat to the control leader failed", "error", err) })
 		}
 	}
@@ -172,9 +172,9 @@ func (s *Service) sendHeartbeat(ctx context.Context, link *uplink, maxWait time.
 // leadership, replicas or clients.
 func (s *Service) AnnounceStop(ctx context.Context) {
 	s.isStopping.Store(true)
-	ctx, cancel := context.WithTimeout(ctx, maxRetryDelay)
+	ctx, cancel := context.WithTimeout(ctx, retryBackoff.Max)
 	defer cancel()
-	_, _ = s.sendHeartbeat(ctx, &uplink{parent: s.leader.Load().node}, maxRetryDelay) // the next heartbeat repeats it
+	_, _ = s.sendHeartbeat(ctx, &uplink{parent: s.leader.Load().node}, retryBackoff.Max) // the next heartbeat repeats it
 }
 
 // serveHeartbeat records a heartbeat, and waits until the sender's mirror or leader is out of date.

@@ -155,7 +155,7 @@ func (s *Service) CheckMembership() error {
 
 // WaitForMembership returns nil once CheckMembership does, or its last error when ctx ends.
 func (s *Service) WaitForMembership(ctx context.Context) error {
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delay := retryBackoff.Min; ; delay = retryBackoff.GetNextDelay(delay) {
 		if err := s.CheckMembership(); err == nil || !core.Sleep(ctx, delay) {
 			return err
 		}

@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = 250 * time.Millisecond
 	// peerSampleSize is how many join addresses, and how many members, one round of peer syncs calls.
 	peerSampleSize  = 3
 	warningInterval = 30 * time.Second
 )
+
+var retryBackoff = core.Backoff{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
 
 var syncMethod = rpc.NewMethod[syncRequest, syncResponse]("control.sync")
 
@@ -44,7 +44,7 @@ func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
 		// The first node of a new cluster may answer before it has published the control shard.
 		if _, isKnown := s.mirror.shards.Lookup(shard.Control, ""); isKnown && s.syncedAt.Load() != nil {
 			delay = s.heartbeatInterval
-		} else if delay = min(2*delay+minRetryDelay, maxRetryDelay); delay == maxRetryDelay {
+		} else if delay = retryBackoff.GetNextDelay(delay); delay == retryBackoff.Max {
 			err = errors.Join(s.CheckMembership(), err)
 			warning.Do(func() { s.config.Logger.Warn("no member of a cluster is reachable", "error", err) })
 		}

@@ -1,4 +1,4 @@
-package peerhealth
+package core
 
 import (
 	"sync/atomic"
