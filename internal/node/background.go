@@ -42,6 +42,7 @@ func (n *Node) measureUsage() control.Usage {
 		HasFailingCleanup:   n.Maintenance.HasFailingCleanup(),
 		ContentHealth:       n.Repairer.GetHealth(),
 		MayLackBlobs:        usage.CorruptCount+usage.OfflineCount > 0 || n.Maintenance.MayLackBlobs(),
+		CertificateError:    n.getCertificateError(),
 		ReclaimableBytes:    n.Maintenance.GetReclaimableBytes(),
 
 		SavedBytes:             usage.SavedBytes,

@@ -29,6 +29,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnFatal is called after a storage error from which the node cannot continue. It must not return.
 	OnFatal func(error)
+	// CheckCertificate, if not nil, fails while the certificate of the client port is outside its validity period.
+	CheckCertificate func() error
 	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.
 	NewFrontEndTask func(*Node) shard.Task
 

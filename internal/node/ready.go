@@ -26,6 +26,9 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if n.isDraining.Load() || n.Endpoint.Incarnations().IsSuperseded() {
 		return core.ErrStopped
 	}
+	if message := n.getCertificateError(); message != "" {
+		return fmt.Errorf("%w: %s", core.ErrUnavailable, message)
+	}
 	if err := n.Control.CheckMembership(); err != nil {
 		return err
 	}
@@ -41,6 +44,16 @@ func (n *Node) CheckReady(ctx context.Context) error {
 		n.hasStarted.Store(true)
 	}
 	return nil
+}
+
+// getCertificateError returns the empty string for a valid certificate, and for none.
+func (n *Node) getCertificateError() string {
+	if n.config.CheckCertificate != nil {
+		if err := n.config.CheckCertificate(); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 func (n *Node) checkShards(ctx context.Context, requiredVoters int) error {

@@ -49,7 +49,8 @@ func (w metricWriter) writeNode(local *node.Node) {
 	w.writeGauge("node_uploads", "Large blobs being written.", usage.UploadCount, nil)
 	w.writeGauge("node_epoch", "Current epoch.", int64(local.Endpoint.Epochs().Now()), nil)
 	w.writeGauge("node_control_reachable", "1 if the control leader answered the last heartbeat.", toGauge(local.Control.HasLeader()), nil)
-	w.writeGauge("node_reclamation_suspended", "1 if the node reclaims nothing.", toGauge(local.Control.IsReclaimSuspended()), nil)
+	isSuspended := local.Control.IsSuspendedByRecovery()
+	w.writeGauge("node_reclamation_suspended", "1 if a forced recovery awaits its resumption.", toGauge(isSuspended), nil)
 	w.writeGauge("node_slow", "1 if the disk or network is much slower than on other nodes.", toGauge(local.Health.IsSlow()), nil)
 	repairs := &local.Repairer.Progress
 	w.writeGauge("node_repairs_queued", "Contents that await a repair which the node directs.", repairs.QueuedCount.Load(), nil)

@@ -49,10 +49,12 @@ func TestRunRefusesUnsafeOrIncompleteConfigurations(t *testing.T) {
 	}
 }
 
+const certificateLifetime = time.Minute
+
 func writeCertificate(t *testing.T, config *Config, serial int64) {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().Add(certificateLifetime)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)

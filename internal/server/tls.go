@@ -4,6 +4,7 @@ package server
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ import (
 const certificateReloadInterval = time.Second
 
 // newTLSConfig returns nil without a certificate. Handshakes reread the files, so a renewed
-// certificate needs neither a restart nor a signal.
+// certificate needs neither a restart nor a signal. It sets config.Node.CheckCertificate.
 func newTLSConfig(config *Config) (*tls.Config, error) {
 	if config.CertificateFile == "" && config.KeyFile == "" {
 		return nil, nil
@@ -35,20 +36,38 @@ func newTLSConfig(config *Config) (*tls.Config, error) {
 		return nil
 	}
 	reload := rate.Sometimes{Interval: certificateReloadInterval}
+	getCertificate := func() *tls.Certificate {
+		reload.Do(func() {
+			if err := loadCertificate(); err != nil {
+				config.Node.Logger.Warn("keeping the previous certificate", "error", err)
+			}
+		})
+		return current.Load()
+	}
+	config.Node.CheckCertificate = func() error {
+		if checkValidity(current.Load().Leaf) == nil {
+			return nil
+		}
+		// A load balancer sends no handshake to a node that is not ready, so this must notice the renewal.
+		return checkValidity(getCertificate().Leaf)
+	}
 	return &tls.Config{
 		// awscli and boto3 mistake a ticket for a response while they wait for 100 Continue.
 		SessionTicketsDisabled: true,
 		// Small first records would split a typical file into several writes.
 		DynamicRecordSizingDisabled: true,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			reload.Do(func() {
-				if err := loadCertificate(); err != nil {
-					config.Node.Logger.Warn("keeping the previous certificate", "error", err)
-				}
-			})
-			return current.Load(), nil
-		},
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
 	}, loadCertificate()
+}
+
+func checkValidity(certificate *x509.Certificate) error {
+	switch now := time.Now(); {
+	case now.After(certificate.NotAfter):
+		return fmt.Errorf("the TLS certificate expired at %s", certificate.NotAfter.UTC().Format(time.RFC3339))
+	case now.Before(certificate.NotBefore):
+		return fmt.Errorf("the TLS certificate is not valid before %s", certificate.NotBefore.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // tlsOnlyListener tells clients without TLS what is wrong. net/http does so only for some methods,

@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -119,6 +120,8 @@ func TestStatusGuidesAForcedRecovery(t *testing.T) {
 		time.Sleep(time.Minute)
 		problems = f.fetchProblems()
 		require.Contains(t, problems, "control_unavailable")
+		stalled, _ := f.Nodes[0].Router.Map().Lookup(shard.Namespace, "")
+		require.Contains(t, problems["reclamation_stalled"].Message, "namespace shard "+stalled.ID.String())
 		require.Contains(t, problems["shards_waiting"].Message, "host-2")
 		require.Contains(t, problems["shards_waiting"].Action, "`dedupvol recover declare-lost "+lost+"`")
 

@@ -30,6 +30,10 @@ func (b *statusBuilder) diagnoseProblems() {
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)
+		if message := b.certificateErrors[node.ID]; message != "" {
+			b.addProblem("certificate_invalid", fmt.Sprintf("clients refuse host %s, because %s", node.Host, message),
+				"replace the files of `--tls-cert` and `--tls-key`, which needs no restart, or correct the clock there")
+		}
 		b.diagnoseDisks(&node)
 		if isAlive(&node) && node.Role == core.Active.String() && node.FreeBytes >= min(minUsableBytes, node.CapacityBytes) {
 			hosts[node.Host] = true
@@ -59,6 +63,7 @@ func (b *statusBuilder) diagnoseShards() {
 	}
 	if dataCount > 0 {
 		b.addProblem("shards_unavailable", fmt.Sprintf("requests fail for %s without a quorum", english.Plural(dataCount, "shard", "")), restoreAction)
+		b.addProblem("reclamation_stalled", describeStall(b.leaderless[len(b.leaderless)-dataCount]), restoreAction)
 	}
 	if len(b.awaited) > 0 {
 		var names, ids []string
@@ -77,6 +82,16 @@ func (b *statusBuilder) diagnoseShards() {
 		b.addProblem("shards_degraded", fmt.Sprintf("a voter is down or catching up in %s", english.Plural(b.degradedCount, "shard", "")),
 			"stop no other node until this clears")
 	}
+}
+
+// describeStall says how a namespace or index shard without a quorum holds back the watermark.
+func describeStall(descriptor shard.Descriptor) string {
+	if descriptor.Kind == shard.Namespace {
+		return fmt.Sprintf("deletes free no space on any host while namespace shard %s, which starts at path %q, has no quorum",
+			descriptor.ID, descriptor.Start)
+	}
+	return fmt.Sprintf("deletes free no space in index shard %s, which has no quorum, or anywhere once a ref waits for it",
+		descriptor.ID)
 }
 
 func (b *statusBuilder) diagnoseContent() {

@@ -70,6 +70,8 @@ type statusBuilder struct {
 	hasLostContent     bool
 	// These name the hosts that report a condition.
 	misplacedHosts, failingRepairHosts, failingCleanupHosts []string
+	// certificateErrors holds control.Usage.CertificateError by node ID.
+	certificateErrors map[string]string
 	// awaited holds the silent nodes that a shard needs in order to recover.
 	awaited map[core.NodeID]bool
 }
@@ -79,6 +81,7 @@ func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 		Status: schema.Status{ClusterID: h.config.Router.Endpoint().Cluster().String(), Problems: []schema.Problem{}},
 		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{}, dataFreePercents: map[string]int64{},
 		replicas: map[shard.ID]map[core.NodeID]control.ReplicaReport{}, awaited: map[core.NodeID]bool{},
+		certificateErrors: map[string]string{},
 	}
 	members, _ := b.mirror.ListMembers()
 	for _, member := range members {
@@ -145,6 +148,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 		return
 	}
 	b.addConditions(node.Host, &usage)
+	b.certificateErrors[node.ID] = usage.CertificateError
 	b.ReclaimableBytes += usage.ReclaimableBytes
 	b.RepairQueuedCount += usage.RepairQueuedCount
 	b.RepairCopiedBytes += usage.RepairCopiedBytes

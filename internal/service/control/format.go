@@ -193,6 +193,8 @@ type Usage struct {
 	ContentHealth redundancy.Health
 	// MayLackBlobs means that listed blobs of the node may be missing or corrupt.
 	MayLackBlobs bool
+	// CertificateError says why clients refuse the node's TLS certificate, or is empty.
+	CertificateError string
 }
 
 // ReplicaReport describes one shard replica.

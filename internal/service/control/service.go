@@ -175,7 +175,12 @@ func (s *Service) IsWaitingAsOnlyVoter() bool {
 // IsReclaimSuspended reports whether nothing may be reclaimed. That holds after a forced recovery,
 // and after every start until the node has had the chance to learn of one.
 func (s *Service) IsReclaimSuspended() bool {
-	return s.syncedAt.Load() == nil || s.peerHasUnrecordedLoss.Load() || s.mirror.isReclaimSuspended()
+	return s.syncedAt.Load() == nil || s.IsSuspendedByRecovery()
+}
+
+// IsSuspendedByRecovery reports whether the node knows of a forced recovery that suspends reclamation.
+func (s *Service) IsSuspendedByRecovery() bool {
+	return s.peerHasUnrecordedLoss.Load() || s.mirror.isReclaimSuspended()
 }
 
 func needsRegistration(recorded, actual core.Member) bool {
