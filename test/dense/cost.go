@@ -96,11 +96,10 @@ func (p costPhases) runPhase(name string, run func() (bench.Report, error)) erro
 	net := total.subtractScaled(p.idle, total[elapsedSeconds]/p.idle[elapsedSeconds])
 	files := float64(p.countFiles())
 	bytes := files * float64(p.size)
-	fmt.Printf("%g MB %s: %.1f [%.1f] seeks, %.1f of them reads; %.1f [%.1f] flushes; %.0f [%.0f] ms CPU; ",
-		float64(p.size)/1e6, name, total.countSeeks()/files, net.countSeeks()/files, total[readSeeks]/files,
-		total[flushes]/files, net[flushes]/files, 1e3*total[cpuSeconds]/files, 1e3*net[cpuSeconds]/files)
+	fmt.Printf("%g MB %s: %s, %.0f ms CPU [%.1f, %.1f, %.0f]; ", float64(p.size)/1e6, name, total.formatRequests(files),
+		1e3*total[cpuSeconds]/files, net.countSeeks()/files, net[flushes]/files, 1e3*net[cpuSeconds]/files)
 	fmt.Printf("per byte: network %.2f, disk read %.2f, write %.2f, SSD write %.2f; %.0f s\n",
-		total[networkBytes]/bytes, total[readBytes]/bytes, total[writtenBytes]/bytes,
-		max(total[storedBytes]-total[writtenBytes], 0)/bytes, total[elapsedSeconds])
+		total[networkBytes]/bytes, total[readBytes]/bytes, total[writtenBytes]/bytes, total[ssdBytes]/bytes,
+		total[elapsedSeconds])
 	return nil
 }

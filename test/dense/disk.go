@@ -39,8 +39,12 @@ func (d *disk) mountImage(ctx context.Context) error {
 		return err
 	}
 	d.device = stat.Dev
-	rotational := fmt.Sprintf("/sys/dev/block/%d:%d/queue/rotational", unix.Major(d.device), unix.Minor(d.device))
+	rotational := formatDevicePath(d.device, "queue/rotational")
 	return errors.Join(os.WriteFile(rotational, []byte("1"), 0), os.Remove(filepath.Join(d.path, "lost+found")))
+}
+
+func formatDevicePath(device uint64, attribute string) string {
+	return fmt.Sprintf("/sys/dev/block/%d:%d/%s", unix.Major(device), unix.Minor(device), attribute)
 }
 
 func (d *disk) unmountImage() error {

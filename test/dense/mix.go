@@ -81,9 +81,9 @@ func (t *testbed) runMixPhase(ctx context.Context, session *bench.Session, rate 
 		latencies += fmt.Sprintf(" %s %s,", row.Class, row.P99)
 	}
 	diskCount, seconds := float64(len(t.disks)), total[elapsedSeconds]
-	fmt.Printf("%.2f saves/s a disk: disks %.0f%% busy; per save %.1f seeks, %.1f of them reads, %.1f flushes, %.0f ms CPU;",
-		rate/diskCount, 100*total.computeDiskSeconds()/seconds/diskCount, total.countSeeks()/saveCount,
-		total[readSeeks]/saveCount, total[flushes]/saveCount, 1e3*total[cpuSeconds]/saveCount)
+	fmt.Printf("%.2f saves/s a disk: disks %.0f%% busy; per save %s, %.1f MB read, %.1f written, %.0f ms CPU;",
+		rate/diskCount, 100*total.computeDiskSeconds()/seconds/diskCount, total.formatRequests(saveCount),
+		total[readBytes]/1e6/saveCount, total[writtenBytes]/1e6/saveCount, 1e3*total[cpuSeconds]/saveCount)
 	fmt.Printf(" p99 ms:%s %d failures in %.0f s", latencies, failureCount, seconds)
 	if cluster, isDedupvol := t.system.(*dedupvol); isDedupvol {
 		status, err := cluster.fetchStatus(ctx)

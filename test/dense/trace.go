@@ -105,6 +105,9 @@ func (t *tracer) countEvent(line string) {
 	t.totals[bytes] += float64(length)
 	if t.heads[match[1]].moveOver(sector*sectorBytes, length) {
 		t.totals[seeks]++
+		if strings.Contains(match[2], "M") {
+			t.totals[fileSystemSeeks]++
+		}
 	}
 }
 
