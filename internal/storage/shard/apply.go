@@ -61,6 +61,9 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	if r.needsSnapshot {
 		return
 	}
+	if r.leadership != nil {
+		r.store.work.proposals.Add(1)
+	}
 	r.state.Applied = position
 	r.appliedLogBytes += entryOverheadBytes + len(data)
 	if a.err == nil {
@@ -115,9 +118,12 @@ func (a *application) commitEntries() (err error) {
 		defer r.store.unlockRanges()
 	}
 	defer func() { finishSubmissions(a.finished, err == nil) }()
+	rowCount := a.batch.Count()
 	if a.err == nil {
 		r.truncateLog(a.Transaction)
 	}
+	r.store.work.stateWrites.Add(int64(rowCount) + 1)
+	r.store.work.pointReads.Add(a.pointReadCount)
 	a.saveState(&r.state)
 	if err := a.commit(pebble.NoSync); err != nil {
 		r.state = r.view.Load().state

@@ -146,6 +146,7 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 			write.encodeRows(tx)
 		}
 	}
+	w.store.work.logWrites.Add(int64(tx.batch.Count()))
 	incarnations := w.store.endpoint.Incarnations().GetTable()
 	tx.saveIncarnations(w.incarnations.Load(), incarnations)
 	if err := tx.commit(pebble.Sync); err != nil {

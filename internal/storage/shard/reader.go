@@ -23,6 +23,8 @@ type Reader struct {
 	setting   *settingCache
 	keyBuffer []byte
 	err       error
+	// pointReadCount counts the calls of Get that reached Pebble.
+	pointReadCount int64
 	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.
 	primaryTable   Table
 	tombstoneCount int
@@ -42,6 +44,7 @@ func (r *Reader) Get(row Row, value codec.Message) bool {
 			return data != nil
 		}
 	}
+	r.pointReadCount++
 	exists, err := database.Get(r.source, r.encodeKey(&row), value)
 	r.recordError(err)
 	return exists

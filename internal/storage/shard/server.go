@@ -99,6 +99,7 @@ func (r *replica) readRows(visit func(*Reader, *state)) error {
 		descriptor: &before.state.Descriptor, state: &before.state,
 	}
 	visit(reader, &before.state)
+	r.store.work.pointReads.Add(reader.pointReadCount)
 	if reader.tombstoneCount >= minTombstoneCount {
 		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)
 	}

@@ -65,6 +65,7 @@ type Store struct {
 	writer        logWriter
 	limiter       keyLimiter
 	compactor     compactor
+	work          workCounters
 	snapshotSlots *semaphore.Weighted
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
