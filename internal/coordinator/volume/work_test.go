@@ -49,7 +49,9 @@ func (c testCluster) requireWork(name string, expected, actual workRate) {
 // TestWorkForEachFile runs one client at 200 requests a second, on three voters.
 func TestWorkForEachFile(t *testing.T) {
 	const fileCount = 400
-	formatPath := func(directory string, index int) core.Path { return core.Path(fmt.Sprintf("%s/%03d", directory, index)) }
+	formatPath := func(directory string, index int) core.Path {
+		return core.Path(fmt.Sprintf("%s/%03d", directory, index))
+	}
 	formatContent := func(index int) []byte { return fmt.Appendf(nil, "content %d", index) }
 	synctest.Test(t, func(t *testing.T) {
 		c := testCluster{t, nodetest.Start(t, 4)}
@@ -62,19 +64,19 @@ func TestWorkForEachFile(t *testing.T) {
 				}
 			})
 		}
-		c.requireWork("new", workRate{48.3, 12.6, 12.1, 2.1}, measureRequests(func(index int) {
+		c.requireWork("new", workRate{27.1, 12.6, 9.1, 2.1}, measureRequests(func(index int) {
 			c.putFile(index, formatPath("new", index), formatContent(index))
 		}))
-		c.requireWork("duplicate", workRate{24.4, 6.7, 7, 1.1}, measureRequests(func(index int) {
+		c.requireWork("duplicate", workRate{15.1, 6.7, 7, 1.1}, measureRequests(func(index int) {
 			c.putFile(index, formatPath("duplicate", index), formatContent(index))
 		}))
-		c.requireWork("duplicate of a popular file", workRate{24.3, 6.3, 3.1, 1.1}, measureRequests(func(index int) {
+		c.requireWork("duplicate of a popular file", workRate{12.3, 6.3, 3.1, 1}, measureRequests(func(index int) {
 			c.putFile(index, formatPath("popular", index), formatContent(0))
 		}))
 		c.requireWork("read", workRate{0, 0, 2, 0}, measureRequests(func(index int) {
 			c.requireContent(index, formatPath("duplicate", index), formatContent(index))
 		}))
-		c.requireWork("delete", workRate{21.5, 6.8, 13, 1.1}, measureRequests(func(index int) {
+		c.requireWork("delete", workRate{12.6, 6.8, 13, 1.1}, measureRequests(func(index int) {
 			c.deleteFile(formatPath("duplicate", index))
 		}))
 	})

@@ -65,7 +65,7 @@ func moveClassRow(tx *shard.Transaction, key shard.Key, entry *Entry, partition 
 		tx.Delete(shard.Row{Table: classTable, Partition: entry.ClassPartition, Key: key})
 	}
 	if partition != 0 {
-		tx.Set(shard.Row{Table: classTable, Partition: partition, Key: key}, &codec.Empty{})
+		tx.Insert(shard.Row{Table: classTable, Partition: partition, Key: key}, &codec.Empty{})
 	}
 	entry.ClassPartition = partition
 }

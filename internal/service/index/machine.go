@@ -26,7 +26,7 @@ type MachineConfig struct {
 // NewMachine returns the index state machine.
 func NewMachine(config MachineConfig) *shard.Machine {
 	machine := &shard.Machine{
-		Kind: shard.Index, PrimaryTable: entryTable, Tasks: config.Tasks, HasHotRows: true,
+		Kind: shard.Index, PrimaryTable: entryTable, Tasks: config.Tasks,
 		GetFloorLimit: config.Watermark.RaiseToDueEpoch,
 		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry

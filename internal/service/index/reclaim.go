@@ -26,7 +26,7 @@ func postponeReclaim(tx *shard.Transaction, key shard.Key, entry *Entry) {
 		tx.Delete(makeUnreferencedRow(key, entry))
 	}
 	entry.ReleaseEpoch = tx.LoggedEpoch()
-	tx.Set(makeUnreferencedRow(key, entry), &codec.Empty{})
+	tx.Insert(makeUnreferencedRow(key, entry), &codec.Empty{})
 }
 
 func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entry, error) {

@@ -96,7 +96,7 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 	if entry.RefCount--; entry.RefCount == 0 {
 		// Lookups have answered with the logged epoch until now. Format 1 has only the command's.
 		entry.ReleaseEpoch = max(tx.LoggedEpoch(), tx.Epoch())
-		tx.Set(makeUnreferencedRow(key, &entry), &codec.Empty{})
+		tx.Insert(makeUnreferencedRow(key, &entry), &codec.Empty{})
 	}
 	setEntry(tx, key, &entry)
 	return codec.Empty{}, nil

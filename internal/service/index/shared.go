@@ -38,7 +38,7 @@ func updateShareClass(tx *shard.Transaction, key shard.Key, oldRefCount, newRefC
 		tx.Delete(shard.Row{Table: sharedTable, Partition: oldClass, Key: key})
 	}
 	if newClass != 0 {
-		tx.Set(shard.Row{Table: sharedTable, Partition: newClass, Key: key}, &codec.Empty{})
+		tx.Insert(shard.Row{Table: sharedTable, Partition: newClass, Key: key}, &codec.Empty{})
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -9,9 +10,10 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
-// application is the application of consecutive committed entries in one Pebble batch.
+// application is the application of consecutive committed entries to a replica's write-back table.
 type application struct {
 	*Transaction
 	replica  *replica
@@ -22,15 +24,22 @@ type application struct {
 	created *state
 }
 
-// applyEntries applies committed entries. An error is fatal: replicas must not diverge.
+func newApplication(db *pebble.DB, r *replica) *application {
+	const bufferBytes, stagedCount = 512, 4
+	a := &application{replica: r}
+	a.Transaction = &Transaction{application: a, verifiesInserts: coverage.IsEnabled, Reader: Reader{
+		source: db, table: &r.table, descriptor: &r.state.Descriptor, state: &r.state, setting: &r.setting,
+		buffer: make([]byte, 0, bufferBytes), staged: make([]rowChange, 0, stagedCount),
+	}}
+	return a
+}
+
+// applyEntries applies committed entries. An error is fatal, unless the replica is being stopped: replicas must
+// not diverge.
 func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 	for len(entries) > 0 && !r.needsSnapshot {
-		a := &application{Transaction: newTransaction(r.store.config.DB, &r.state), replica: r}
-		a.application, a.setting = a, &r.setting
-		if r.machine.HasHotRows {
-			a.cache, a.primaryTable = &r.rows, r.machine.PrimaryTable
-		}
-		for len(entries) > 0 && a.err == nil && !a.hasRangeLock {
+		a := newApplication(r.store.config.DB, r)
+		for len(entries) > 0 && a.err == nil && !a.hasRangeLock && len(r.table.deletedSpans) == 0 {
 			a.applyEntry(entries[0])
 			entries = entries[1:]
 		}
@@ -49,16 +58,9 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	case raftEntry.GetType() == raftpb.EntryConfChange:
 		a.applyReplicaChange(position, data)
 	case len(data) > 0:
-		var proposed proposal
-		a.Decode(data, &proposed)
-		a.time = proposed.Time
-		a.state.logEpoch(proposed.Epoch)
-		results = make([]result, len(proposed.Operations))
-		for index := range proposed.Operations {
-			results[index] = a.applyOperation(&proposed.Operations[index])
-		}
+		results = a.applyProposal(data)
 	}
-	if r.needsSnapshot {
+	if r.needsSnapshot || a.err != nil {
 		return
 	}
 	if r.leadership != nil {
@@ -66,9 +68,21 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	}
 	r.state.Applied = position
 	r.appliedLogBytes += entryOverheadBytes + len(data)
-	if a.err == nil {
-		a.finished = append(a.finished, r.takeSubmissions(position, results)...)
+	r.table.byteCount += entryOverheadBytes + len(data)
+	a.finished = append(a.finished, r.takeSubmissions(position, results)...)
+}
+
+func (a *application) applyProposal(data []byte) []result {
+	var proposed proposal
+	a.Decode(data, &proposed)
+	a.time = proposed.Time
+	a.state.logEpoch(proposed.Epoch)
+	results := make([]result, len(proposed.Operations))
+	for index := range proposed.Operations {
+		results[index] = a.applyOperation(&proposed.Operations[index])
+		a.publishChanges()
 	}
+	return results
 }
 
 func (a *application) applyOperation(command *operation) result {
@@ -110,24 +124,25 @@ func (a *application) acquireRangeLock() error {
 	return err
 }
 
-// commitEntries commits the batch and answers its submissions. It needs no fsync: the entries are durable
-// in the log, and are applied again if the batch is lost.
+// commitEntries publishes the applied state and answers the submissions.
 func (a *application) commitEntries() (err error) {
 	r := a.replica
 	if a.hasRangeLock {
 		defer r.store.unlockRanges()
 	}
 	defer func() { finishSubmissions(a.finished, err == nil) }()
-	rowCount := a.batch.Count()
-	if a.err == nil {
-		r.truncateLog(a.Transaction)
+	// A split or a merge that was canceled has changed no row, and the entries before it are in the table.
+	if a.err != nil && !errors.Is(a.err, context.Canceled) {
+		return a.err
 	}
-	r.store.work.stateWrites.Add(int64(rowCount) + 1)
 	r.store.work.pointReads.Add(a.pointReadCount)
-	a.saveState(&r.state)
-	if err := a.commit(pebble.NoSync); err != nil {
-		r.state = r.view.Load().state
-		return err
+	if a.created != nil {
+		r.peakRowCount = 0
+	}
+	if r.trackAppliedEntries() {
+		if err := r.writeCheckpoint(); err != nil {
+			return err
+		}
 	}
 	r.store.endpoint.Epochs().Observe(max(r.state.Floor, r.state.LoggedEpoch))
 	r.publishView()
@@ -135,11 +150,12 @@ func (a *application) commitEntries() (err error) {
 		function()
 	}
 	if a.created != nil {
-		r.peakRowCount = 0
 		r.backlog.rowCount.Store(0)
 		return r.startRightHalf(a.created)
 	}
 	r.backlog.addRows(a.outboxDelta)
-	r.compactIfShrunk()
-	return nil
+	return a.err
 }
+
+// clearCaches frees their memory. It must follow an import of rows.
+func (r *replica) clearCaches() { r.results, r.setting = resultFilter{}, settingCache{} }

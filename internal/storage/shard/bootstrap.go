@@ -18,7 +18,7 @@ func (s *Store) Bootstrap(ctx context.Context, batch *pebble.Batch, splitKeys ma
 		return err
 	}
 	defer s.unlockRanges()
-	tx := &Transaction{batch: batch}
+	tx := &storeWrite{batch: batch}
 	if len(s.listReplicas()) > 0 {
 		tx.recordError(fmt.Errorf("%w: node %s already has shards", core.ErrPrecondition, s.endpoint.Self()))
 	}

@@ -79,6 +79,7 @@ type testCluster struct {
 	router           *Router
 	memTableBytes    uint64
 	maxLogBytes      int
+	maxBufferedBytes int64
 	unrecordedLosses []core.NodeID
 
 	mu           sync.Mutex
@@ -145,6 +146,7 @@ func (c *testCluster) startNode(node core.NodeID) {
 		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
 		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
+		MaxBufferedBytes: c.maxBufferedBytes,
 		Clock: func() time.Time {
 			c.mu.Lock()
 			defer c.mu.Unlock()

@@ -24,8 +24,8 @@ func (s *Store) removeSuperseded(r *replica, successor Descriptor) {
 // tells a recovering peer where the shard went. The caller holds the range lock.
 func (s *Store) destroyReplica(r *replica, successor Descriptor) error {
 	r.stop()
-	tx := newTransaction(s.config.DB, &r.state)
-	tx.deleteRows(tx.getKindSpan())
+	tx, stored := newStoreWrite(s.config.DB), newStoredReader(s.config.DB, &r.state.Descriptor)
+	tx.deleteRows(stored, stored.getKindSpan())
 	tx.recordError(tx.batch.DeleteRange(makeLogKey(r.id, 0), makeLogKey(r.id, math.MaxUint64), nil))
 	tx.recordError(tx.batch.Delete(makeReplicaKey(hardStatePrefix, r.id), nil))
 	tx.recordError(tx.batch.Delete(makeReplicaKey(statePrefix, r.id), nil))

@@ -71,13 +71,13 @@ func (s *Store) SyncIncarnations() error {
 }
 
 // saveIncarnations writes the entries of current that differ from stored, which may be nil.
-func (t *Transaction) saveIncarnations(stored, current *rpc.IncarnationTable) {
+func (w *storeWrite) saveIncarnations(stored, current *rpc.IncarnationTable) {
 	if stored == current {
 		return
 	}
 	for node, incarnation := range current.Highest {
 		if stored == nil || stored.Highest[node] != incarnation {
-			t.setRaw(makeIncarnationKey(node), &rpc.Process{Node: node, Incarnation: incarnation})
+			w.setRaw(makeIncarnationKey(node), &rpc.Process{Node: node, Incarnation: incarnation})
 		}
 	}
 }

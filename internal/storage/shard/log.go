@@ -138,7 +138,7 @@ func (w *logWriter) runWriteLoop() {
 
 // persistWrites makes writes durable, and only then releases the votes and acknowledgements in them.
 func (w *logWriter) persistWrites(writes []*logWrite) error {
-	tx := &Transaction{batch: w.store.config.DB.NewBatch()}
+	tx := newStoreWrite(w.store.config.DB)
 	for _, write := range writes {
 		if write.flushed != nil {
 			tx.recordError(tx.batch.LogData(nil, nil)) // Pebble does not sync an empty batch
@@ -168,7 +168,7 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 	return nil
 }
 
-func (w *logWrite) encodeRows(tx *Transaction) {
+func (w *logWrite) encodeRows(tx *storeWrite) {
 	id := w.replica.id
 	tx.setRaw(makeReplicaKey(hardStatePrefix, id), &w.hardState)
 	lastIndex := w.previousLastIndex
@@ -180,15 +180,15 @@ func (w *logWrite) encodeRows(tx *Transaction) {
 }
 
 // deleteLogEntries uses point deletions, because range deletions slow every read of a memtable.
-func (t *Transaction) deleteLogEntries(id ID, firstIndex, lastIndex uint64) {
+func (w *storeWrite) deleteLogEntries(id ID, firstIndex, lastIndex uint64) {
 	for index := firstIndex; index <= lastIndex; index++ {
-		t.recordError(t.batch.Delete(makeLogKey(id, index), nil))
+		w.recordError(w.batch.Delete(makeLogKey(id, index), nil))
 	}
 }
 
 // truncateLog removes the applied entries that every replica has, and further ones while the log
 // exceeds Config.MaxLogBytes. A replica that needs those gets a snapshot.
-func (r *replica) truncateLog(tx *Transaction) {
+func (r *replica) truncateLog(tx *storeWrite) {
 	limit, firstIndex := r.store.config.MaxLogBytes, r.state.Truncated.Index+1
 	lastIndex := min(r.replicatedIndex, r.state.Applied.Index)
 	if r.appliedLogBytes > limit {

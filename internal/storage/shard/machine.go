@@ -19,8 +19,6 @@ type Machine struct {
 	// Counters. Measure is nil for a kind that never splits.
 	PrimaryTable Table
 	Measure      func(reader *Reader, key Key, value []byte) Counters
-	// HasHotRows makes commands keep the rows of PrimaryTable that they write in memory.
-	HasHotRows bool
 	// GetFloorLimit, if not nil, returns the highest floor to which the pruning of results may rise.
 	GetFloorLimit func(ctx context.Context) core.Epoch
 	// MergeSetting, if not nil, runs in a merge with the setting of the absorbed shard, if that has one.

@@ -132,9 +132,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 			return Descriptor{}, err
 		}
 	}
-	for _, row := range absorb.Rows {
-		a.recordError(a.batch.Set(row.Key, row.Value, nil))
-	}
+	a.importRows(absorb.Rows)
 	r.clearCaches()
 	a.absorbSetting(r.machine, right.Descriptor.Start)
 	left.Descriptor, left.Next = merged, right.Next

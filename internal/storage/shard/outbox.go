@@ -32,9 +32,9 @@ func NewOutbox[Payload any, _ codec.Pointer[Payload]](kind Kind, table Table) Ou
 	return Outbox[Payload]{kind: kind, table: table}
 }
 
-// Enqueue adds a row.
+// Enqueue adds a row, which must not be in the outbox already.
 func (o Outbox[Payload]) Enqueue(tx *Transaction, key Key, id [16]byte, payload *Payload) {
-	tx.Set(Row{Table: o.table, Key: key, ID: id}, codec.AsMessage(payload))
+	tx.Insert(Row{Table: o.table, Key: key, ID: id}, codec.AsMessage(payload))
 	tx.outboxDelta++
 }
 
@@ -88,6 +88,14 @@ func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 
 // acknowledgeRows removes the rows that are done, and returns their number.
 func (o Outbox[Payload]) acknowledgeRows(ctx context.Context, router *Router, rows []Record[Payload], isDone []bool) int {
+	calls := o.listAcknowledgements(rows, isDone)
+	newAcknowledgeCommand(o.kind).CallBatch(ctx, router, calls)
+	return len(calls)
+}
+
+func (o Outbox[Payload]) listAcknowledgements(
+	rows []Record[Payload], isDone []bool,
+) []Call[outboxAcknowledgement, codec.Empty] {
 	calls := make([]Call[outboxAcknowledgement, codec.Empty], 0, len(isDone))
 	for index := range isDone {
 		if isDone[index] {
@@ -97,8 +105,7 @@ func (o Outbox[Payload]) acknowledgeRows(ctx context.Context, router *Router, ro
 			})
 		}
 	}
-	newAcknowledgeCommand(o.kind).CallBatch(ctx, router, calls)
-	return len(calls)
+	return calls
 }
 
 func newAcknowledgeCommand(kind Kind) Command[outboxAcknowledgement, codec.Empty] {

@@ -57,17 +57,18 @@ func TestScanCrossesOnlyOwnTombstonesOnce(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	descriptor := Descriptor{Kind: Namespace, Start: "b"}
-	tx := newTransaction(db, &state{Descriptor: descriptor})
+	tx := newStoreWrite(db)
+	makeKey := func(key string) []byte { return (&Row{Table: counterTable, Key: Key(key)}).appendKey(nil, Namespace) }
 	for index := range tombstoneCount {
-		tx.Delete(Row{Table: counterTable, Key: Key(fmt.Sprint("a", index))})
-		tx.Delete(Row{Table: counterTable, Key: Key(fmt.Sprint("b", index))})
+		tx.recordError(tx.batch.Delete(makeKey(fmt.Sprint("a", index)), nil))
+		tx.recordError(tx.batch.Delete(makeKey(fmt.Sprint("b", index)), nil))
 	}
-	tx.Set(Row{Table: counterTable, Key: "c"}, &codec.Empty{})
+	tx.setRaw(makeKey("c"), &codec.Empty{})
 	require.NoError(t, tx.commit(pebble.NoSync))
 
 	source := &iteratorRecorder{Reader: db}
 	var visitedCount uint64
-	for range (&Reader{source: source, descriptor: &descriptor}).Scan(Row{Table: counterTable}) {
+	for range newStoredReader(source, &descriptor).Scan(Row{Table: counterTable}) {
 		visitedCount = source.iterator.Stats().InternalStats.PointCount
 	}
 	require.InDelta(t, tombstoneCount, visitedCount, 10)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,15 +15,16 @@ import (
 // Reader reads the rows of one shard. It keeps the first storage error, and whoever supplied the
 // Reader then discards the outcome, so handlers need not check for one.
 type Reader struct {
-	source     pebble.Reader
+	source pebble.Reader
+	table  *writeBackTable
+	// staged holds the writes of the running command, in order. They hide the rows of table and source.
+	staged     []rowChange
 	descriptor *Descriptor
 	state      *state // nil unless a Machine gets the Reader
-	// cache, if not nil, holds rows of primaryTable.
-	cache *rowCache
 	// setting, if not nil, holds the shard's setting.
-	setting   *settingCache
-	keyBuffer []byte
-	err       error
+	setting *settingCache
+	buffer  []byte
+	err     error
 	// pointReadCount counts the calls of Get that reached Pebble.
 	pointReadCount int64
 	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.
@@ -31,26 +33,37 @@ type Reader struct {
 	tombstoneSpan  span
 }
 
+// newStoredReader returns a Reader of the last checkpoint in source.
+func newStoredReader(source pebble.Reader, descriptor *Descriptor) *Reader {
+	return &Reader{source: source, table: &writeBackTable{}, descriptor: descriptor}
+}
+
 // Descriptor returns the shard's descriptor.
 func (r *Reader) Descriptor() *Descriptor { return r.descriptor }
 
 // Get decodes row into value and reports whether the row exists.
 func (r *Reader) Get(row Row, value codec.Message) bool {
-	if r.isCached(row.Table) {
-		if data, isCached := r.cache.getValue(row.Key); isCached {
-			if data != nil {
-				r.Decode(data, value)
-			}
-			return data != nil
+	key := r.encodeKey(&row)
+	if buffered, isBuffered := r.findBufferedRow(key); isBuffered {
+		if !buffered.isDeleted {
+			r.Decode(buffered.value, value)
 		}
+		return !buffered.isDeleted
 	}
 	r.pointReadCount++
-	exists, err := database.Get(r.source, r.encodeKey(&row), value)
+	exists, err := database.Get(r.source, key, value)
 	r.recordError(err)
 	return exists
 }
 
-func (r *Reader) isCached(table Table) bool { return r.cache != nil && table == r.primaryTable }
+func (r *Reader) findBufferedRow(key []byte) (row bufferedRow, isBuffered bool) {
+	for _, change := range slices.Backward(r.staged) {
+		if bytes.Equal(change.key, key) {
+			return change.bufferedRow, true
+		}
+	}
+	return r.table.findRow(key)
+}
 
 // Has reports whether row exists.
 func (r *Reader) Has(row Row) bool { return r.Get(row, &codec.Empty{}) }
@@ -96,66 +109,10 @@ func (r *Reader) getKindSpan() span {
 	return span{[]byte{kind, 0}, []byte{kind + 1}}
 }
 
-// scanRaw yields the shard's rows within bounds.
-func (r *Reader) scanRaw(bounds span) iter.Seq2[[]byte, []byte] {
-	return func(yield func([]byte, []byte) bool) {
-		for _, iterator := range r.scanSpans(bounds) {
-			for valid := true; valid; valid = iterator.Next() {
-				if !yield(iterator.Key(), iterator.Value()) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// scanSpans yields the shard's nonempty part of each table partition within bounds, with an
-// iterator that is confined to it and positioned on its first row. The node's other shards have
-// their rows between these spans.
-func (r *Reader) scanSpans(bounds span) iter.Seq2[span, *pebble.Iterator] {
-	return func(yield func(span, *pebble.Iterator) bool) {
-		iterator, err := r.source.NewIter(nil)
-		if err != nil {
-			r.recordError(err)
-			return
-		}
-		defer func() { r.recordError(iterator.Close()) }()
-		defer r.recordTombstones(iterator, bounds)
-		seekFirst := func(within span) bool {
-			r.recordError(iterator.Error())
-			if bytes.Compare(within.lower, within.upper) >= 0 {
-				return false
-			}
-			iterator.SetBounds(within.lower, within.upper)
-			return iterator.First()
-		}
-		for seekFirst(bounds) {
-			bounds.lower = bytes.Clone(iterator.Key()) // the next seek skips the tombstones before this row
-			row := parseRow(bounds.lower)
-			own := r.descriptor.getSpan(row.Table, row.Partition).intersect(bounds)
-			if seekFirst(own) && !yield(own, iterator) {
-				return
-			}
-			wholeKind := Descriptor{Kind: r.descriptor.Kind}
-			bounds.lower = wholeKind.getSpan(row.Table, row.Partition).upper
-		}
-	}
-}
-
-func (s span) intersect(other span) span {
-	if bytes.Compare(other.lower, s.lower) > 0 {
-		s.lower = other.lower
-	}
-	if bytes.Compare(other.upper, s.upper) < 0 {
-		s.upper = other.upper
-	}
-	return s
-}
-
 // encodeKey returns the Pebble key of row, valid until the next call.
 func (r *Reader) encodeKey(row *Row) []byte {
-	r.keyBuffer = row.appendKey(r.keyBuffer[:0], r.descriptor.Kind)
-	return r.keyBuffer
+	r.buffer = row.appendKey(r.buffer[:0], r.descriptor.Kind)
+	return r.buffer
 }
 
 func (r *Reader) recordError(err error) { r.err = cmp.Or(r.err, err) }

@@ -33,6 +33,7 @@ type replica struct {
 	isIdle  atomic.Bool
 	load    loadSampler
 	backlog outboxBacklog
+	table   writeBackTable
 	// term is hardState.Term. It rises before any message of a term is sent, which view does not.
 	term atomic.Uint64
 	// descriptorIndex is the index of the last change of the descriptor that the replica has proposed.
@@ -62,7 +63,7 @@ type replica struct {
 	tickCount         int
 	ticksToIdle       int
 	results           resultFilter
-	rows              rowCache
+	checkpoint        checkpointProgress
 	setting           settingCache
 	// peakRowCount is the highest row count since the last split or requested compaction.
 	peakRowCount int64
@@ -128,10 +129,11 @@ func (r *replica) postFunction(function func()) {
 	r.updateInbox(func(queued *inbox) { queued.functions = append(queued.functions, function) })
 }
 
-// stop returns when the goroutine has ended and its log writes are durable.
+// stop returns when the goroutine has ended and its log and its applied state are durable.
 func (r *replica) stop() {
 	r.cancel()
 	<-r.stopped
+	r.writeFinalCheckpoint()
 	r.store.writer.flushWrites()
 }
 
@@ -192,6 +194,9 @@ func (r *replica) processInbox(work *inbox) error {
 	}
 	if work.hasTick {
 		r.handleTick()
+		if err := r.writeCheckpointIfOld(); err != nil {
+			return err
+		}
 	}
 	if err := r.processReady(); err != nil || r.handover == nil || r.handover.Term != r.hardState.Term {
 		return err

@@ -69,8 +69,9 @@ func (p *pruneRequest) listSpans(kind Kind) []span {
 func (p *pruneRequest) matchesResults(leader *Leader) (hasMatch bool, err error) {
 	err = leader.Read(func(reader *Reader) {
 		for _, bounds := range p.listSpans(reader.descriptor.Kind) {
-			for range reader.scanSpans(bounds) {
+			for range reader.scanRaw(bounds) {
 				hasMatch = true
+				return
 			}
 		}
 	})

@@ -89,22 +89,3 @@ func (r *replica) runQueries(ctx context.Context, registered *handler, operation
 	}
 	return results
 }
-
-// readRows runs visit on the live store, from any goroutine. It fails if the replica stopped or lost
-// part of its range meanwhile, because those rows may have been deleted under the reader.
-func (r *replica) readRows(visit func(*Reader, *state)) error {
-	before := r.view.Load()
-	reader := &Reader{
-		source: r.store.config.DB, primaryTable: r.machine.PrimaryTable,
-		descriptor: &before.state.Descriptor, state: &before.state,
-	}
-	visit(reader, &before.state)
-	r.store.work.pointReads.Add(reader.pointReadCount)
-	if reader.tombstoneCount >= minTombstoneCount {
-		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)
-	}
-	if r.ctx.Err() != nil || r.view.Load().state.Next != before.state.Next {
-		return fmt.Errorf("%w: shard %s changed during a read", core.ErrUnavailable, r.id)
-	}
-	return reader.err
-}

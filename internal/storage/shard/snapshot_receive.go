@@ -143,8 +143,8 @@ func (t *snapshotTable) finishFile(incoming *state, previous *replica) error {
 	id := incoming.Descriptor.ID
 	var failures []error
 	if previous != nil {
-		reader := &Reader{source: previous.store.config.DB, descriptor: &previous.state.Descriptor}
-		for own := range reader.scanSpans(reader.getKindSpan()) {
+		reader := newStoredReader(previous.store.config.DB, &previous.state.Descriptor)
+		for own := range reader.scanStoredSpans(reader.getKindSpan()) {
 			reader.recordError(t.DeleteRange(own.lower, own.upper))
 		}
 		logEnd := uint64(math.MaxUint64)

@@ -27,7 +27,7 @@ const (
 // message or ends the stream, and then receives rowBatch messages.
 var snapshotMethod = rpc.NewStreamMethod[snapshotHeader]("shard.snapshot")
 
-// startSnapshot sends the applied state to a follower, unless a transfer is running or just ended.
+// startSnapshot sends the last checkpoint to a follower, unless a transfer is running or just ended.
 func (r *replica) startSnapshot(to ReplicaID) {
 	member, isMember := r.state.Descriptor.findReplicaByID(to)
 	follower := r.getPeer(to)
@@ -76,7 +76,7 @@ func (r *replica) sendSnapshot(to Replica) (err error) {
 	}
 	defer stream.Close()
 	if err = stream.ReceiveMessage(&codec.Empty{}); err == nil {
-		if err = sendRows(stream, &Reader{source: source, descriptor: &header.State.Descriptor}, watchdog); err == nil {
+		if err = sendRows(stream, newStoredReader(source, &header.State.Descriptor), watchdog); err == nil {
 			err = stream.ReceiveMessage(&codec.Empty{})
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,6 +16,8 @@ import (
 type Standalone struct {
 	// LeaderEpoch is the epoch at which the next commands are proposed. Zero logs them as format 1 did.
 	LeaderEpoch core.Epoch
+	// VerifiesInserts makes Transaction.Insert check its precondition. A benchmark clears it.
+	VerifiesInserts bool
 
 	db      *pebble.DB
 	replica *replica
@@ -24,12 +27,13 @@ type Standalone struct {
 func NewStandalone(db *pebble.DB, machine *Machine) *Standalone {
 	machine.registerBuiltins()
 	initial := state{Descriptor: Descriptor{Kind: machine.Kind}}
-	return &Standalone{LeaderEpoch: 1, db: db, replica: &replica{machine: machine, state: initial}}
+	return &Standalone{LeaderEpoch: 1, VerifiesInserts: true, db: db, replica: &replica{machine: machine, state: initial}}
 }
 
 // NewReader returns a Reader of the current rows.
 func (s *Standalone) NewReader() *Reader {
-	return &Reader{source: s.db, descriptor: &s.replica.state.Descriptor, state: &s.replica.state}
+	r := s.replica
+	return &Reader{source: s.db, table: &r.table, descriptor: &r.state.Descriptor, state: &r.state}
 }
 
 // GetCounters returns the shard's counters.
@@ -55,7 +59,9 @@ func (c caller[Request, Response]) CallStandalone(s *Standalone, header Header, 
 	var storageErr error
 	call := c.encodeCall(header, request)
 	if c.isCommand {
-		call.result, storageErr = s.applyCommand(&call.operation)
+		var results []result
+		results, storageErr = s.applyEntry(s.encodeEntry([]operation{call.operation}))
+		call.result = results[0]
 	} else {
 		call.result, storageErr = s.runQuery(&call.operation)
 	}
@@ -63,14 +69,48 @@ func (c caller[Request, Response]) CallStandalone(s *Standalone, header Header, 
 	return response, cmp.Or(storageErr, err)
 }
 
-func (s *Standalone) applyCommand(command *operation) (result, error) {
-	a := &application{Transaction: newTransaction(s.db, &s.replica.state), replica: s.replica}
-	a.application = a
-	if s.LeaderEpoch != 0 {
-		a.state.logEpoch(max(s.LeaderEpoch, command.Epoch))
+// EncodeEntry returns a log entry with the command for each of calls, for ApplyEntry.
+func (c Command[Request, Response]) EncodeEntry(s *Standalone, calls []Call[Request, Response]) []byte {
+	commands := make([]operation, len(calls))
+	for index := range calls {
+		commands[index] = c.encodeCall(calls[index].Header, &calls[index].Request).operation
 	}
-	applied := a.applyOperation(command)
-	return applied, a.commit(pebble.NoSync)
+	return s.encodeEntry(commands)
+}
+
+// EncodeAcknowledgements returns a log entry that removes rows, for ApplyEntry.
+func (o Outbox[Payload]) EncodeAcknowledgements(s *Standalone, rows []Record[Payload]) []byte {
+	return newAcknowledgeCommand(o.kind).EncodeEntry(s, o.listAcknowledgements(rows, slices.Repeat([]bool{true}, len(rows))))
+}
+
+func (s *Standalone) encodeEntry(commands []operation) []byte {
+	proposed := proposal{Operations: commands, Epoch: s.LeaderEpoch}
+	for index := 0; index < len(commands) && s.LeaderEpoch != 0; index++ {
+		proposed.Epoch = max(proposed.Epoch, commands[index].Epoch)
+	}
+	return codec.Encode(&proposed)
+}
+
+// ApplyEntry does the work of a follower for one log entry, and returns the first error or rejection.
+func (s *Standalone) ApplyEntry(data []byte) error {
+	results, err := s.applyEntry(data)
+	for index := 0; index < len(results) && err == nil; index++ {
+		err = results[index].Failure.Err()
+	}
+	return err
+}
+
+func (s *Standalone) applyEntry(data []byte) ([]result, error) {
+	a, table := newApplication(s.db, s.replica), &s.replica.table
+	a.verifiesInserts = s.VerifiesInserts
+	results := a.applyProposal(data)
+	table.byteCount += len(data)
+	if a.err != nil || table.byteCount < defaultMaxLogBytes/checkpointLogDivisor && len(table.deletedSpans) == 0 {
+		return results, a.err
+	}
+	write := newStoreWrite(s.db)
+	table.writeRows(write, newStoredReader(s.db, a.descriptor))
+	return results, table.commitCheckpoint(write)
 }
 
 func (s *Standalone) runQuery(query *operation) (result, error) {

@@ -24,6 +24,8 @@ import (
 // DefaultResultRetention is the default of Config.ResultRetention.
 const DefaultResultRetention = 2 * time.Minute
 
+const defaultMaxLogBytes = 32 << 20
+
 // Config configures a Store. A zero duration or size selects its default.
 type Config struct {
 	DB *pebble.DB
@@ -52,6 +54,8 @@ type Config struct {
 	ResultRetention time.Duration
 	// MaxLogBytes bounds the log that a replica keeps for a lagging peer (32 MiB).
 	MaxLogBytes int
+	// MaxBufferedBytes bounds the write-back tables of all replicas together (64 MiB).
+	MaxBufferedBytes int64
 	// MaxOutboxRows is the backlog of a shard above which its commands wait (32,768).
 	MaxOutboxRows int64
 }
@@ -70,6 +74,8 @@ type Store struct {
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
+	// bufferedBytes is the size of all write-back tables.
+	bufferedBytes atomic.Int64
 	// areOnlyVotersConfirmed is set by the operator. See only_voter.go.
 	areOnlyVotersConfirmed atomic.Bool
 	// activated signals that a replica has started, or is no longer idle.
@@ -88,7 +94,8 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, 100*time.Millisecond)
 	config.ResultRetention = cmp.Or(config.ResultRetention, DefaultResultRetention)
-	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 32<<20)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, 64<<20)
 	config.MaxOutboxRows = cmp.Or(config.MaxOutboxRows, 32<<10)
 	s := &Store{
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},

@@ -114,7 +114,7 @@ func TestRemovedReplicaDeletesItsRows(t *testing.T) {
 		c.incrementCounter("a", 3)
 		c.removeVoter("", 2)
 		c.waitUntil("the replica is removed", func() bool { return len(c.stores[2].ListStatuses()) == 0 })
-		for key := range (&Reader{source: c.stores[2].config.DB, descriptor: &Descriptor{Kind: Namespace}}).scanAll() {
+		for key := range newStoredReader(c.stores[2].config.DB, &Descriptor{Kind: Namespace}).scanAll() {
 			require.Fail(c, "row remains", "%q", key)
 		}
 		c.addVoter("", 2)

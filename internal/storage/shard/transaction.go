@@ -1,30 +1,26 @@
 package shard
 
 import (
-	"github.com/cockroachdb/pebble/v2"
+	"bytes"
+	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
 // Transaction is a command's view of its shard. Reads see earlier writes, and all writes of a
-// command become durable together. A command touches only rows of its own key, unless its kind of
+// command become visible and durable together. A command touches only rows of its own key, unless its kind of
 // shard never splits.
 type Transaction struct {
 	Reader
-	batch       *pebble.Batch
-	application *application // nil unless a command runs
+	application *application
 	time        core.Timestamp
 	epoch       core.Epoch
-	valueBuffer []byte
 	afterCommit []func()
 	// outboxDelta is the number of outbox rows added, minus those acknowledged.
 	outboxDelta int64
-}
-
-func newTransaction(db *pebble.DB, state *state) *Transaction {
-	batch := db.NewIndexedBatch()
-	return &Transaction{Reader: Reader{source: batch, descriptor: &state.Descriptor, state: state}, batch: batch}
+	// verifiesInserts makes Insert check its precondition, at the price of a read.
+	verifiesInserts bool
 }
 
 // Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
@@ -35,45 +31,53 @@ func (t *Transaction) Time() core.Timestamp { return t.time }
 func (t *Transaction) Counters() *Counters { return &t.state.Counters }
 
 // Set writes row.
-func (t *Transaction) Set(row Row, value codec.Message) {
-	t.setRaw(t.encodeKey(&row), value)
-	if t.isCached(row.Table) {
-		t.cache.setValue(row.Key, append([]byte{}, t.valueBuffer...))
+func (t *Transaction) Set(row Row, value codec.Message) { t.stageRow(t.encodeKey(&row), value, false) }
+
+// Insert is Set for a row that does not exist. If the row is deleted before the next checkpoint, Pebble never sees it.
+func (t *Transaction) Insert(row Row, value codec.Message) {
+	if t.verifiesInserts && t.Has(row) {
+		t.recordError(fmt.Errorf("insert into table %#x: the row of key %q and ID %x exists", row.Table, row.Key, row.ID))
 	}
+	t.stageRow(t.encodeKey(&row), value, true)
 }
 
 // Delete removes row, if it exists.
 func (t *Transaction) Delete(row Row) {
-	t.recordError(t.batch.Delete(t.encodeKey(&row), nil))
-	if t.isCached(row.Table) {
-		t.cache.setValue(row.Key, nil)
-	}
+	t.staged = append(t.staged, rowChange{bytes.Clone(t.encodeKey(&row)), bufferedRow{isDeleted: true}})
 }
 
 // AfterCommit runs function, which must not block, once queries can see the command's writes.
 func (t *Transaction) AfterCommit(function func()) { t.afterCommit = append(t.afterCommit, function) }
 
-func (t *Transaction) setRaw(key []byte, value codec.Message) {
-	t.valueBuffer = codec.Append(t.valueBuffer[:0], value)
-	t.recordError(t.batch.Set(key, t.valueBuffer, nil))
+// stageRow keeps key and the encoding of value in one allocation. It takes over the memory of key as a buffer.
+func (t *Transaction) stageRow(key []byte, value codec.Message, isNew bool) {
+	t.buffer = codec.Append(key, value)
+	data := bytes.Clone(t.buffer)
+	t.staged = append(t.staged, rowChange{data[:len(key)], bufferedRow{value: data[len(key):], isNew: isNew}})
 }
 
-// deleteRows removes the shard's rows within bounds.
-func (t *Transaction) deleteRows(bounds span) {
-	for own := range t.scanSpans(bounds) {
-		t.recordError(t.batch.DeleteRange(own.lower, own.upper, nil))
+// importRows writes rows that another shard has scanned.
+func (t *Transaction) importRows(rows []rawRow) {
+	for _, row := range rows {
+		t.staged = append(t.staged, rowChange{row.Key, bufferedRow{value: row.Value}})
 	}
 }
 
+// saveState stores the state of another replica together with the rows.
 func (t *Transaction) saveState(saved *state) {
-	t.setRaw(makeReplicaKey(statePrefix, saved.Descriptor.ID), saved)
+	t.stageRow(makeReplicaKey(statePrefix, saved.Descriptor.ID), saved, false)
 }
 
-// commit writes the batch, unless an error was recorded, and releases it.
-func (t *Transaction) commit(options *pebble.WriteOptions) error {
+// deleteRows removes the shard's rows within bounds, which no later command may write. They stay visible until
+// the end of the log entry.
+func (t *Transaction) deleteRows(bounds span) {
+	t.table.deletedSpans = append(t.table.deletedSpans, bounds)
+}
+
+// publishChanges ends a command. After a storage error its writes may be wrong, so no query sees them.
+func (t *Transaction) publishChanges() {
 	if t.err == nil {
-		t.err = t.batch.Commit(options)
+		t.table.applyChanges(t.staged)
 	}
-	t.recordError(t.batch.Close())
-	return t.err
+	t.staged = t.staged[:0]
 }
