@@ -5,10 +5,10 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
-	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 )
 
 const (
@@ -17,8 +17,6 @@ const (
 	maxQueuedMD5Chunks = 16
 )
 
-var md5ChunkPool = sync.Pool{New: func() any { return new([md5ChunkSize]byte) }}
-
 // MD5Hasher computes an MD5 on other goroutines than its writer's, which meanwhile receives the body
 // and computes its SHA-256. It hashes the last, partial chunk only on demand, so a small duplicate
 // whose MD5 the index has is never hashed. It is not safe for concurrent use.
@@ -26,7 +24,7 @@ type MD5Hasher struct {
 	digest hash.Hash
 	memory admission.Reservation
 	// chunk holds the last length bytes written, which are not queued yet.
-	chunk  *[md5ChunkSize]byte
+	chunk  *buffer.Buffer
 	length int
 	// queue has a channel for each of the latest chunks, which is closed once that chunk is hashed.
 	queue []chan struct{}
@@ -44,7 +42,7 @@ func (h *MD5Hasher) Write(data []byte) (int, error) {
 			h.digest.Write(remaining)
 			break
 		}
-		count := copy(h.chunk[h.length:], remaining)
+		count := copy(h.chunk.Data[h.length:], remaining)
 		remaining = remaining[count:]
 		h.length += count
 		if h.length == md5ChunkSize {
@@ -63,7 +61,7 @@ func (h *MD5Hasher) allocateChunk() bool {
 		<-h.queue[0]
 		h.queue = h.queue[1:]
 	}
-	h.chunk = md5ChunkPool.Get().(*[md5ChunkSize]byte)
+	h.chunk = buffer.New(md5ChunkSize)
 	return true
 }
 
@@ -74,8 +72,8 @@ func (h *MD5Hasher) queueChunk() {
 	h.queue = append(h.queue, hashed)
 	go func() {
 		waitForChunks(predecessors)
-		h.digest.Write(chunk[:])
-		md5ChunkPool.Put(chunk)
+		h.digest.Write(chunk.Data)
+		chunk.Release()
 		close(hashed)
 	}()
 }
@@ -90,7 +88,7 @@ func waitForChunks(queue []chan struct{}) {
 func (h *MD5Hasher) Sum(prefix []byte) []byte {
 	waitForChunks(h.queue)
 	if h.chunk != nil {
-		h.digest.Write(h.chunk[:h.length])
+		h.digest.Write(h.chunk.Data[:h.length])
 		h.length = 0
 	}
 	return h.digest.Sum(prefix)
@@ -101,10 +99,8 @@ func (h *MD5Hasher) GetMD5() core.MD5 { return core.MD5(h.Sum(nil)) }
 
 // Release returns the hasher's memory to its pool. The hasher must not be used afterwards.
 func (h *MD5Hasher) Release() {
-	if h.chunk != nil {
-		md5ChunkPool.Put(h.chunk)
-		h.chunk = nil
-	}
+	h.chunk.Release()
+	h.chunk = nil
 	h.memory.Release()
 }
 

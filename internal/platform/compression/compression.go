@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 )
 
 const (
@@ -16,10 +18,7 @@ const (
 	// A frame must save more than 1/minSavingDivisor of its block, to be worth decoding at every read.
 	minSavingDivisor = 128
 	// partSize takes about 1 ms to compress and verify.
-	partSize         = 128 << 10
-	maxFrameOverhead = 64
-	// fastDecoderSlack is the spare capacity of the output with which the decoder uses wide copies.
-	fastDecoderSlack = 16
+	partSize = 128 << 10
 )
 
 var (
@@ -47,14 +46,14 @@ func newDecoder() *zstd.Decoder {
 	return created
 }
 
-// CompressBlock returns a frame that is shorter than data, in buffer if its capacity suffices. It
+// CompressBlock returns a frame that is shorter than data, in destination if its capacity suffices. It
 // returns nil if data is incompressible. Two calls may return different frames for the same data.
-func CompressBlock(data, buffer []byte) []byte {
+func CompressBlock(data, destination []byte) []byte {
 	if appearsRandom(data) {
 		return nil
 	}
 	encoder := encoders.acquire()
-	frame := encoder.EncodeAll(data, buffer[:0])
+	frame := encoder.EncodeAll(data, destination[:0])
 	encoders.release(encoder)
 	if !isWorthDecoding(len(frame), len(data)) || !decodesTo(frame, data) {
 		return nil
@@ -64,60 +63,55 @@ func CompressBlock(data, buffer []byte) []byte {
 
 // CompressParts is CompressBlock with a lower latency and a slightly lower ratio. It compresses the parts
 // of data in parallel, and returns their concatenated frames.
-func CompressParts(data, buffer []byte) []byte {
+func CompressParts(data, destination []byte) []byte {
 	partCount := (len(data) + partSize - 1) / partSize
 	if partCount <= 1 {
-		return CompressBlock(data, buffer)
+		return CompressBlock(data, destination)
 	}
 	parts := slices.Collect(slices.Chunk(data, (len(data)+partCount-1)/partCount))
 	frames := make([][]byte, len(parts))
 	var workers sync.WaitGroup
 	for index, part := range parts {
-		output := partBuffers.Get().(*[partSize + maxFrameOverhead]byte)
-		defer partBuffers.Put(output)
+		output := buffer.New(partSize)
+		defer output.Release()
 		workers.Go(func() {
-			if frames[index] = CompressBlock(part, output[:]); frames[index] == nil {
+			if frames[index] = CompressBlock(part, output.Data); frames[index] == nil {
 				frames[index] = slices.Concat(FrameRawBlock(part)...)
 			}
 		})
 	}
 	workers.Wait()
-	buffer = buffer[:0]
+	destination = destination[:0]
 	for _, frame := range frames {
-		buffer = append(buffer, frame...)
+		destination = append(destination, frame...)
 	}
-	if !isWorthDecoding(len(buffer), len(data)) {
+	if !isWorthDecoding(len(destination), len(data)) {
 		return nil
 	}
-	return buffer
+	return destination
 }
-
-var partBuffers = sync.Pool{New: func() any { return new([partSize + maxFrameOverhead]byte) }}
 
 func isWorthDecoding(storedSize, rawSize int) bool {
 	return storedSize < rawSize-rawSize/minSavingDivisor
 }
 
-var verificationBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // decodesTo guards against a defect of the encoder. One frame becomes all replicas, after the hash was computed.
 func decodesTo(frame, expected []byte) bool {
-	buffer := verificationBuffers.Get().(*[]byte)
-	defer verificationBuffers.Put(buffer)
-	*buffer = slices.Grow(*buffer, len(expected)+fastDecoderSlack)
-	actual, err := DecompressBlock(frame, *buffer)
+	scratch := buffer.New(len(expected)) // With its spare capacity, the decoder uses wide copies.
+	defer scratch.Release()
+	actual, err := DecompressBlock(frame, scratch.Data)
 	return err == nil && bytes.Equal(actual, expected)
 }
 
 // DecompressBlock returns the content of frame, which may be several frames. It fails if that exceeds the
-// capacity of buffer, so a corrupt frame cannot expand without bound.
-func DecompressBlock(frame, buffer []byte) ([]byte, error) {
+// capacity of destination, so a corrupt frame cannot expand without bound.
+func DecompressBlock(frame, destination []byte) ([]byte, error) {
 	decoder := decoders.acquire()
-	data, err := decoder.DecodeAll(frame, buffer[:0])
+	data, err := decoder.DecodeAll(frame, destination[:0])
 	decoders.release(decoder)
 	if err != nil {
 		return nil, fmt.Errorf("decompress frame of %d bytes: %w", len(frame), err)
 	}
 	// The decoder may have reallocated its output. Otherwise this copies nothing.
-	return append(buffer[:0], data...), nil
+	return append(destination[:0], data...), nil
 }

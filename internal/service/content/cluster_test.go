@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/pacing"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/service/content/upload"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )

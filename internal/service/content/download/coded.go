@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"

@@ -10,9 +10,9 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 )
 
 const (

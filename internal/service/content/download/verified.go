@@ -3,7 +3,7 @@ package download
 import (
 	"slices"
 
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/platform/peerhealth"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 )

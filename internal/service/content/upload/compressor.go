@@ -3,8 +3,8 @@ package upload
 import (
 	"runtime"
 
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 )
 
 const (

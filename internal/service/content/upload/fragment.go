@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/service/content/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"

@@ -1,14 +1,14 @@
-// Package buffer pools the memory of blocks and cells.
+// Package buffer is the pool of a node's blocks, cells and scratch memory.
 package buffer
 
 import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-
-	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
+
+// SpareCapacity lets a block with its proof, or a frame with its header, stay in the size class of its content.
+const SpareCapacity = 72
 
 // bufferPools is indexed by the logarithm of the buffer size.
 var bufferPools [bits.UintSize]sync.Pool
@@ -23,9 +23,9 @@ type Buffer struct {
 func getSizeClass(size int) int { return bits.Len(uint(max(size, 1024) - 1)) }
 
 // GetCost returns the memory that New(size) occupies.
-func GetCost(size int) int64 { return 1<<getSizeClass(size) + blob.MaxProofSize }
+func GetCost(size int) int64 { return 1<<getSizeClass(size) + SpareCapacity }
 
-// New returns size bytes with a spare capacity of at least blob.MaxProofSize.
+// New returns size bytes with any values, and at least SpareCapacity further bytes of capacity.
 func New(size int) *Buffer {
 	pool := &bufferPools[getSizeClass(size)]
 	b, ok := pool.Get().(*Buffer)
@@ -50,7 +50,7 @@ func (b *Buffer) Release() {
 }
 
 // Receive returns the next data frame of stream, which is expected to be a block of size bytes.
-func Receive(stream *rpc.Stream, size int) (*Buffer, error) {
+func Receive(stream interface{ ReceiveData([]byte) ([]byte, error) }, size int) (*Buffer, error) {
 	b := New(size)
 	data, err := stream.ReceiveData(b.Data)
 	if err != nil {
