@@ -59,6 +59,19 @@ func (s hookedStore) getSize(ctx context.Context, name string) (int64, error) {
 	return s.Store.getSize(ctx, name)
 }
 
+// failingStore cannot write the object failedName.
+type failingStore struct {
+	Store
+	failedName string
+}
+
+func (s failingStore) writeObject(ctx context.Context, name string, source io.Reader, size int64) error {
+	if name == s.failedName {
+		return io.ErrClosedPipe
+	}
+	return s.Store.writeObject(ctx, name, source, size)
+}
+
 func formatNameOf(text string) string {
 	name, _ := describeBytes([]byte(text)).formatObjectName()
 	return name
@@ -120,12 +133,7 @@ func TestInterruptedRunResumes(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		source.saveFile("team/"+name, name)
 	}
-	options, _ := newOptions(hookedStore{store, func(name string) error {
-		if name == formatNameOf("c") {
-			return io.ErrClosedPipe
-		}
-		return nil
-	}})
+	options, _ := newOptions(failingStore{store, formatNameOf("c")})
 	_, err := Create(t.Context(), source.remote, options)
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 	options.Store = store
@@ -245,7 +253,10 @@ func TestRestoreCountsAsRead(t *testing.T) {
 
 func TestRestoreReplacesLostContentOfExistingPaths(t *testing.T) {
 	cluster := startCluster(t)
-	textsByPath := map[string]string{"team/small": "small", "team/large": strings.Repeat("large", maxSmallSize)}
+	textsByPath := map[string]string{
+		"team/small": "small", "team/large": strings.Repeat("large", maxSmallSize),
+		"team/sent-by-hash": strings.Repeat("x", maxSmallSize),
+	}
 	for path, text := range textsByPath {
 		cluster.saveFile(path, text)
 	}

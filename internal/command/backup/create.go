@@ -71,16 +71,19 @@ func (c *creator) copyFiles(ctx context.Context) error {
 	var files []client.File
 	for entry, err := range c.remote.List(ctx, client.ListOptions{Prefix: c.Prefix}) {
 		if files = append(files, entry.File); err == nil && len(files) == segmentLength {
-			err, files = c.copyFileBatch(ctx, files), nil
+			err, files = c.copySegment(ctx, files), nil
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return c.copyFileBatch(ctx, files)
+	return c.copySegment(ctx, files)
 }
 
-func (c *creator) copyFileBatch(ctx context.Context, files []client.File) error {
+func (c *creator) copySegment(ctx context.Context, files []client.File) error {
+	if err := c.copySmallContents(ctx, files); err != nil {
+		return err
+	}
 	records := make([]record, len(files))
 	err := c.runParallel(ctx, len(files), func(ctx context.Context, index int) error {
 		switch err := c.copyFile(ctx, &files[index]); {
@@ -144,10 +147,7 @@ func (c *creator) copyContent(
 func (c *creator) copyIfMissing(
 	ctx context.Context, expected content, open func() (*client.Reader, error),
 ) (replacement *client.File, _ error) {
-	if _, err := findContent(ctx, c.Store, expected); err == nil {
-		c.stored.Add(expected, struct{}{})
-		return nil, nil
-	} else if !errors.Is(err, errDamaged) {
+	if isMissing, err := c.checkMissing(ctx, expected); !isMissing {
 		return nil, err
 	}
 	file, err := c.copyStream(ctx, expected.Size, open)
@@ -155,6 +155,18 @@ func (c *creator) copyIfMissing(
 		return nil, err
 	}
 	return &file, nil
+}
+
+// checkMissing asks the store about item, and remembers it if it is present.
+func (c *creator) checkMissing(ctx context.Context, item content) (isMissing bool, _ error) {
+	_, err := findContent(ctx, c.Store, item)
+	if errors.Is(err, errDamaged) {
+		return true, nil
+	}
+	if err == nil {
+		c.stored.Add(item, struct{}{})
+	}
+	return false, err
 }
 
 // copyStream stores and describes what open yields. The reader verifies the hash before its last bytes.
@@ -171,11 +183,15 @@ func (c *creator) copyStream(
 		return writeContent(ctx, c.Store, getContent(&file), reader)
 	})
 	if err == nil {
-		c.stored.Add(getContent(&file), struct{}{})
-		c.copiedCount.Add(1)
-		c.copiedBytes.Add(file.Size)
+		c.recordCopy(getContent(&file))
 	}
 	return file, err
+}
+
+func (c *creator) recordCopy(item content) {
+	c.stored.Add(item, struct{}{})
+	c.copiedCount.Add(1)
+	c.copiedBytes.Add(item.Size)
 }
 
 func isLost(err error) bool {

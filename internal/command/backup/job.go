@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,11 +14,12 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 const (
-	// A transfer of more than maxSmallSize needs buffers, so a run makes at most maxLargeTransfers at once.
-	maxSmallSize      = 1 << 20
+	// A batch or a file of more than maxSmallSize needs buffers, so a run transfers at most maxLargeTransfers at once.
+	maxSmallSize      = client.MaxBatchFileSize
 	maxLargeTransfers = 8
 	// recentContentCount bounds the contents that a run remembers as stored or verified.
 	recentContentCount = 500_000
@@ -39,13 +41,18 @@ type Options struct {
 type job struct {
 	Options
 	largeTransfers *semaphore.Weighted
+	// itemRequests bounds the requests that all running batches make for single files.
+	itemRequests *semaphore.Weighted
 
 	mu           sync.Mutex
 	failureCount int64
 }
 
 func newJob(options Options) *job {
-	return &job{Options: options, largeTransfers: semaphore.NewWeighted(maxLargeTransfers)}
+	return &job{
+		Options: options, largeTransfers: semaphore.NewWeighted(maxLargeTransfers),
+		itemRequests: semaphore.NewWeighted(int64(options.Parallelism)),
+	}
 }
 
 // reportFailure records that the run leaves out the item name.
@@ -65,11 +72,16 @@ func (j *job) reportProgress(r record) {
 
 func (j *job) runTransfer(ctx context.Context, size int64, transfer func() error) error {
 	if size > maxSmallSize {
-		if err := j.largeTransfers.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer j.largeTransfers.Release(1)
+		return j.runLargeTransfer(ctx, transfer)
 	}
+	return transfer()
+}
+
+func (j *job) runLargeTransfer(ctx context.Context, transfer func() error) error {
+	if err := j.largeTransfers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer j.largeTransfers.Release(1)
 	return transfer()
 }
 
@@ -81,6 +93,33 @@ func (j *job) runParallel(ctx context.Context, count int, action func(ctx contex
 		group.Go(func() error { return action(running, index) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// runBatches divides files, each of at most maxSmallSize, into batches, and calls action for each.
+func (j *job) runBatches(
+	ctx context.Context, files []*client.File, action func(context.Context, []*client.File) error,
+) error {
+	items := func(yield func(*client.File, error) bool) {
+		slices.Values(files)(func(file *client.File) bool { return yield(file, nil) })
+	}
+	var batches [][]*client.File
+	for batch := range paging.GroupBySize(items, func(file *client.File) int64 { return file.Size }) {
+		batches = append(batches, batch)
+	}
+	return j.runParallel(ctx, len(batches), func(ctx context.Context, index int) error {
+		return j.runLargeTransfer(ctx, func() error { return action(ctx, batches[index]) })
+	})
+}
+
+// runForItems is runParallel within a batch. action must not start a transfer of more than maxSmallSize.
+func (j *job) runForItems(ctx context.Context, count int, action func(ctx context.Context, index int) error) error {
+	return j.runParallel(ctx, count, func(ctx context.Context, index int) error {
+		if err := j.itemRequests.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer j.itemRequests.Release(1)
+		return action(ctx, index)
+	})
 }
 
 // visitSegments passes the selected records of each segment to visit, and reports damaged segments.

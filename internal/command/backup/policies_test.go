@@ -18,13 +18,14 @@ func (c testCluster) setPolicies(queries ...string) {
 	}
 }
 
-// restoreAndListWrites returns, in order, the routes and prefixes to which the restore has sent a PUT.
+// restoreAndListWrites returns, in order, the routes and prefixes to which the restore has sent a PUT or a batch.
 func (c testCluster) restoreAndListWrites(options Options) (writes []string, _ error) {
 	var mu sync.Mutex
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		write := strings.TrimSpace(strings.TrimPrefix(r.URL.Path, "/v1/") + " " + r.URL.Query().Get("prefix"))
 		mu.Lock()
-		if r.Method == http.MethodPut && (len(writes) == 0 || writes[len(writes)-1] != write) { // not a hedge
+		isWrite := r.Method == http.MethodPut || r.Method == http.MethodPost
+		if isWrite && (len(writes) == 0 || writes[len(writes)-1] != write) { // not a hedge
 			writes = append(writes, write)
 		}
 		mu.Unlock()
@@ -72,7 +73,7 @@ func TestNoRuleRunsWithoutThePoliciesThatLimitIt(t *testing.T) {
 		writes, err := startCluster(t).restoreAndListWrites(options)
 		require.NoError(t, err)
 		require.Equal(t, []string{
-			"files/team/a/file", "protections team/b/", "quotas team/", "retention team/a/", "retention team/",
+			"batch/write", "protections team/b/", "quotas team/", "retention team/a/", "retention team/",
 		}, writes)
 	})
 	t.Run("cluster with the parent rule", func(t *testing.T) {
@@ -81,7 +82,7 @@ func TestNoRuleRunsWithoutThePoliciesThatLimitIt(t *testing.T) {
 		writes, err := destination.restoreAndListWrites(options)
 		require.NoError(t, err)
 		require.Equal(t, []string{
-			"protections team/b/", "retention team/a/", "files/team/a/file", "quotas team/", "retention team/",
+			"protections team/b/", "retention team/a/", "batch/write", "quotas team/", "retention team/",
 		}, writes)
 	})
 	t.Run("cluster with another protection", func(t *testing.T) {
@@ -90,7 +91,7 @@ func TestNoRuleRunsWithoutThePoliciesThatLimitIt(t *testing.T) {
 		writes, err := destination.restoreAndListWrites(options)
 		require.ErrorContains(t, err, "left out 2 items")
 		require.Contains(t, warnings.String(), `the protection of "team/b/"`)
-		require.Equal(t, []string{"files/team/a/file", "quotas team/", "retention team/a/"}, writes)
+		require.Equal(t, []string{"batch/write", "quotas team/", "retention team/a/"}, writes)
 	})
 }
 

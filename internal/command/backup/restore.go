@@ -102,6 +102,10 @@ func planStages(records []record) (stages [][][]record) {
 }
 
 func (r *restorer) restoreSegment(ctx context.Context, records []record) error {
+	records, err := r.restoreSmallFiles(ctx, records)
+	if err != nil {
+		return err
+	}
 	for _, sequences := range planStages(records) {
 		err := r.runParallel(ctx, len(sequences), func(ctx context.Context, index int) error {
 			return r.restoreSequence(ctx, sequences[index])
@@ -115,19 +119,27 @@ func (r *restorer) restoreSegment(ctx context.Context, records []record) error {
 
 func (r *restorer) restoreSequence(ctx context.Context, records []record) error {
 	for _, item := range records {
-		switch err := r.restoreRecord(ctx, item); {
-		case err == nil:
-			r.reportProgress(item)
-			r.mu.Lock()
-			r.result.addRecord(item)
-			r.mu.Unlock()
-		case errors.Is(err, client.ErrHashMismatch), errors.Is(err, client.ErrContentMissing):
-			r.reportFailure(item.getName(), fmt.Errorf("%w: %w", errDamaged, err))
-		case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, client.ErrImmutable):
-			r.reportFailure(item.getName(), err)
-		default:
+		if err := r.recordOutcome(item, r.restoreRecord(ctx, item)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// recordOutcome returns err if it must end the run.
+func (r *restorer) recordOutcome(item record, err error) error {
+	switch {
+	case err == nil:
+		r.reportProgress(item)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.result.addRecord(item)
+	case errors.Is(err, client.ErrHashMismatch), errors.Is(err, client.ErrContentMissing):
+		r.reportFailure(item.getName(), fmt.Errorf("%w: %w", errDamaged, err))
+	case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, client.ErrImmutable):
+		r.reportFailure(item.getName(), err)
+	default:
+		return err
 	}
 	return nil
 }
@@ -147,16 +159,24 @@ func (r *restorer) uploadContent(ctx context.Context, item content, upload func(
 }
 
 func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
-	options := client.WriteOptions{SHA256: file.SHA256, ContentType: file.ContentType, Metadata: file.Metadata}
+	return r.resolvePrecondition(ctx, file, r.saveFile(ctx, file, r.buildOptions(file)))
+}
+
+func (r *restorer) buildOptions(file *client.File) *client.WriteOptions {
+	options := &client.WriteOptions{SHA256: file.SHA256, ContentType: file.ContentType, Metadata: file.Metadata}
 	if r.isAdmin {
 		options.Modified, options.Headers = file.Modified, file.Headers
 	}
 	if !r.mode.Overwrites {
 		options.IfNoneMatch = "*"
 	}
-	err := r.saveFile(ctx, file, &options)
-	if !errors.Is(err, client.ErrPrecondition) {
-		return err
+	return options
+}
+
+// resolvePrecondition returns saveErr, unless the save found an existing path. That is a success if it equals file.
+func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, saveErr error) error {
+	if !errors.Is(saveErr, client.ErrPrecondition) {
+		return saveErr
 	}
 	existing, err := compare.StatWithHeaders(ctx, r.remote, file.Path)
 	if err != nil {
@@ -178,6 +198,10 @@ func (r *restorer) saveFile(ctx context.Context, file *client.File, options *cli
 			return err
 		}
 	}
+	return r.uploadFile(ctx, file, options)
+}
+
+func (r *restorer) uploadFile(ctx context.Context, file *client.File, options *client.WriteOptions) error {
 	return r.uploadContent(ctx, getContent(file), func(source io.Reader) error {
 		_, err := r.remote.Put(ctx, file.Path, source, options)
 		if err == nil {

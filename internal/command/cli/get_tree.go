@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 const (
@@ -60,7 +61,7 @@ func (t transfer) getTree(ctx context.Context, command *cli.Command, prefix, dir
 		writeSlots: semaphore.NewWeighted(maxConcurrentWrites), symlinks: map[string]string{},
 	}
 	files := expectBytes(t.progress, download.planFiles(ctx, directory), plannedFile.getSize)
-	err := runTransfers(ctx, command, groupBySize(files, plannedFile.getSize), download.getFiles)
+	err := runTransfers(ctx, command, paging.GroupBySize(files, plannedFile.getSize), download.getFiles)
 	if download.target.handles == nil {
 		return err
 	}

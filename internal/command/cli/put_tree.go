@@ -10,6 +10,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 // localFile is a regular file, a symbolic link, or a directory that needs a marker.
@@ -107,7 +108,7 @@ func (t transfer) putTree(
 	tree.reportSkipped = func(name string) {
 		fmt.Fprintf(command.Root().ErrWriter, "skipped %q: not a regular file or a symbolic link\n", name)
 	}
-	groups := groupBySize(expectBytes(t.progress, tree.walkFiles(), localFile.getSize), localFile.getSize)
+	groups := paging.GroupBySize(expectBytes(t.progress, tree.walkFiles(), localFile.getSize), localFile.getSize)
 	return runTransfers(ctx, command, groups, func(ctx context.Context, files []localFile) error {
 		var batch client.Batch
 		for _, file := range files {

@@ -12,13 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 const (
 	defaultParallelism = 16
 	maxParallelism     = 1024
-	// maxGroupSize spreads the reading and hashing of a tree over the workers.
-	maxGroupSize = 4 << 20
 )
 
 func newRecursiveFlag(usage string) cli.Flag {
@@ -121,42 +120,12 @@ func runTransfers[Item any](
 	return workers.Wait()
 }
 
-// groupBySize yields consecutive small items together, which then share a namespace shard, and each large one alone.
-func groupBySize[Item any](items iter.Seq2[Item, error], getSize func(Item) int64) iter.Seq2[[]Item, error] {
-	return func(yield func([]Item, error) bool) {
-		var group []Item
-		var groupSize int64
-		for item, err := range items {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if getSize(item) > client.MaxBatchFileSize {
-				if !yield([]Item{item}, nil) {
-					return
-				}
-				continue
-			}
-			group, groupSize = append(group, item), groupSize+getSize(item)
-			if len(group) == client.MaxBatchLength || groupSize >= maxGroupSize {
-				if !yield(group, nil) {
-					return
-				}
-				group, groupSize = nil, 0
-			}
-		}
-		if len(group) > 0 {
-			yield(group, nil)
-		}
-	}
-}
-
 // writeListed applies the write that addWrite chooses for each of files, in batches. It ignores the error ignored.
 func (t transfer) writeListed(
 	ctx context.Context, command *cli.Command, files iter.Seq2[client.File, error],
 	addWrite func(batch *client.Batch, path string), ignored error,
 ) error {
-	groups := groupBySize(files, func(client.File) int64 { return 0 })
+	groups := paging.GroupBySize(files, func(client.File) int64 { return 0 })
 	return runTransfers(ctx, command, groups, func(ctx context.Context, files []client.File) error {
 		var batch client.Batch
 		for _, file := range files {

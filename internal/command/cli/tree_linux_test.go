@@ -148,17 +148,3 @@ func TestTrees(t *testing.T) {
 		requireFailure(t, "put -r built release/1", "file-mode")
 	})
 }
-
-func TestGroupBySize(t *testing.T) {
-	const limit = client.MaxBatchFileSize
-	sizes := slices.Concat([]int64{1, limit + 1}, slices.Repeat([]int64{limit}, 4), make([]int64, client.MaxBatchLength+1))
-	items := func(yield func(int64, error) bool) {
-		slices.Values(sizes)(func(size int64) bool { return yield(size, nil) })
-	}
-	var lengths []int
-	for group, err := range groupBySize(items, func(size int64) int64 { return size }) {
-		require.NoError(t, err)
-		lengths = append(lengths, len(group))
-	}
-	require.Equal(t, []int{1, 5, client.MaxBatchLength, 1}, lengths)
-}

@@ -1,4 +1,4 @@
-// Package paging lets commands follow the paged routes of the administration API.
+// Package paging lets commands follow the paged routes of the administration API, and divide files into batches.
 package paging
 
 import (
