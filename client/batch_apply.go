@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -70,13 +72,17 @@ func (r *batchRun) sendWrites(ctx context.Context, write *writeState) (err error
 // sendRequest sends the first writes of queue, and removes those that need not be sent in the same form again.
 func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]int, hasContent bool) error {
 	count, size := r.countFitting(*queue, hasContent)
-	sent, buffer := (*queue)[:count], newBodyBuffer(size)
-	call := write.newRequest(http.MethodPost, wire.PackedWriteRoute, nil)
-	call.checkReply = checkBatchReply
-	var err error
-	if call.data, err = r.encodeWrites(buffer.AvailableBuffer(), sent, hasContent); err != nil {
+	buffer := newBodyBuffer(size)
+	encoded, err := r.encodeWrites(write, buffer.AvailableBuffer(), (*queue)[:count], hasContent)
+	if err != nil {
 		return err
 	}
+	sent, remaining := encoded.indexes, (*queue)[encoded.consumedCount:]
+	if *queue = slices.Concat(sent, remaining); len(sent) == 0 {
+		return nil
+	}
+	call := write.newRequest(http.MethodPost, wire.PackedWriteRoute, nil)
+	call.data, call.checkReply = encoded.body, checkBatchReply
 	reply, err := r.client.sendBatchRequest(ctx, call)
 	if err != nil {
 		return err
@@ -84,7 +90,7 @@ func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]
 	if call.attemptCount == 1 { // Otherwise the transport may still read the body for an abandoned attempt.
 		buffer.release()
 	}
-	results, err := decodeResults(reply.data, count)
+	results, err := decodeResults(reply.data, len(sent))
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}
@@ -96,7 +102,7 @@ func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]
 			isOverloaded = isOverloaded || results[position].Status == http.StatusTooManyRequests
 		}
 	}
-	if *queue = append(repeated, (*queue)[count:]...); isOverloaded {
+	if *queue = append(repeated, remaining...); isOverloaded {
 		return sleep(ctx, batchRetryDelay)
 	}
 	return nil
@@ -109,7 +115,6 @@ func (r *batchRun) countFitting(indexes []int, hasContent bool) (count int, size
 		if !hasContent {
 			writeSize -= r.writes[index].Size
 		}
-		// The rest of a request is for files that have grown since they were hashed.
 		isFull := count == MaxBatchLength || count > 0 && size+writeSize > fullBatchSize
 		if isFull && !r.isIndivisible {
 			break
@@ -119,26 +124,56 @@ func (r *batchRun) countFitting(indexes []int, hasContent bool) (count int, size
 	return count, size
 }
 
-func (r *batchRun) encodeWrites(body []byte, indexes []int, hasContent bool) (_ []byte, err error) {
+// encodedWrites is the body of one request.
+type encodedWrites struct {
+	body    []byte
+	indexes []int
+	// consumedCount also counts the writes that have failed because their local file was unreadable.
+	consumedCount int
+}
+
+// encodeWrites appends to body. It stops early if local files have grown beyond the limit of a request.
+func (r *batchRun) encodeWrites(
+	state *writeState, body []byte, indexes []int, hasContent bool,
+) (encoded encodedWrites, err error) {
 	content := newBodyBuffer(MaxBatchFileSize)
 	defer content.release()
+	encoded.body = body
 	for _, index := range indexes {
 		write := r.writes[index]
+		err = write.prepareContent(hasContent, &content.Buffer)
+		isFull := len(encoded.indexes) > 0 && len(encoded.body)+write.Msgsize() > wire.MaxBatchBytes
 		switch {
-		case write.Kind != wire.Put:
-		case !hasContent:
-			write.Kind, write.Data = wire.AdvisoryLink, nil
-		case write.localName != "":
-			if err := readLocalFile(write.localName, &content.Buffer); err != nil {
-				return nil, err
+		case err != nil && r.isIndivisible: // A copy may depend on this write.
+			return encoded, err
+		case err != nil:
+			r.results[index].Err = state.qualifyError(write.Kind, err)
+		case isFull && !r.isIndivisible:
+			return encoded, nil
+		default:
+			if encoded.body, err = write.MarshalMsg(encoded.body); err != nil {
+				return encoded, err
 			}
-			write.setContent(content.Bytes())
+			encoded.indexes = append(encoded.indexes, index)
 		}
-		if body, err = write.MarshalMsg(body); err != nil {
-			return nil, err
-		}
+		encoded.consumedCount++
 	}
-	return body, nil
+	return encoded, nil
+}
+
+// prepareContent turns a put into a save by hash, or else reads its local file into buffer.
+func (w *batchWrite) prepareContent(hasContent bool, buffer *bytes.Buffer) error {
+	switch {
+	case w.Kind != wire.Put:
+	case !hasContent:
+		w.Kind, w.Data = wire.AdvisoryLink, nil
+	case w.localName != "":
+		if err := readLocalFile(w.localName, buffer); err != nil {
+			return err
+		}
+		w.setContent(buffer.Bytes())
+	}
+	return nil
 }
 
 // recordResult returns true if the write at index must be sent again in the same form.

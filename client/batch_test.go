@@ -134,6 +134,24 @@ func TestBatches(t *testing.T) {
 		require.ErrorContains(t, batch.PutFile("local", name, nil), "too large")
 	})
 
+	t.Run("local files that vanish or grow do not fail the others", func(t *testing.T) {
+		directory, grown := t.TempDir(), generateBytes(MaxBatchFileSize)
+		var batch Batch
+		for index := range 6 {
+			name := filepath.Join(directory, fmt.Sprint(index))
+			require.NoError(t, os.WriteFile(name, nil, 0o600))
+			require.NoError(t, batch.PutFile(fmt.Sprint("grown/", index), name, nil))
+			require.NoError(t, os.WriteFile(name, grown, 0o600))
+		}
+		require.NoError(t, os.Remove(filepath.Join(directory, "1")))
+		results, err := c.ApplyBatch(ctx, &batch)
+		require.ErrorIs(t, err, os.ErrNotExist)
+		for index, result := range results {
+			require.Equal(t, index == 1, result.Err != nil, "write %d: %v", index, result.Err)
+		}
+		requireContent(t, c, "grown/5", nil, grown)
+	})
+
 	t.Run("lost response", func(t *testing.T) {
 		lossy := startMock(t, func(_ http.ResponseWriter, r *http.Request) {
 			newProxy(t, urls[0]).ServeHTTP(httptest.NewRecorder(), r)
