@@ -71,9 +71,15 @@ func parseTreeAttributes(file *client.File) localAttributes {
 		attributes.hasMode, attributes.mode = true, fs.FileMode(bits).Perm()
 	}
 	if modified, err := time.Parse(time.RFC3339Nano, file.Metadata[core.FileTimeName]); err == nil {
-		attributes.modified = modified
+		attributes.modified = clampFileTime(modified)
 	}
 	return attributes
+}
+
+// clampFileTime limits modified to the years 1678 to 2262, beyond which os.Chtimes overflows.
+func clampFileTime(modified time.Time) time.Time {
+	epoch := time.Unix(0, 0)
+	return epoch.Add(modified.Sub(epoch)) // Sub saturates.
 }
 
 // deriveMode returns the permissions of a file without a stored mode that replaces one with the mode existing.

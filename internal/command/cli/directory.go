@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"path/filepath"
 	"sync"
 )
 
@@ -39,11 +40,25 @@ func (c *directoryCache) useDirectory(name string, use func(*os.Root) error) err
 		defer c.mutex.Unlock()
 		c.releaseEntry(entry)
 	}()
-	entry.opening.Do(func() { entry.handle, entry.err = c.root.OpenRoot(name) })
+	entry.opening.Do(func() { entry.handle, entry.err = c.openDirectory(name) })
 	if entry.err != nil {
 		return entry.err
 	}
 	return use(entry.handle)
+}
+
+// openDirectory makes one system call if the parent of name is open.
+func (c *directoryCache) openDirectory(name string) (handle *os.Root, err error) {
+	if parent := filepath.Dir(name); parent != "." {
+		err = c.useDirectory(parent, func(parentHandle *os.Root) (err error) {
+			handle, err = parentHandle.OpenRoot(filepath.Base(name))
+			return err
+		})
+		if err == nil {
+			return handle, nil
+		}
+	}
+	return c.root.OpenRoot(name) // A symbolic link may lead outside the parent, but stay inside the root.
 }
 
 func (c *directoryCache) acquireEntry(name string) *cachedDirectory {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -117,7 +116,10 @@ func (d *treeDownload) listIncluded(ctx context.Context, directory string) iter.
 
 // localizeDirectory converts a relative path that is empty or ends in a slash.
 func localizeDirectory(relativePath string) (string, error) {
-	return filepath.Localize(cmp.Or(strings.TrimSuffix(relativePath, "/"), "."))
+	if relativePath == "" {
+		return ".", nil
+	}
+	return filepath.Localize(strings.TrimSuffix(relativePath, "/"))
 }
 
 func (d *treeDownload) planFile(file client.File) (planned plannedFile, err error) {

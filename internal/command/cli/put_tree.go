@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -13,12 +14,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
-// localFile is a regular file, a symbolic link, or a directory that needs a marker.
+// localFile is a regular file, a symbolic link or a directory.
 type localFile struct {
 	name string
 	// relativePath is slash-separated. That of a directory ends in a slash, or is empty for the root.
 	relativePath string
 	info         fs.FileInfo
+	// isImplied marks a directory that its files would recreate, and that needs no marker.
+	isImplied bool
 }
 
 func (f localFile) getSize() int64 {
@@ -41,12 +44,14 @@ func (f localFile) buildOptions(path string, options client.WriteOptions) client
 type localTree struct {
 	directory  string
 	exclusions exclusions
+	// includesImplied makes walkFiles yield every directory.
+	includesImplied bool
 	// reportSkipped, if not nil, receives the names of sockets, pipes and devices.
 	reportSkipped func(name string)
 }
 
-// walkFiles follows no symbolic link below the directory. It yields a directory only if its files would not
-// recreate it, so that an ordinary tree has one path for each file.
+// walkFiles follows no symbolic link below the directory. By default it omits the implied directories, so that
+// an ordinary tree has one path for each file.
 func (t localTree) walkFiles() iter.Seq2[localFile, error] {
 	return func(yield func(localFile, error) bool) {
 		info, err := os.Stat(t.directory)
@@ -94,8 +99,8 @@ func (t localTree) walkDirectory(directory localFile, yield func(localFile, erro
 			}
 		}
 	}
-	needsMarker := isEmpty || directory.relativePath != "" && !hasDefaultMode(directory.info)
-	return !needsMarker || yield(directory, nil)
+	directory.isImplied = !isEmpty && (directory.relativePath == "" || hasDefaultMode(directory.info))
+	return directory.isImplied && !t.includesImplied || yield(directory, nil)
 }
 
 // putTree saves tree under prefix.
@@ -105,20 +110,44 @@ func (t transfer) putTree(
 	if err := checkPutConflicts(ctx, command, t.remote, tree, prefix, options); err != nil {
 		return err
 	}
+	if options.IfNoneMatch == "" {
+		var err error
+		if tree.includesImplied, err = t.mayHaveMarkers(ctx, prefix); err != nil {
+			return err
+		}
+	}
 	tree.reportSkipped = func(name string) {
 		fmt.Fprintf(command.Root().ErrWriter, "skipped %q: not a regular file or a symbolic link\n", name)
 	}
 	groups := paging.GroupBySize(expectBytes(t.progress, tree.walkFiles(), localFile.getSize), localFile.getSize)
 	return runTransfers(ctx, command, groups, func(ctx context.Context, files []localFile) error {
-		var batch client.Batch
+		var saves, markerUpdates client.Batch
 		for _, file := range files {
-			path := prefix + file.relativePath
-			if err := t.addTreeEntry(ctx, &batch, file, path, file.buildOptions(path, options)); err != nil {
+			path, batch := prefix+file.relativePath, &saves
+			fileOptions := file.buildOptions(path, options)
+			if file.isImplied { // The marker of an earlier save would otherwise restore outdated attributes.
+				batch, fileOptions.IfMatch = &markerUpdates, "*"
+			}
+			if err := t.addTreeEntry(ctx, batch, file, path, fileOptions); err != nil {
 				return err
 			}
 		}
-		return t.applyBatch(ctx, &batch, nil)
+		if err := t.applyBatch(ctx, &saves); err != nil {
+			return err
+		}
+		return t.applyBatch(ctx, &markerUpdates, client.ErrPrecondition, client.ErrImmutable)
 	})
+}
+
+// mayHaveMarkers returns false if nothing is stored under prefix.
+func (t transfer) mayHaveMarkers(ctx context.Context, prefix string) (bool, error) {
+	for _, err := range t.remote.List(ctx, client.ListOptions{Prefix: prefix, Delimiter: "/"}) {
+		if errors.Is(err, client.ErrForbidden) { // The token can write, but not read.
+			return true, nil
+		}
+		return true, err
+	}
+	return false, nil
 }
 
 // addTreeEntry saves a large file at once, and adds any other to batch.

@@ -76,7 +76,16 @@ func (t *targetTree) applyMarker(directory *targetDirectory, attributes localAtt
 	if directory.attributes = attributes; !attributes.hasMode {
 		return nil
 	}
-	return localAttributes{hasMode: true, mode: attributes.mode | 0o700}.updateEntry(t.handles.root, directory.name)
+	return t.updateDirectory(directory, localAttributes{hasMode: true, mode: attributes.mode | 0o700})
+}
+
+func (t *targetTree) updateDirectory(directory *targetDirectory, attributes localAttributes) error {
+	if !directory.isNew || directory.parent == nil { // An existing one may be a symbolic link that leaves its parent.
+		return attributes.updateEntry(t.handles.root, directory.name)
+	}
+	return t.handles.useDirectory(directory.parent.name, func(parent *os.Root) error {
+		return attributes.updateEntry(parent, filepath.Base(directory.name))
+	})
 }
 
 func (d *targetDirectory) recordEntryTime(modified time.Time) {
@@ -96,7 +105,7 @@ func (t *targetTree) finishDirectories() error {
 		if attributes == (localAttributes{}) {
 			continue
 		}
-		if err := attributes.updateEntry(t.handles.root, directory.name); err != nil {
+		if err := t.updateDirectory(directory, attributes); err != nil {
 			return err
 		}
 		if directory.parent != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/urfave/cli/v3"
@@ -135,13 +136,13 @@ func (t transfer) writeListed(
 	})
 }
 
-// applyBatch returns the first error that is not ignored, which may be nil.
-func (t transfer) applyBatch(ctx context.Context, batch *client.Batch, ignored error) error {
+// applyBatch returns the first error that matches none of ignored.
+func (t transfer) applyBatch(ctx context.Context, batch *client.Batch, ignored ...error) error {
 	results, _ := t.remote.ApplyBatch(ctx, batch)
 	for _, result := range results {
 		if result.Err == nil {
 			t.progress.addSave(result.SaveResult, 0)
-		} else if !errors.Is(result.Err, ignored) {
+		} else if !slices.ContainsFunc(ignored, func(target error) bool { return errors.Is(result.Err, target) }) {
 			return result.Err
 		}
 	}

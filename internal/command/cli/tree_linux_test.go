@@ -125,6 +125,39 @@ func TestTrees(t *testing.T) {
 		requireFailure(t, "get --exclude a saved/large file", "needs -r")
 	})
 
+	t.Run("a second put updates a marker that is no longer needed", func(t *testing.T) {
+		require.NoError(t, os.CopyFS("shared", fstest.MapFS{"first/file": {}, "second/file": {}}))
+		require.NoError(t, os.Chmod("shared/first", 0o700))
+		requireSuccess(t, "put -r shared shared")
+		expected := statEntry(t, "shared/second").Mode()
+		require.NoError(t, os.Chmod("shared/first", expected))
+		requireSuccess(t, "put -r shared shared")
+		requireSuccess(t, "get -r shared shared-target")
+		require.Equal(t, expected, statEntry(t, "shared-target/first").Mode())
+		require.NotContains(t, requireSuccess(t, "ls -r shared/"), "second/\n")
+	})
+
+	t.Run("a local link may leave its directory but not the target", func(t *testing.T) {
+		requireSuccess(t, "put - linked/a/b/c/file")
+		require.NoError(t, os.CopyFS("linked", fstest.MapFS{
+			"a/b": {Data: []byte("../real"), Mode: fs.ModeSymlink}, "real": {Mode: fs.ModeDir},
+		}))
+		requireSuccess(t, "get -r linked linked")
+		require.FileExists(t, "linked/real/c/file")
+		requireFailure(t, "get -r linked/a linked/a", "escapes")
+	})
+
+	t.Run("a marker with an empty element is refused", func(t *testing.T) {
+		requireSuccess(t, "put -r source/nested/empty doubled//")
+		requireFailure(t, "get -r doubled doubled", "not a valid name")
+	})
+
+	t.Run("a time beyond 2262 stays in the future", func(t *testing.T) {
+		requireSuccess(t, "put --metadata file-mtime=2400-01-01T00:00:00Z - future/file")
+		requireSuccess(t, "get -r future future")
+		require.True(t, statEntry(t, "future/file").ModTime().After(time.Now()))
+	})
+
 	t.Run("special bits are not restored", func(t *testing.T) {
 		requireSuccess(t, "put --metadata file-mode=6755 --metadata file-mtime=never - special/file")
 		requireSuccess(t, "get -r special special")
