@@ -5,11 +5,13 @@ package server
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -73,4 +75,36 @@ func TestSmallResponseIsOneSegment(t *testing.T) {
 			}
 		})
 	}
+}
+
+// BenchmarkSmallResponse reports the CPU time of both ends for a response of 16 KiB (journal/cost-by-kind.md).
+func BenchmarkSmallResponse(b *testing.B) {
+	content := make([]byte, 16<<10)
+	plain := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_, _ = w.Write(content) // The client checks the length.
+	})
+	for name, handler := range map[string]http.Handler{"plain": plain, "batched": batchResponses(plain)} {
+		b.Run(name, func(b *testing.B) {
+			listener, err := listenForClients("127.0.0.1:0")
+			require.NoError(b, err)
+			server := &http.Server{Handler: handler, ConnContext: newConnectionTable(b.Context(), 10).addConnection}
+			defer server.Close()
+			go func() { _ = serveClients(server, listener) }()
+			start := readCPUTime(b)
+			for b.Loop() {
+				response, err := http.Get("http://" + listener.Addr().String())
+				require.NoError(b, err)
+				_, err = io.Copy(io.Discard, response.Body)
+				require.NoError(b, errors.Join(err, response.Body.Close()))
+			}
+			b.ReportMetric(float64(readCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
