@@ -3,20 +3,16 @@ package buffer
 
 import (
 	"math/bits"
-	"sync"
 	"sync/atomic"
 )
 
 // SpareCapacity lets a block with its proof, or a frame with its header, stay in the size class of its content.
 const SpareCapacity = 72
 
-// bufferPools is indexed by the logarithm of the buffer size.
-var bufferPools [bits.UintSize]sync.Pool
-
 // Buffer is a reference-counted byte slice. One that is never released is garbage collected.
 type Buffer struct {
 	Data           []byte
-	pool           *sync.Pool // nil if data is not pooled
+	pool           *freeList // nil if Data is not pooled
 	referenceCount atomic.Int32
 }
 
@@ -27,9 +23,9 @@ func GetCost(size int) int64 { return 1<<getSizeClass(size) + SpareCapacity }
 
 // New returns size bytes with any values, and at least SpareCapacity further bytes of capacity.
 func New(size int) *Buffer {
-	pool := &bufferPools[getSizeClass(size)]
-	b, ok := pool.Get().(*Buffer)
-	if !ok {
+	pool := &freeLists[getSizeClass(size)]
+	b := pool.popBuffer()
+	if b == nil {
 		b = &Buffer{Data: make([]byte, GetCost(size)), pool: pool}
 	}
 	b.Data = b.Data[:size]
@@ -45,7 +41,7 @@ func (b *Buffer) Retain() *Buffer {
 // Release accepts a nil buffer.
 func (b *Buffer) Release() {
 	if b != nil && b.pool != nil && b.referenceCount.Add(-1) == 0 {
-		b.pool.Put(b)
+		b.pool.pushBuffer(b)
 	}
 }
 

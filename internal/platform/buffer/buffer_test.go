@@ -1,7 +1,10 @@
 package buffer
 
 import (
+	"runtime"
 	"testing"
+	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,4 +24,26 @@ func TestRetainedBufferIsNotReused(t *testing.T) {
 	retained := New(size).Retain()
 	retained.Release()
 	require.NotSame(t, retained, New(size))
+}
+
+func TestFreeListDropsOnlyIdleBuffers(t *testing.T) {
+	var list freeList
+	idle, used := &Buffer{}, &Buffer{}
+	list.pushBuffer(idle)
+	list.pushBuffer(used)
+	list.dropIdleBuffers()
+	list.pushBuffer(list.popBuffer())
+	list.dropIdleBuffers()
+	require.Same(t, used, list.popBuffer())
+	require.Nil(t, list.popBuffer())
+}
+
+func TestCollectionsFreeAnIdleBuffer(t *testing.T) {
+	b := New(1 << 20)
+	released := weak.Make(b)
+	b.Release()
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return released.Value() == nil
+	}, time.Minute, time.Millisecond)
 }
