@@ -7,6 +7,7 @@
 #
 # SYSTEMS    "native" and "s3" (dedupvol's two APIs) and the names of peers.sh. After an API,
 #            "-https" selects TLS, and "@PATH" another server binary under the same load generator.
+# NODES      the number of dedupvol's nodes; the default is 4
 # ROUNDS     runs per system, each on an empty store; round N uses seed N
 # COSTS      a pattern for the workloads whose CPU time and writes are measured, which takes up to 20 s each
 # DATA_ROOT  a directory on the disk to measure
@@ -26,7 +27,7 @@ data_directory='' exit_status=0 server_pids=()
 
 is_dedupvol() { [[ $system =~ ^(native|s3)(-https)?(@|$) ]]; }
 
-# Starts four nodes. `cluster up` would serve neither TLS nor another binary.
+# Starts the nodes. `cluster up` would serve neither TLS nor another binary.
 start_dedupvol() {
   local server=$dedupvol scheme=http options=() curl_options=() urls=() number port url
   [[ $system != *@* ]] || server=${system#*@}
@@ -39,7 +40,7 @@ start_dedupvol() {
   fi
   local secret_file=$data_directory/secret first_peer=127.0.0.1:$((base_port + 1))
   openssl rand -hex 32 >"$secret_file"
-  for number in 1 2 3 4; do
+  for number in $(seq "${NODES:-4}"); do
     port=$((base_port + 2 * (number - 1)))
     "$server" serve --data "$data_directory/node-$number" --host "node-$number" --secret-file "$secret_file" \
       --listen "127.0.0.1:$port" --peer-listen "127.0.0.1:$((port + 1))" --join "$first_peer" "${options[@]}" \
@@ -51,6 +52,7 @@ start_dedupvol() {
   DEDUPVOL_TOKEN=$("$server" init --secret-file "$secret_file" --peer "$first_peer" 2>"$data_directory/init.log") ||
     exit_with_logs
   for url in "${urls[@]}"; do curl "${curl_options[@]}" "$url/-/ready" || exit_with_logs; done
+  ((${#urls[@]} <= 4)) || sleep 20 # for the new voters and shards of a larger cluster
   export DEDUPVOL_TOKEN DEDUPVOL_ENDPOINTS="${urls[*]}" AWS_REGION=us-east-1
   export AWS_ACCESS_KEY_ID=${DEDUPVOL_TOKEN%%.*} AWS_SECRET_ACCESS_KEY=${DEDUPVOL_TOKEN#*.}
 }
