@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -22,9 +22,9 @@ const (
 	scansPerMaxAge = 100
 	maxScanSpacing = time.Hour
 	// These pace one shard.
-	pageDelay          = 50 * time.Millisecond
-	deletesPerSecond   = 1000
-	maxParallelDeletes = 64
+	pageDelay        = 50 * time.Millisecond
+	deletesPerSecond = 1000
+	deleteBatchSize  = 64
 )
 
 var errRulesChanged = errors.New("the retention rules changed during a scan")
@@ -35,7 +35,7 @@ func NewTask(mirror *control.Mirror, files *volume.Volume) shard.Task {
 		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 			return
 		}
-		t := &task{mirror: mirror, files: files, leader: leader, limiter: rate.NewLimiter(deletesPerSecond, maxParallelDeletes)}
+		t := &task{mirror: mirror, files: files, leader: leader, limiter: rate.NewLimiter(deletesPerSecond, deleteBatchSize)}
 		for core.Sleep(ctx, core.ComputeTickDelay(checkInterval)) {
 			if err := t.applyDueRules(ctx); !errors.Is(err, errRulesChanged) {
 				leader.LogFailure(ctx, "apply retention rules", err)
@@ -102,20 +102,22 @@ func (t *task) deleteFiles(ctx context.Context, files []core.File) error {
 	if !slices.Equal(t.mirror.ListPolicies(), t.rules) {
 		return errRulesChanged
 	}
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(maxParallelDeletes)
-	for _, file := range files {
-		deletes.Go(func() error {
-			err := t.limiter.Wait(ctx)
-			if err == nil {
-				isUnused := core.Precondition{Ref: file.Ref, MaxLastUse: file.GetLastUse()}
-				err = t.files.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: isUnused})
-			}
-			if errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrImmutable) {
-				return nil // the path was read, overwritten, deleted or protected meanwhile
-			}
+	for batch := range slices.Chunk(files, deleteBatchSize) {
+		if err := t.limiter.WaitN(ctx, len(batch)); err != nil {
 			return err
-		})
+		}
+		for _, err := range t.files.DeleteAll(ctx, batching.Map(batch, buildDeleteRequest)) {
+			// A path may have been read, overwritten, deleted or protected meanwhile.
+			if err != nil && !errors.Is(err, core.ErrPrecondition) && !errors.Is(err, core.ErrImmutable) {
+				return err
+			}
+		}
 	}
-	return deletes.Wait()
+	return nil
+}
+
+// buildDeleteRequest deletes file unless it has been used since it was listed.
+func buildDeleteRequest(file core.File) volume.DeleteRequest {
+	isUnused := core.Precondition{Ref: file.Ref, MaxLastUse: file.GetLastUse()}
+	return volume.DeleteRequest{Path: file.Path, Precondition: isUnused}
 }
