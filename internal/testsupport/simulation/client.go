@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -17,14 +16,15 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
 )
 
-const (
-	// tagKey is the metadata key of history.Value.Tag.
-	tagKey      = "tag"
-	maxAttempts = 3
-)
+// tagKey is the metadata key of history.Value.Tag.
+const tagKey = "tag"
 
 func (s *simulation) runClient(ctx context.Context) {
 	for core.Sleep(ctx, choose(0, rand.N(4*s.thinkTime))) {
+		if drawBool(s.batchRate) {
+			s.runBatch()
+			continue
+		}
 		operation := choose(
 			s.putFile, s.putFile, s.putFile, s.putFile, s.copyFile, s.linkFile,
 			s.deleteFile, s.deleteFile, s.getFile, s.getFile, s.listFile,
@@ -44,76 +44,12 @@ func toValue(file core.File) history.Value {
 	return history.Value{Fingerprint: file.Fingerprint.String(), Tag: file.Attributes.Metadata[tagKey]}
 }
 
-// classifyError returns what the API promises a client that gets err.
-func classifyError(err error) history.Outcome {
-	switch {
-	case err == nil:
-		return history.Succeeded
-	case errors.Is(err, core.ErrOutcomeUnknown), !core.IsClassified(err):
-		return history.Unknown
-	case errors.Is(err, core.ErrNotFound):
-		return history.NotFound
-	case errors.Is(err, core.ErrPrecondition):
-		return history.PreconditionFailed
-	}
-	return history.Refused
-}
-
-// drawWrite returns the same write as the history and as the volume see it.
-func (s *simulation) drawWrite(
-	kind history.Kind, path core.Path, fingerprint core.Fingerprint,
-) (history.Request, volume.Target) {
-	s.writeCount++
-	tag := strconv.Itoa(s.writeCount)
-	value := history.Value{Fingerprint: fingerprint.String(), Tag: tag}
-	request := history.Request{Kind: kind, Path: string(path), Value: value}
-	target := volume.Target{Path: path, Attributes: core.Attributes{Metadata: map[string]string{tagKey: tag}}}
-	if drawBool(0.15) {
-		expected := core.Fingerprint(sha256.Sum256(choose(s.contents...)))
-		request.IfMatch, target.Precondition.Match = expected.String(), []core.Fingerprint{expected}
-	} else if kind == history.Put && drawBool(0.15) {
-		request.IfAbsent, target.Precondition.MustNotExist = true, true
-	}
-	return request, target
-}
-
-type writeAttempt func(context.Context, *node.Node, volume.Idempotency) error
-
-// runWrite makes one attempt, or several through any nodes under one idempotency key.
-func (s *simulation) runWrite(request history.Request, attempt writeAttempt) (err error) {
-	idempotency, attemptCount := volume.Idempotency{}, 1
-	if drawBool(0.7) {
-		expiry := time.Now().Add(choose(2*time.Second, time.Minute))
-		idempotency = volume.Idempotency{Key: request.Value.Tag, Expires: core.NewTimestamp(expiry)}
-		attemptCount = maxAttempts
-	}
-	finish, outcome := s.recorder.BeginOperation(request), history.Refused
-	for ; attemptCount > 0 && (outcome == history.Refused || outcome == history.Unknown); attemptCount-- {
-		// The request ends on the node before the client gives up, at that time, or long after.
-		timeout, coordinator := drawClientTimeout(), choose(s.instances...)
-		ctx, cancel := context.WithCancel(context.Background())
-		time.AfterFunc(choose(drawDuration(time.Millisecond, timeout), timeout, time.Minute, time.Minute), cancel)
-		err = coordinator.callNodeWithTimeout(ctx, timeout, func(ctx context.Context, n *node.Node) error {
-			return attempt(ctx, n, idempotency)
-		})
-		s.logger.Info("write", "at", coordinator.name, "request", request, "key", idempotency.Key, "error", err)
-		if latest := classifyError(err); latest != history.Refused {
-			outcome = latest
-		}
-	}
-	finish(outcome, history.Value{})
-	recordMark("write " + string(outcome))
-	return err
-}
-
 func (s *simulation) putFile(path core.Path) error {
-	content := choose(s.contents...)
-	fingerprint := core.Fingerprint(sha256.Sum256(content))
-	request, target := s.drawWrite(history.Put, path, fingerprint)
-	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
+	w := s.newPut(path)
+	content, fingerprint := w.content, core.Fingerprint(sha256.Sum256(w.content))
+	return s.runWrite(w, func(ctx context.Context, n *node.Node) error {
 		size := choose(int64(len(content)), core.UnknownSize)
-		put := volume.PutRequest{Target: target, Body: bytes.NewReader(content), Size: size}
-		put.Idempotency = idempotency
+		put := volume.PutRequest{Target: w.target, Body: bytes.NewReader(content), Size: size}
 		if drawBool(0.6) {
 			put.Fingerprint, put.MaySkipBody = fingerprint, drawBool(0.7)
 		}
@@ -143,10 +79,9 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 func (s *simulation) deleteFile(path core.Path) error {
-	request, target := s.drawWrite(history.Delete, path, core.Fingerprint{})
-	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
-		deletion := volume.DeleteRequest{Path: path, Precondition: target.Precondition, Idempotency: idempotency}
-		return n.Volume.Delete(ctx, deletion)
+	w := s.newDelete(path)
+	return s.runWrite(w, func(ctx context.Context, n *node.Node) error {
+		return n.Volume.Delete(ctx, w.toDeleteRequest())
 	})
 }
 
@@ -160,16 +95,25 @@ func (i *instance) deleteFileOnce(path core.Path) {
 	finish(classifyError(err), history.Value{})
 }
 
-// copyFile records one write for each version of the source that the node tries to link.
 func (s *simulation) copyFile(path core.Path) error {
 	return choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
-		finish := func(history.Outcome, history.Value) {}
-		_, err := n.Volume.Copy(ctx, choose(s.paths...), func(source core.File) (volume.Target, error) {
-			finish(history.Refused, history.Value{})
-			request, target := s.drawWrite(history.Put, path, source.Fingerprint)
-			finish = s.recorder.BeginOperation(request)
-			return target, nil
-		})
+		request, finish := s.beginCopy(path)
+		_, err := n.Volume.Copy(ctx, request.Source, request.ChooseTarget)
+		finish(err)
+		return err
+	})
+}
+
+// beginCopy records one write for each version of the source that the node tries to link.
+func (s *simulation) beginCopy(path core.Path) (_ volume.CopyRequest, finishCopy func(error)) {
+	finish := func(history.Outcome, history.Value) {}
+	chooseTarget := func(source core.File) (volume.Target, error) {
+		finish(history.Refused, history.Value{})
+		request, target := s.drawWrite(history.Put, path, source.Fingerprint)
+		finish = s.recorder.BeginOperation(request)
+		return target, nil
+	}
+	return volume.CopyRequest{Source: choose(s.paths...), ChooseTarget: chooseTarget}, func(err error) {
 		if errors.Is(err, core.ErrCorrupt) {
 			s.reportLoss("a copy found its source lost: %v", err)
 		}
@@ -178,8 +122,7 @@ func (s *simulation) copyFile(path core.Path) error {
 		} else {
 			finish(classifyError(err), history.Value{})
 		}
-		return err
-	})
+	}
 }
 
 // linkFile saves by hash the content that another node has just found at some path.
@@ -192,20 +135,26 @@ func (s *simulation) linkFile(path core.Path) error {
 	if err != nil {
 		return err
 	}
-	request, target := s.drawWrite(history.Put, path, source.Fingerprint)
-	return s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
-		link := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
-		link.Idempotency, link.Claimant = idempotency, choose("", string(path))
+	w := s.newWrite(history.Put, path, source.Fingerprint)
+	return s.runWrite(w, func(ctx context.Context, n *node.Node) error {
+		link := volume.LinkRequest{Target: w.target, Fingerprint: source.Fingerprint, Size: source.Size}
+		link.Claimant = choose("", string(path))
 		_, err := n.Volume.Link(ctx, link)
-		if errors.Is(err, core.ErrContentMissing) && !errors.Is(err, volume.ErrUnconfirmed) {
-			s.startCheck(func(ctx context.Context, n *node.Node) error {
-				if isStillLinked(ctx, n, source) {
-					s.reportLoss("a link missed stored content: path %s: %v", source.Path, err)
-				}
-				return nil
-			})
-		}
+		s.checkMiss(source, err)
 		return err
+	})
+}
+
+// checkMiss requires that a link has not missed the content of source while that stayed linked.
+func (s *simulation) checkMiss(source core.File, linkErr error) {
+	if !errors.Is(linkErr, core.ErrContentMissing) || errors.Is(linkErr, volume.ErrUnconfirmed) {
+		return
+	}
+	s.startCheck(func(ctx context.Context, n *node.Node) error {
+		if isStillLinked(ctx, n, source) {
+			s.reportLoss("a link missed stored content: path %s: %v", source.Path, linkErr)
+		}
+		return nil
 	})
 }
 
@@ -251,12 +200,17 @@ func (s *simulation) downloadFile(ctx context.Context, n *node.Node, path core.P
 	}
 	defer reader.Close()
 	data, err := io.ReadAll(reader)
-	content, isKnown := s.allContents[file.Fingerprint]
-	isTruncated := err == nil && int(offset)+len(data) != len(content)
-	if !isKnown || isTruncated || !bytes.HasPrefix(content[offset:], data) {
-		s.reportViolation("a read returned wrong bytes: path %s, offset %d", path, offset)
-	}
+	s.checkBytes(file, offset, data, err)
 	return file, err
+}
+
+// checkBytes requires that data is the rest of file from offset, or a part of that if the read has failed.
+func (s *simulation) checkBytes(file core.File, offset int64, data []byte, readErr error) {
+	content, isKnown := s.allContents[file.Fingerprint]
+	isTruncated := readErr == nil && int(offset)+len(data) != len(content)
+	if !isKnown || isTruncated || !bytes.HasPrefix(content[offset:], data) {
+		s.reportViolation("a read returned wrong bytes: path %s, offset %d", file.Path, offset)
+	}
 }
 
 // listFile reads the state of path from a listing of all paths.

@@ -85,10 +85,9 @@ func (s *simulation) restoreFile() {
 	if err != nil {
 		return
 	}
-	request, target := s.drawWrite(history.Put, trashed.Path, trashed.Fingerprint)
-	err = s.runWrite(request, func(ctx context.Context, n *node.Node, idempotency volume.Idempotency) error {
-		link := volume.LinkRequest{Target: target, Fingerprint: trashed.Fingerprint, Size: trashed.Size}
-		link.Idempotency = idempotency
+	w := s.newWrite(history.Put, trashed.Path, trashed.Fingerprint)
+	err = s.runWrite(w, func(ctx context.Context, n *node.Node) error {
+		link := volume.LinkRequest{Target: w.target, Fingerprint: trashed.Fingerprint, Size: trashed.Size}
 		_, err := n.Volume.Link(ctx, link)
 		if !errors.Is(err, core.ErrContentMissing) {
 			return err

@@ -34,6 +34,8 @@ type scenario struct {
 	faults            []fault
 	hasOperatorFaults bool
 	paths             []core.Path
+	// batchRate is the fraction of the clients' requests that are batches.
+	batchRate float64
 	// trashAge is zero in the seeds without policies.
 	trashAge time.Duration
 	// contents are those that the clients save. allContents also has those of stalled saves.
@@ -58,7 +60,7 @@ func drawScenario() *scenario {
 		allContents: map[core.Fingerprint][]byte{},
 	}
 	s.trashAge = choose(0, 0, 0, 3*time.Second, 24*time.Hour)
-	s.hasOperatorFaults = drawBool(0.6)
+	s.hasOperatorFaults, s.batchRate = drawBool(0.6), choose(0, 0.1, 0.4)
 	s.faults = drawFaults(s.hasOperatorFaults)
 	if drawBool(0.15) { // A large cluster costs several times the CPU.
 		s.initialHostCount = choose(8, 8, 8, 9, 7+rand.IntN(8))
