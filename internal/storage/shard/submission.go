@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -28,7 +29,8 @@ type submission struct {
 
 // readRound is one ReadIndex request and the barriers that were queued before it.
 type readRound struct {
-	sequence uint64
+	// requestContext includes the term, because Raft may carry a request over to a later one.
+	requestContext []byte
 	// index is zero until a quorum has confirmed the leadership.
 	index    uint64
 	barriers []*submission
@@ -152,17 +154,18 @@ func (r *replica) startReadRound() {
 		return
 	}
 	l.readSequence++
-	l.readRounds = append(l.readRounds, readRound{sequence: l.readSequence, barriers: l.queuedReads})
+	requestContext := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readSequence)
+	l.readRounds = append(l.readRounds, readRound{requestContext: requestContext, barriers: l.queuedReads})
 	l.queuedReads = nil
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.readSequence))
+	r.raft.ReadIndex(requestContext)
 }
 
 // releaseReads passes the barriers whose index is confirmed and applied.
 func (r *replica) releaseReads(confirmed []raft.ReadState) {
 	l := r.leadership
 	for _, readState := range confirmed {
-		sequence := binary.BigEndian.Uint64(readState.RequestCtx)
-		if index := slices.IndexFunc(l.readRounds, func(round readRound) bool { return round.sequence == sequence }); index >= 0 {
+		isConfirmed := func(round readRound) bool { return bytes.Equal(round.requestContext, readState.RequestCtx) }
+		if index := slices.IndexFunc(l.readRounds, isConfirmed); index >= 0 {
 			l.readRounds[index].index = readState.Index
 		}
 	}
