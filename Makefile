@@ -19,6 +19,7 @@ generate:
 .PHONY: test
 test:
 	$(MAKE) --jobs=1 test-unit test-processes simulate
+	$(MAKE) test-upgrade UPGRADE_TESTS=AfterCrash
 
 # RACE=1 requires a C compiler. With more than one CPU, timers under testing/synctest can crash the
 # race detector of Go 1.26. See journal/race-detector.md.
@@ -60,16 +61,16 @@ build-soak:
 	CGO_ENABLED=0 go build -tags faultinject -o bin/soak/dedupvol-faultinject ./cmd/dedupvol
 	CGO_ENABLED=0 go test -c -o bin/soak/ ./test/faults ./test/upgrade
 
-# Builds RELEASED_COMMIT from the git history, unless RELEASED_BINARY names an existing file.
-RELEASED_COMMIT := ad0dd7d
-RELEASED_BINARY := bin/released/$(RELEASED_COMMIT)/dedupvol
+# Builds the releases from the git history.
+RELEASED_BINARIES := bin/released/ad0dd7d/dedupvol bin/released/704c5f7/dedupvol
 .PHONY: test-upgrade
-test-upgrade: $(RELEASED_BINARY)
-	go test ./test/upgrade -v -count=1 -timeout 30m -released $(abspath $(RELEASED_BINARY))
+test-upgrade: $(RELEASED_BINARIES)
+	go test ./test/upgrade -v -count=1 -timeout 30m -run '$(UPGRADE_TESTS)' -released '$(abspath $^)'
 
+# The build has the settings of the tests' own, so that it finds the dependencies in the cache.
 bin/released/%/dedupvol:
 	source=$$(mktemp -d) && trap 'rm -r "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
-		CGO_ENABLED=0 go build -C "$$source" -o $(abspath $@) ./cmd/dedupvol
+		go build -C "$$source" -o $(abspath $@) ./cmd/dedupvol
 
 .PHONY: measure-faults
 measure-faults:
@@ -82,9 +83,9 @@ test-erasure:
 
 # Example: make measure-erasure CORPUS=/directory/of/build/outputs
 .PHONY: measure-erasure
-measure-erasure: $(RELEASED_BINARY)
+measure-erasure: $(firstword $(RELEASED_BINARIES))
 	go test ./test/faults -run '^$$' -bench Coded -benchtime 1x -timeout 0 \
-		-corpus $(abspath $(CORPUS)) -released $(abspath $(RELEASED_BINARY))
+		-corpus $(abspath $(CORPUS)) -released $(abspath $<)
 
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
 FIXTURE := format-3

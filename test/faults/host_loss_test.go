@@ -60,13 +60,14 @@ func TestTwoPairsOfHostsAreDestroyed(t *testing.T) {
 }
 
 func TestZoneIsDestroyed(t *testing.T) {
-	if !*isExhaustive {
-		t.Skip("run `make test-erasure`")
-	}
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 24, ZoneCount: 3, Faults: &faultinject.Config{}})
+	config, expectedScheme := testcluster.Config{NodeCount: 9, ZoneCount: 3, Faults: &faultinject.Config{}}, codedScheme
+	if *isExhaustive {
+		config.NodeCount, expectedScheme = 24, "rs(8,4)"
+	}
+	cluster := testcluster.Start(t, config)
 	files := saveEachScheme(t, cluster)
-	require.Equal(t, "rs(8,4)", cluster.WaitForTolerance(2).Scheme)
+	require.Equal(t, expectedScheme, cluster.WaitForTolerance(2).Scheme)
 	cluster.WaitUntilHealthy()
 	var victims []*testcluster.Node
 	for _, node := range cluster.Nodes {
@@ -74,7 +75,7 @@ func TestZoneIsDestroyed(t *testing.T) {
 			victims = append(victims, node)
 		}
 	}
-	require.Len(t, victims, 8)
+	require.Len(t, victims, config.NodeCount/config.ZoneCount)
 	destroyHosts(t, cluster, files, victims...)
 }
 

@@ -11,11 +11,10 @@ import (
 	"github.com/wutong-build/dedupvol/test/workload"
 )
 
-func TestReleasedContentIsEncodedUnderLoad(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("run `make test-upgrade`")
-	}
-	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 8, Binary: *releasedBinary})
+func TestReleasedContentIsEncodedUnderLoad(t *testing.T) { runForEachRelease(t, runCodedUpgrade) }
+
+func runCodedUpgrade(t *testing.T, binary string) {
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 8, Binary: binary})
 	random := testcluster.GenerateContent("random", 9<<20)
 	files := []struct {
 		path, scheme string

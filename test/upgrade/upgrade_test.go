@@ -1,4 +1,4 @@
-// Package upgrade_test upgrades a loaded cluster of the previous release to this source tree.
+// Package upgrade_test upgrades loaded clusters of earlier releases to this source tree.
 package upgrade_test
 
 import (
@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,56 +18,70 @@ import (
 	"github.com/wutong-build/dedupvol/test/workload"
 )
 
-var releasedBinary = flag.String("released", "", "absolute `path` of the binary of the previous release")
+var releasedBinaries = flag.String("released", "", "absolute `paths` of released binaries, separated by spaces")
 
-func TestUpgrade(t *testing.T) {
-	if *releasedBinary == "" {
+// runForEachRelease runs test in parallel for all releases. The directory of a binary names its release.
+func runForEachRelease(t *testing.T, test func(t *testing.T, binary string)) {
+	if *releasedBinaries == "" {
 		t.Skip("run `make test-upgrade`")
 	}
-	for _, variant := range []struct {
-		name            string
-		endNodes        func(*testcluster.Cluster)
-		killsFirstStart bool
-	}{
-		{"stop", (*testcluster.Cluster).StopNodes, false},
-		{"stop and kill the first start", (*testcluster.Cluster).StopNodes, true},
-		{"crash and kill the first start", (*testcluster.Cluster).KillNodes, true},
-	} {
-		t.Run(variant.name, func(t *testing.T) {
-			config := testcluster.Config{Binary: *releasedBinary, ServeFlags: []string{"--split-rows=400"}}
-			cluster := testcluster.Start(t, config)
-			load := workload.Start(t, workload.Config{
-				Endpoints: cluster.ListEndpoints(), Seed: 1, Delay: 20 * time.Millisecond,
-				LogDirectory: cluster.Directory,
-			})
-			completeUploads := load.OpenUploads()
-			load.WaitForWrites(1000)
-			cluster.WaitForStatus(func(status schema.Status) bool { return len(status.Shards) > 3 })
-			load.WaitForImages(3)
-
-			cluster.InstallCurrentBinary()
-			start := time.Now()
-			variant.endNodes(cluster)
-			stopDuration := time.Since(start)
-			if variant.killsFirstStart {
-				killDuringMigration(t, cluster)
-			}
-			cluster.StartNodes()
-			waitForSave(t, cluster, load)
-			t.Logf("downtime: %.2f s from the signal to the first save, of which %.2f s until the last exit",
-				time.Since(start).Seconds(), stopDuration.Seconds())
-
-			cluster.WaitUntilHealthy()
-			completeUploads()
-			load.WaitForWrites(300)
-			load.Verify()
-			cluster.WaitForBlobBytes(0)
-			status := cluster.WaitUntilHealthy()
-			require.Zero(t, status.FileCount)
-			require.Zero(t, status.LogicalBytes)
-			require.Zero(t, status.DistinctBytes)
+	for binary := range strings.FieldsSeq(*releasedBinaries) {
+		t.Run(filepath.Base(filepath.Dir(binary)), func(t *testing.T) {
+			t.Parallel()
+			test(t, binary)
 		})
 	}
+}
+
+// variant is a way to go from the released binary to the current one.
+type variant struct {
+	endNodes        func(*testcluster.Cluster)
+	killsFirstStart bool
+}
+
+func TestUpgradeAfterStop(t *testing.T) {
+	runForEachRelease(t, variant{(*testcluster.Cluster).StopNodes, false}.runUpgrade)
+}
+
+func TestInterruptedUpgradeAfterStop(t *testing.T) {
+	runForEachRelease(t, variant{(*testcluster.Cluster).StopNodes, true}.runUpgrade)
+}
+
+func TestInterruptedUpgradeAfterCrash(t *testing.T) {
+	runForEachRelease(t, variant{(*testcluster.Cluster).KillNodes, true}.runUpgrade)
+}
+
+func (v variant) runUpgrade(t *testing.T, binary string) {
+	cluster := testcluster.Start(t, testcluster.Config{Binary: binary, ServeFlags: []string{"--split-rows=400"}})
+	load := workload.Start(t, workload.Config{
+		Endpoints: cluster.ListEndpoints(), Seed: 1, Delay: 20 * time.Millisecond, LogDirectory: cluster.Directory,
+	})
+	completeUploads := load.OpenUploads()
+	load.WaitForWrites(1000)
+	cluster.WaitForStatus(func(status schema.Status) bool { return len(status.Shards) > 3 })
+	load.WaitForImages(3)
+
+	cluster.InstallCurrentBinary()
+	start := time.Now()
+	v.endNodes(cluster)
+	stopDuration := time.Since(start)
+	if v.killsFirstStart {
+		killDuringMigration(t, cluster)
+	}
+	cluster.StartNodes()
+	waitForSave(t, cluster, load)
+	t.Logf("downtime: %.2f s from the signal to the first save, of which %.2f s until the last exit",
+		time.Since(start).Seconds(), stopDuration.Seconds())
+
+	cluster.WaitUntilHealthy()
+	completeUploads()
+	load.WaitForWrites(300)
+	load.Verify()
+	cluster.WaitForBlobBytes(0)
+	status := cluster.WaitUntilHealthy()
+	require.Zero(t, status.FileCount)
+	require.Zero(t, status.LogicalBytes)
+	require.Zero(t, status.DistinctBytes)
 }
 
 // killDuringMigration kills each node alone, at another delay after it has changed its format
