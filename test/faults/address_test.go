@@ -3,6 +3,7 @@ package faults_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,8 +20,23 @@ var addressFaults = []fault{
 	{"reuse addresses with an old disk", (*harness).reuseAddressesWithOldDisk},
 }
 
-// staleQuorumDuration is long enough for nodes to start, elect a leader and answer.
+// staleQuorumDuration is long enough for nodes to elect a leader and answer.
 const staleQuorumDuration = 8 * time.Second
+
+// runStaleQuorum starts all nodes but those of current. It returns staleQuorumDuration after their start, and
+// not before a replica has completed a round of its recovery handshake without enough reports.
+func runStaleQuorum(t *testing.T, cluster *testcluster.Cluster, current ...*testcluster.Node) {
+	cluster.StartNodesExcept(current...)
+	time.Sleep(staleQuorumDuration)
+	isWaiting := func(status shard.Status) bool { return len(status.AwaitedNodes) > 0 }
+	hasWaitingReplica := func(node *testcluster.Node) bool {
+		return slices.ContainsFunc(node.GetReport().Shards, isWaiting)
+	}
+	testcluster.WaitUntil(t, func() error {
+		isAnyWaiting := slices.ContainsFunc(cluster.ListRunningNodes(), hasWaitingReplica)
+		return testcluster.Checkf(isAnyWaiting, "no replica waits for a report")
+	})
+}
 
 func swapAddresses(a, b *testcluster.Node) {
 	a.PeerAddress, b.PeerAddress = b.PeerAddress, a.PeerAddress
@@ -61,8 +77,7 @@ func (h *harness) createStaleQuorum() (lagging, current []*testcluster.Node) {
 
 // startStaleQuorumFirst starts all nodes, and those of current last.
 func (h *harness) startStaleQuorumFirst(current []*testcluster.Node) {
-	h.StartNodesExcept(current...)
-	time.Sleep(staleQuorumDuration)
+	runStaleQuorum(h.t, h.Cluster, current...)
 	h.StartNodes()
 	h.waitForRepair()
 }
@@ -116,8 +131,7 @@ func TestAnotherNodeAtAnAddressIsNoEvidenceOfLoss(t *testing.T) {
 			cluster.KillNodes()
 			restored.AttachDisk(oldDisk)
 			swapAddresses(current, chooseSuccessor(cluster))
-			cluster.StartNodesExcept(current)
-			time.Sleep(staleQuorumDuration)
+			runStaleQuorum(t, cluster, current)
 			require.NoError(t, testcluster.RunParallel(4, 4, func(index int) error {
 				node, path := []*testcluster.Node{restored, lagging}[index/2], []string{"saved/0", "deleted/0"}[index%2]
 				response, _ := node.GetFile(t.Context(), path)

@@ -23,6 +23,8 @@ type heldClaim struct {
 	content                  []byte
 	holder                   *upload
 	coordinator, indexLeader *testcluster.Node
+	// waitersResult has a value once all waiters have finished.
+	waitersResult <-chan error
 }
 
 func takeClaim(t testing.TB, cluster *testcluster.Cluster, name string, size int) *heldClaim {
@@ -40,7 +42,7 @@ func takeClaim(t testing.TB, cluster *testcluster.Cluster, name string, size int
 func (c *heldClaim) startWaiters() (wait func() (uploadCount int64)) {
 	nodes, fingerprint := c.cluster.ListRunningNodes(c.coordinator, c.indexLeader), testcluster.HashContent(c.content)
 	var uploadCount atomic.Int64
-	result := runInBackground(func() error {
+	c.waitersResult = runInBackground(func() error {
 		return testcluster.RunParallel(waiterCount, waiterCount, func(index int) error {
 			isUploaded, err := nodes[index%len(nodes)].PutDigestFirst(c.t.Context(), fmt.Sprint(c.name, "/", index), fingerprint, c.content)
 			if isUploaded {
@@ -50,9 +52,26 @@ func (c *heldClaim) startWaiters() (wait func() (uploadCount int64)) {
 		})
 	})
 	return func() int64 {
-		require.NoError(c.t, <-result, c.name)
+		require.NoError(c.t, <-c.waitersResult, c.name)
 		return uploadCount.Load()
 	}
+}
+
+func (c *heldClaim) areAllWaiting() bool {
+	var count int64
+	for _, node := range c.cluster.ListRunningNodes() {
+		count += node.GetReport().ClaimWaiterCount
+	}
+	return count == waiterCount
+}
+
+// waitUntilAllWait returns false if the claim has expired before that.
+func (c *heldClaim) waitUntilAllWait() (areAllWaiting bool) {
+	testcluster.WaitUntil(c.t, func() error {
+		areAllWaiting = c.areAllWaiting()
+		return testcluster.Checkf(areAllWaiting || len(c.waitersResult) > 0, "%s: not all saves wait", c.name)
+	})
+	return areAllWaiting
 }
 
 func TestWaitersReplaceFailedClaimHolder(t *testing.T) {
@@ -79,20 +98,23 @@ func TestWaitersReplaceFailedClaimHolder(t *testing.T) {
 		// This is last, because leaders move after a restart, which ends a claim early.
 		{"dead-coordinator", func(c *heldClaim) { c.coordinator.Kill() }},
 	} {
-		name := failure.name
-		claim := takeClaim(t, cluster, name, 4<<20)
-		start, wait := time.Now(), claim.startWaiters()
-		time.Sleep(300 * time.Millisecond)
-		failure.failHolder(claim)
-		uploadCount := wait()
-		t.Logf("%s: %d of %d waiters uploaded, and all finished in %s", name, uploadCount, waiterCount, time.Since(start))
-		require.Positive(t, uploadCount, name)
-		require.Less(t, uploadCount, int64(waiterCount/4), name)
-		require.Less(t, time.Since(start), longestPeerTimeout, "the waiters must not depend on the timeout of the upload")
-		claim.holder.closeConnection()
-		cluster.StartNodes()
-		cluster.WaitUntilHealthy()
-		contents = append(contents, claim.content)
+		testcluster.WaitUntil(t, func() error {
+			name := fmt.Sprint(failure.name, "-", len(contents))
+			claim := takeClaim(t, cluster, name, 4<<20)
+			start, wait := time.Now(), claim.startWaiters()
+			wereAllWaiting := claim.waitUntilAllWait()
+			failure.failHolder(claim)
+			uploadCount, duration := wait(), time.Since(start)
+			t.Logf("%s: %d of %d waiters uploaded, and all finished in %s", name, uploadCount, waiterCount, duration)
+			require.Positive(t, uploadCount, name)
+			require.Less(t, uploadCount, int64(waiterCount/4), name)
+			require.Less(t, duration, longestPeerTimeout, "the waiters must not depend on the timeout of the upload")
+			claim.holder.closeConnection()
+			cluster.StartNodes()
+			cluster.WaitUntilHealthy()
+			contents = append(contents, claim.content)
+			return testcluster.Checkf(wereAllWaiting, "%s: the claim expired before all saves waited", name)
+		})
 	}
 	require.EqualValues(t, len(contents)*waiterCount, cluster.RequireContents(contents...).LinkCount)
 }
@@ -103,12 +125,13 @@ func TestClaimSurvivesIndexFailover(t *testing.T) {
 	claim := takeClaim(t, cluster, "failover", 32<<20)
 	wait := claim.startWaiters()
 	for index := range 30 {
-		if index == 5 {
+		if index >= 5 && index < 15 && claim.indexLeader.IsRunning() && claim.areAllWaiting() {
 			claim.indexLeader.Kill()
 		}
 		require.NoError(t, claim.holder.sendBytes(1<<20))
 		time.Sleep(200 * time.Millisecond)
 	}
+	require.False(t, claim.indexLeader.IsRunning(), "the saves never waited all at once")
 	require.NoError(t, claim.holder.finishBody())
 	uploadCount := wait()
 	t.Logf("%d of %d waiters uploaded", uploadCount, waiterCount)

@@ -22,15 +22,16 @@ var commandFaults = []fault{
 }
 
 func (h *harness) removeDuringSave(step faultinject.Step) {
-	// A save misses the breakpoint if the drain has made its coordinator the index leader.
+	// A save misses the breakpoint if the drain has made its coordinator the index leader, and may time out there.
 	testcluster.WaitUntil(h.t, func() error {
-		return testcluster.Checkf(h.tryRemovalDuringSave(step), "no save reached the step %q", step)
+		return testcluster.Checkf(h.tryRemovalDuringSave(step), "no save outlasted a removal at the step %q", step)
 	})
 	h.waitForRepair()
 }
 
 // tryRemovalDuringSave drains the second host of an upload, lets the upload seal there, and runs
-// `node remove` before step names that blob. It reports whether the save was suspended meanwhile.
+// `node remove` before step names that blob. It reports whether the save was suspended throughout a
+// successful removal, and was then acknowledged.
 func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 	path := fmt.Sprint("removal/", h.random.Uint64())
 	content := testcluster.GenerateContent(path, 6<<20)
@@ -57,10 +58,12 @@ func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 		time.Sleep(200 * time.Millisecond)
 		_, removalErr = h.RunCommand("node", "remove", id)
 	}
+	isSuspended = isSuspended && len(result) == 0
 	coordinator.SetFaults(faultinject.Settings{})
 	saveErr := <-result
 	h.t.Logf("suspended: %t, error of the removal: %v, error of the save: %v", isSuspended, removalErr, saveErr)
-	if isSuspended && removalErr == nil && saveErr == nil {
+	hasOutlastedRemoval := isSuspended && removalErr == nil && saveErr == nil
+	if hasOutlastedRemoval {
 		require.True(h.t, testcluster.IsDurableOn(h.ListRunningNodes(victim), content), "the acknowledged file is durable")
 	}
 
@@ -73,7 +76,7 @@ func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 	}
 	testcluster.WaitUntil(h.t, func() error { return coordinator.DeletePrefix(h.t.Context(), path) })
 	h.rejoinExpelledNode(victim)
-	return isSuspended
+	return hasOutlastedRemoval
 }
 
 // rejoinExpelledNode requires that node refuses its disk, and then follows the advice in that error.

@@ -164,8 +164,14 @@ func TestForcedRecoveryAfterLossOfQuorum(t *testing.T) {
 	files.verifyThrough(t, survivor)
 
 	require.NoError(t, survivor.DeletePrefix(t.Context(), ""))
-	time.Sleep(4 * time.Second)
-	require.EqualValues(t, len(files), cluster.WaitForStatus(hasProblem("reclamation_suspended")).ContentCount)
+	// Once every ref is released, only the suspension keeps the entries past fenceDelay.
+	cluster.WaitForStatus(func(status schema.Status) bool {
+		return status.FileCount == 0 && status.ReclaimableBytes == status.DistinctBytes
+	})
+	time.Sleep(fenceDelay)
+	status = cluster.WaitForStatus(hasProblem("reclamation_suspended"))
+	require.EqualValues(t, len(files), status.ContentCount)
+	require.Equal(t, status.DistinctBytes, status.ReclaimableBytes)
 	_, err = cluster.RunCommand("recover", "resume")
 	require.NoError(t, err)
 	cluster.RequireContents()

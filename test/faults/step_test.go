@@ -36,7 +36,11 @@ var saveSteps = []saveStep{
 }
 
 // suspendedSave names the nodes of a save that has reached its breakpoint.
-type suspendedSave struct{ coordinator, indexLeader, callee *testcluster.Node }
+type suspendedSave struct {
+	*harness
+	path                             string
+	coordinator, indexLeader, callee *testcluster.Node
+}
 
 type stepAction struct {
 	name string
@@ -47,8 +51,22 @@ var (
 	killCoordinator = stepAction{"kill the coordinator", func(save suspendedSave) { save.coordinator.Kill() }}
 	killIndexLeader = stepAction{"kill the index leader", func(save suspendedSave) { save.indexLeader.Kill() }}
 	killCallee      = stepAction{"kill the callee", func(save suspendedSave) { save.callee.Kill() }}
-	delayPastFence  = stepAction{"delay past the fence", func(suspendedSave) { time.Sleep(fenceDelay) }}
+	delayPastFence  = stepAction{"delay past the fence", suspendedSave.waitForFence}
 )
+
+// waitForFence returns once the namespace shard refuses the epoch of the save. The load keeps its floor rising.
+func (s suspendedSave) waitForFence() {
+	epoch := s.coordinator.GetReport().Epoch
+	time.Sleep(fenceDelay)
+	isFenced := func(status shard.Status) bool {
+		descriptor := status.Descriptor
+		return descriptor.Kind == shard.Namespace && descriptor.Contains(shard.Key(s.path)) && status.Floor > epoch
+	}
+	testcluster.WaitUntil(s.t, func() error {
+		statuses := findLeader(s.t, s.Cluster, shard.Namespace, s.path).GetReport().Shards
+		return testcluster.Checkf(slices.ContainsFunc(statuses, isFenced), "epoch %d is not fenced", epoch)
+	})
+}
 
 func listStepFaults(actions ...stepAction) (faults []fault) {
 	for _, action := range actions {
@@ -76,7 +94,8 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 		h.load.ExecuteOperation(h.load.Client, workload.NewPut(path+"-original", content))
 	}
 	fingerprint := content.Hash()
-	save := suspendedSave{indexLeader: findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:]))}
+	save := suspendedSave{harness: h, path: path}
+	save.indexLeader = findLeader(h.t, h.Cluster, shard.Index, string(fingerprint[:]))
 	save.coordinator = h.ListRunningNodes(save.indexLeader, findLeader(h.t, h.Cluster, shard.Namespace, path))[0]
 	operation := workload.NewPut(path, content)
 	operation.Variant = workload.VariantDigestFirst

@@ -61,3 +61,6 @@ func (h *claimHandle) Read(buffer []byte) (int, error) {
 func (h *claimHandle) abandonClaim(ctx context.Context) {
 	h.index.AbandonClaims(context.WithoutCancel(ctx), []index.Claim{h.claim}, h.byteCount.Load())
 }
+
+// CountClaimWaiters returns the number of saves that wait for another upload of their content.
+func (v *Volume) CountClaimWaiters() int64 { return v.index.CountWaiters() }

@@ -80,6 +80,8 @@ func (c *Client) buildClaimRequest(claim *Claim, callID uint64) claimRequest {
 
 // AwaitClaim continues from the first answer to claim, and returns one without IsHeld.
 func (c *Client) AwaitClaim(ctx context.Context, claim Claim, answer ClaimAnswer) ClaimAnswer {
+	c.waiterCount.Add(1)
+	defer c.waiterCount.Add(-1)
 	header, request := shard.Header{Key: EncodeKey(claim.Fingerprint)}, c.buildClaimRequest(&claim, answer.callID)
 	for answer.IsHeld {
 		// A late waiter of a batch still asks once, because the holder has probably finished.
@@ -98,6 +100,9 @@ func (c *Client) AwaitClaim(ctx context.Context, claim Claim, answer ClaimAnswer
 	}
 	return answer
 }
+
+// CountWaiters returns the number of callers that wait for the claim of another.
+func (c *Client) CountWaiters() int64 { return c.waiterCount.Load() }
 
 // pollClaim lets the node's waiters for one content share one query. A grant goes to the waiter
 // that sent it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -17,6 +18,8 @@ import (
 type Client struct {
 	router     *shard.Router
 	claimPolls singleflight.Group
+	// waiterCount is the number of running calls of AwaitClaim.
+	waiterCount atomic.Int64
 }
 
 // NewClient returns a client that calls through router.

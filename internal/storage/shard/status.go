@@ -14,6 +14,7 @@ type Status struct {
 	Counters   Counters
 	Applied    Position
 	Term       uint64
+	Floor      core.Epoch
 	// Leader is zero if the replica knows of none.
 	Leader   core.NodeID
 	IsLeader bool
@@ -50,7 +51,7 @@ func (s *Store) ReadLocal(kind Kind, visit func(*Reader)) (err error) {
 func (v *view) toStatus() Status {
 	return Status{
 		Descriptor: v.state.Descriptor, Counters: v.state.Counters, Applied: v.state.Applied, Term: v.term,
-		Leader: v.leader, IsLeader: v.isLeader, IsFrozen: v.state.IsFrozen,
+		Floor: v.state.Floor, Leader: v.leader, IsLeader: v.isLeader, IsFrozen: v.state.IsFrozen,
 		IsRecovering: v.isRecovering, AwaitedNodes: v.awaited,
 	}
 }

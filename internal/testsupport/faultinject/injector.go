@@ -77,9 +77,11 @@ type Counters struct {
 // Report is the state that a test needs to aim a fault and to confirm it.
 type Report struct {
 	Counters
-	Node   core.NodeID
-	Shards []shard.Status
-	Usage  blob.Usage
+	Node             core.NodeID
+	Shards           []shard.Status
+	Usage            blob.Usage
+	Epoch            core.Epoch
+	ClaimWaiterCount int64
 }
 
 // Injector is the net/rpc service that controls the faults of one process.
@@ -138,7 +140,10 @@ func (i *Injector) SetSettings(settings Settings, _ *struct{}) error {
 
 // GetReport describes the node.
 func (i *Injector) GetReport(_ struct{}, report *Report) error {
-	*report = Report{Node: i.node.ID(), Shards: i.node.Shards.ListStatuses(), Usage: i.node.Blobs.GetUsage()}
+	*report = Report{
+		Node: i.node.ID(), Shards: i.node.Shards.ListStatuses(), Usage: i.node.Blobs.GetUsage(),
+		Epoch: i.node.Endpoint.Epochs().Now(), ClaimWaiterCount: i.node.Volume.CountClaimWaiters(),
+	}
 	i.updateCounters(func(counters *Counters) { report.Counters = *counters })
 	return nil
 }
