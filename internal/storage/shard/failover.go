@@ -15,7 +15,7 @@ import (
 // This file replaces a silent leader before the election timeout. A router that misses a reply tells a
 // follower, which tells the others. Each checks the leader's node itself (rpc.SilenceDetector), and
 // campaigns if it is silent. Raft ignores a pre-vote while it follows a leader, so the election needs a
-// majority with that verdict. All that this file does to Raft is to start campaigns and to drop messages,
+// majority with that verdict. This file only makes Raft forget its leader, campaign and miss messages,
 // which is safe at any time.
 
 const (
