@@ -47,5 +47,6 @@ func (n *Node) measureUsage() control.Usage {
 
 		SavedBytes:             usage.SavedBytes,
 		CompressionQueuedCount: usage.CountUncompressed(),
+		MoveQueuedCount:        n.Blobs.CountQueuedMoves(),
 	}
 }

@@ -99,7 +99,7 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 }
 
 func (w metricWriter) writeRedundancy(status *schema.Redundancy) {
-	w.writeGauge("cluster_encodings_queued", "Contents that await their final scheme.", status.EncodingQueuedCount, nil)
+	w.writeGauge("cluster_encodings_queued", "Contents that await their final scheme, and blobs that await a disk.", status.EncodingQueuedCount, nil)
 	w.writeCounts("cluster_tolerated_host_failures", "Further hosts that can be lost.", "scope", map[string]int64{
 		"all":       int64(status.ToleratedHostFailures),
 		"converged": int64(status.ConvergedToleratedHostFailures),

@@ -38,10 +38,14 @@ func (h *harness) chooseUsedDisk() (node *testcluster.Node, used schema.Disk, co
 	testcluster.WaitUntil(h.t, func() error {
 		var list schema.DiskList
 		err := node.GetJSON(h.t.Context(), "/v1/disks", &list)
+		blobs := node.ListLargeBlobs(content)
+		if len(blobs) != 1 {
+			return testcluster.Checkf(false, "the move has not finished: %v", blobs)
+		}
 		for _, used = range list.Disks {
-			pattern := filepath.Join(used.Directory, "files-*", testcluster.HashContent(content).String()+"-*")
-			if paths, _ := filepath.Glob(pattern); used.Host == node.Host && used.BlobCount > 0 && len(paths) > 0 {
-				return testcluster.Checkf(len(node.ListBlobFiles(content)) == 1, "the move has not finished")
+			isInExtent := filepath.Dir(blobs[0].Path) == filepath.Join(used.Directory, "extents")
+			if used.Host == node.Host && used.BlobCount > 0 && isInExtent {
+				return nil
 			}
 		}
 		return testcluster.Checkf(false, "the blob is on none of %+v: %v", list.Disks, err)
@@ -89,12 +93,12 @@ func (h *harness) replaceFailedDisk() {
 // hangDisk lets the disk return after its blob was repaired, which must then be deleted.
 func (h *harness) hangDisk() {
 	victim, hung, content := h.chooseUsedDisk()
-	blobCount := h.countBlobFiles(content)
+	blobCount := h.countLargeBlobs(content)
 	victim.SetFaults(faultinject.Settings{HungDirectory: hung.Directory})
 	h.waitForDiskProblem("disk_failed", hung)
 	h.load.WaitForWrites(20)
 	testcluster.WaitUntil(h.t, func() error {
-		return testcluster.Checkf(h.countBlobFiles(content) > blobCount, "the blob on the hung disk is not replaced")
+		return testcluster.Checkf(h.countLargeBlobs(content) > blobCount, "the blob on the hung disk is not replaced")
 	})
 	victim.SetFaults(faultinject.Settings{})
 	if hung.FailureCount+1 >= disk.MaxFailureCount { // The node has given the disk up.
@@ -103,9 +107,9 @@ func (h *harness) hangDisk() {
 	}
 }
 
-func (h *harness) countBlobFiles(content []byte) (count int) {
+func (h *harness) countLargeBlobs(content []byte) (count int) {
 	for _, node := range h.Nodes {
-		count += len(node.ListBlobFiles(content))
+		count += len(node.ListLargeBlobs(content))
 	}
 	return count
 }
@@ -149,7 +153,7 @@ func (h *harness) loseDataDirectory() {
 	require.NoError(h.t, os.RemoveAll(victim.DataDirectory))
 	for _, holder := range others[:toleratedCount] {
 		if fragments := holder.FindFragments(content); len(fragments) > 0 {
-			overwriteFile(h.t, fragments[0].Path, []byte("corrupt"), 1000)
+			overwriteFile(h.t, fragments[0].Path, []byte("corrupt"), fragments[0].Offset+1000)
 		} else {
 			holder.CorruptContent(content, 0)
 		}

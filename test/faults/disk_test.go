@@ -99,12 +99,11 @@ func (h *harness) corruptReplica() {
 	h.waitForRepair()
 }
 
-// overwriteFragment writes data at offset, and waits until the fragment's file is removed.
+// overwriteFragment writes data at offset, and waits until the fragment is removed.
 func overwriteFragment(t *testing.T, fragment testcluster.Fragment, data []byte, offset int64) {
-	overwriteFile(t, fragment.Path, data, offset)
+	overwriteFile(t, fragment.Path, data, fragment.Offset+offset)
 	testcluster.WaitUntil(t, func() error {
-		_, err := os.Stat(fragment.Path)
-		return testcluster.Checkf(os.IsNotExist(err), "the corrupt fragment %s remains", fragment.Path)
+		return testcluster.Checkf(!fragment.Exists(), "the corrupt fragment %s remains", fragment.Path)
 	})
 }
 

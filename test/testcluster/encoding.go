@@ -3,8 +3,6 @@ package testcluster
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -44,27 +42,17 @@ const minCodedSize = 128 << 10
 
 // Fragment is a fragment that was found on a disk.
 type Fragment struct {
-	Path string
+	Blob
 	// These are from the header of its first cell.
 	EncodingID       [16]byte
 	DataCount, Index int
 }
 
-// ListBlobFiles returns the paths of the node's replicas and fragments of large content, intact or not.
-func (n *Node) ListBlobFiles(content []byte) (paths []string) {
-	for _, directory := range append([]string{filepath.Join(n.DataDirectory, "blobs")}, n.DiskDirectories...) {
-		matches, _ := filepath.Glob(filepath.Join(directory, "files-*", HashContent(content).String()+"-*"))
-		paths = append(paths, matches...)
-	}
-	return paths
-}
-
-// FindFragments searches the node's blob files for fragments of incompressible content, without asking the node.
+// FindFragments searches the node's blobs for fragments of incompressible content, without asking the node.
 func (n *Node) FindFragments(content []byte) (fragments []Fragment) {
-	for _, path := range n.ListBlobFiles(content) {
-		data, _ := os.ReadFile(path) // empty for a removed file
-		if len(data) > 0 && len(data) < len(content) {
-			fragments = append(fragments, Fragment{path, [16]byte(data[8:]), int(data[1]), int(data[3])})
+	for _, found := range n.ListLargeBlobs(content) {
+		if header := make([]byte, 24); found.Size < int64(len(content)) && found.readAt(header) == nil {
+			fragments = append(fragments, Fragment{found, [16]byte(header[8:]), int(header[1]), int(header[3])})
 		}
 	}
 	return fragments
@@ -129,7 +117,7 @@ func (c *Cluster) findFinalBlobs(content []byte) (holders []*Node, toleratedCoun
 	}
 	var hosts []string
 	for _, node := range nodes {
-		blobCount := len(node.ListBlobFiles(content))
+		blobCount := len(node.ListLargeBlobs(content))
 		if !isCoded {
 			blobCount = min(len(node.FindReplicas(content)), 1) + len(node.FindFragments(content))
 		}

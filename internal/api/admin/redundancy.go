@@ -27,6 +27,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey, shards *shard.Map)
 			continue
 		}
 		health.Merge(report.Usage.ContentHealth)
+		health.QueuedCount += report.Usage.MoveQueuedCount
 		if report.Usage.MayLackBlobs {
 			uncertainHosts[node.Host] = true
 		}

@@ -1,5 +1,5 @@
-// Package directio writes to files without the page cache, where the file system allows it. A direct
-// write is not durable until the file is synced.
+// Package directio makes the system calls on files that package vfs lacks: writes without the page cache,
+// writeback and holes. None of them is durable until the file is synced.
 package directio
 
 import (

@@ -82,7 +82,7 @@ func (c *testCluster) startNode(member core.Member) {
 	node.Service = startService(c.t, c, member.ID, c.network.NewTransport(member.Address), vfs.NewMem(), blob.Config{
 		FS: errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpStat && strings.HasPrefix(op.Path, "/disk/") {
-				time.Sleep(time.Duration(c.readDelay.Load()))
+				core.Sleep(c.t.Context(), time.Duration(c.readDelay.Load())) // A closed disk abandons its requests.
 			}
 			if op.Kind == errorfs.OpFileReadAt {
 				node.readCount.Add(1)

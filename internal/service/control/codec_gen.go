@@ -630,8 +630,8 @@ func (z SuspensionVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -664,6 +664,7 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.MayLackBlobs)
 	o = msgp.AppendString(o, z.CertificateError)
+	o = msgp.AppendInt64(o, z.MoveQueuedCount)
 	return
 }
 
@@ -857,6 +858,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MoveQueuedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MoveQueuedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -875,7 +884,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0001 := range z.Disks {
 		s += z.Disks[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.ContentHealth.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.CertificateError)
+	s += msgp.Int64Size + z.ContentHealth.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.CertificateError) + msgp.Int64Size
 	return
 }
 

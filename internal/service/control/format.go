@@ -195,6 +195,8 @@ type Usage struct {
 	MayLackBlobs bool
 	// CertificateError says why clients refuse the node's TLS certificate, or is empty.
 	CertificateError string
+	// MoveQueuedCount is the number of blobs that have yet to move into an extent or to a disk.
+	MoveQueuedCount int64
 }
 
 // ReplicaReport describes one shard replica.

@@ -3,10 +3,8 @@ package blob
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -18,99 +16,95 @@ const adoptionRetryDelay = 10 * time.Second
 
 // WaitForAdoption returns once the catalog has every blob on the disks that are online. Those that it
 // lacked are pending, with UnknownEpoch.
-func (s *Store) WaitForAdoption(ctx context.Context) error {
-	channels := []chan struct{}{s.segmentsAdopted}
-	for _, m := range s.listUnadoptedMounts() {
-		channels = append(channels, m.adopted)
-	}
-	for _, adopted := range channels {
-		select {
-		case <-adopted:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// retryAdoption repeats step until it succeeds. It returns false if ctx ends first.
-func (s *Store) retryAdoption(ctx context.Context, step func() error) bool {
-	for ctx.Err() == nil {
-		err := step()
-		if err == nil {
-			return true
-		}
-		if ctx.Err() == nil {
-			s.config.Logger.Warn("search for blobs without a catalog row failed", "error", err)
-		}
-		core.Sleep(ctx, adoptionRetryDelay)
-	}
-	return false
-}
-
-// adoptFiles catalogs the large blobs that have no row. It runs whenever a mount comes online, because
-// a seal leaves no other evidence that the catalog has lost its row.
-func (m *mount) adoptFiles(ctx context.Context) {
-	defer close(m.adopted)
-	adoptFile := func(key Key) error {
-		row, exists, err := m.store.getRecord(key)
-		switch {
-		case err != nil:
-			return err
-		case !exists || row.Disk != m.id:
-			return m.adoptFile(key)
-		case m.disk == nil && m.store.HasDisks() && row.isMovable(): // tableFiles lacks a row from before the disks.
-			return m.store.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
-				t.replaceRecord(key, &current, &current)
-			})
-		case row.Corrupt && m.disk != nil:
-			return m.store.reverifyBlob(ctx, key)
-		}
-		return nil
-	}
-	for _, directory := range listFileDirectories() {
-		m.store.retryAdoption(ctx, func() error { return m.visitFiles(ctx, directory, adoptFile) })
-	}
-}
-
-// visitFiles calls visit with the key of each blob file in directory, until it fails.
-func (m *mount) visitFiles(ctx context.Context, directory string, visit func(Key) error) error {
-	names, err := m.fs.List(m.joinPath(directory, ""))
-	if err != nil {
-		return err
-	}
-	slices.Sort(names) // the order of the catalog, whose blocks are then read once
-	for _, name := range names {
-		if key, ok := m.parseFileName(directory, name); ok {
-			if err := errors.Join(visit(key), ctx.Err()); err != nil {
-				return err
+func (t *mountTable) WaitForAdoption(ctx context.Context) error {
+	for _, m := range append([]*mount{t.data}, *t.diskMounts.Load()...) {
+		for _, adopted := range []chan struct{}{m.filesAdopted, m.extentsAdopted} {
+			select {
+			case <-adopted:
+			case <-ctx.Done():
+				return ctx.Err()
 			}
 		}
 	}
 	return nil
 }
 
-// reverifyBlob clears the corrupt state of a blob that passes verification. Its disk may have failed reads
-// just before it went offline, or an old copy of the disk may have been mounted meanwhile.
-func (s *Store) reverifyBlob(ctx context.Context, key Key) error {
-	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
-	if s.verifyBlob(key, buffer, func(int) error { return ctx.Err() }) != nil {
-		return nil
+// retryAdoption repeats step until it succeeds. It returns false if ctx ends first.
+func (m *mount) retryAdoption(ctx context.Context, step func() error) bool {
+	for ctx.Err() == nil {
+		err := step()
+		if err == nil {
+			return true
+		}
+		if ctx.Err() == nil {
+			m.config.Logger.Warn("search for blobs without a catalog row failed", "directory", m.directory, "error", err)
+		}
+		core.Sleep(ctx, adoptionRetryDelay)
 	}
-	return s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
-		verified := current
-		verified.Corrupt = false
-		t.replaceRecord(key, &current, &verified)
+	return false
+}
+
+// adoptFiles catalogs the files that have no row. It runs whenever a mount comes online, because
+// a seal leaves no other evidence that the catalog has lost its row.
+func (m *mount) adoptFiles(ctx context.Context) {
+	defer close(m.filesAdopted)
+	if m.disk == nil {
+		m.retryAdoption(ctx, func() error { return m.catalog.completeFileRows(ctx) })
+	}
+	for _, directory := range listFileDirectories() {
+		m.retryAdoption(ctx, func() error { return m.adoptDirectory(ctx, directory) })
+	}
+}
+
+func (m *mount) adoptDirectory(ctx context.Context, directory string) error {
+	names, err := m.fs.List(m.joinPath(directory, ""))
+	if err != nil {
+		return err
+	}
+	slices.Sort(names) // the order of the catalog, whose blocks are then read once
+	for _, name := range names {
+		key, ok := m.parseFileName(directory, name)
+		if !ok {
+			continue
+		}
+		row, exists, err := m.catalog.getRecord(key)
+		if err == nil && (!exists || !m.isNamedFile(row)) {
+			err = m.adoptFile(key)
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isNamedFile reports whether row names a file of its own in m.
+func (m *mount) isNamedFile(row record) bool { return row.getPosition() == Position{Disk: m.id} }
+
+// reverifyBlobs clears the corrupt state of the blobs in m that pass verification. The disk may have failed reads
+// just before it went offline, or an old copy of it may have been mounted meanwhile.
+func (m *mount) reverifyBlobs(ctx context.Context) error {
+	return m.catalog.visitBlobs(tableCorrupt, Key{}, func(b storedBlob) error {
+		if b.Disk != m.id || m.verifyCopy(ctx, b) != nil {
+			return ctx.Err()
+		}
+		return m.catalog.updateRecords([]Key{b.key}, func(t *transaction, key Key, current record) {
+			if verified := current; current.getPosition() == b.getPosition() {
+				verified.Corrupt = false
+				t.replaceRecord(key, &current, &verified)
+				m.queueMove(verified)
+			}
+		})
 	})
 }
 
 // listUnadoptedMounts returns the mounts that may have files which the catalog does not name.
-func (s *Store) listUnadoptedMounts() (mounts []*mount) {
-	if !core.IsClosed(s.data.adopted) {
-		mounts = append(mounts, s.data)
+func (t *mountTable) listUnadoptedMounts() (mounts []*mount) {
+	if !core.IsClosed(t.data.filesAdopted) {
+		mounts = append(mounts, t.data)
 	}
-	for _, m := range *s.diskMounts.Load() {
-		if !core.IsClosed(m.adopted) {
+	for _, m := range *t.diskMounts.Load() {
+		if !core.IsClosed(m.filesAdopted) {
 			mounts = append(mounts, m)
 		}
 	}
@@ -130,50 +124,80 @@ func searchMounts(mounts []*mount, key Key) error {
 	return nil
 }
 
-// adoptFile makes the catalog name the file of key, if there is one, or else removes it as the duplicate
-// of an intact one.
+// adoptFile is adoptCopy for the file of key, if there is one.
 func (m *mount) adoptFile(key Key) error {
-	s := m.store
-	// A Delete that starts after this finds no row that names the file, and so leaves it.
-	s.changingBlobs.addExclusive(key)
-	defer s.changingBlobs.remove(key)
-	row, exists, err := s.getRecord(key)
-	if err != nil || exists && (row.Disk == m.id || row.Segment != 0) {
+	err := m.adoptCopy(key, func() (record, error) { return m.describeFile(key) })
+	if errors.Is(err, fs.ErrNotExist) || isDamage(err) && m.disk != nil { // One inode must not block the others.
+		return nil
+	}
+	return err
+}
+
+// adoptCopy makes the catalog name the copy that describe finds, or else removes it as the duplicate of an intact one.
+func (m *mount) adoptCopy(key Key, describe func() (record, error)) error {
+	// A Delete that starts after this finds no row that names the copy, and so leaves it.
+	m.mounts.changingBlobs.addExclusive(key)
+	defer m.mounts.changingBlobs.remove(key)
+	row, exists, err := m.catalog.getRecord(key)
+	if err != nil {
 		return err
 	}
-	adopted, err := m.describeFile(key)
+	found, err := describe()
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case isDamage(err) && m.disk != nil: // One inode must not block the others. Audit reports the file.
-		return nil
-	case err != nil:
+	case err != nil, exists && row.getPosition() == found.getPosition():
 		return err
 	case exists:
-		return m.resolveDuplicate(key, row, adopted)
+		return m.resolveDuplicate(storedBlob{key, row}, found)
 	}
 	coverage.Mark("blob file adopted")
-	return s.updateCatalog(func(t *transaction) error {
-		t.replaceRecord(key, nil, &adopted)
+	defer m.queueMove(found)
+	return m.catalog.updateCatalog(func(t *transaction) error {
+		t.replaceRecord(key, nil, &found)
 		return nil
 	})
 }
 
-// resolveDuplicate chooses between the file that row names on another mount, and the one found in m.
-func (m *mount) resolveDuplicate(key Key, row, found record) error {
-	if named := m.store.findMount(row.Disk); named != nil && (!row.Corrupt || found.Corrupt) {
-		err := named.checkFileSize(key, named.getFilePath(key), row)
-		if err == nil {
-			return m.unlinkFiles(key)
-		}
-		if !errors.Is(err, fs.ErrNotExist) && !isDamage(err) {
-			return err
-		}
+// resolveDuplicate chooses between the copy that a row names, and another that was found in m.
+func (m *mount) resolveDuplicate(named storedBlob, found record) error {
+	isReplaced, err := m.isBetterCopy(storedBlob{named.key, found}, named)
+	switch {
+	case err != nil:
+		return err
+	case isReplaced:
+		return m.takeOverBlob(relocation{source: named, copy: found, isFound: true})
+	case found.Extent == 0:
+		return m.unlinkFiles(named.key)
 	}
-	return m.takeOverBlob(key, func(current record) record {
-		found.Epoch, found.Pending = current.Epoch, current.Pending
-		return found
+	return m.catalog.updateCatalog(func(t *transaction) error {
+		t.discardRecord(storedBlob{named.key, found})
+		return nil
 	})
+}
+
+// isBetterCopy reports whether found, which is in m, should replace named.
+func (m *mount) isBetterCopy(found, named storedBlob) (bool, error) {
+	if isPresent, err := m.isCopyPresent(found); !isPresent || named.isInSegment() {
+		return false, err
+	}
+	holder := m.mounts.findMount(named.Disk)
+	if holder == nil || named.Corrupt && !found.Corrupt {
+		return !found.Corrupt, nil
+	}
+	isPresent, err := holder.isCopyPresent(named)
+	return !isPresent, err
+}
+
+// isCopyPresent is checkCopy before the removal of another copy. It does not trust the length of an extent.
+func (m *mount) isCopyPresent(b storedBlob) (bool, error) {
+	check := m.checkCopy
+	if b.isInDiskExtent() {
+		check = m.extents.checkHeaders
+	}
+	err := check(b)
+	if isMissing(err) {
+		return false, nil
+	}
+	return err == nil, ignoreDamage(err)
 }
 
 // describeFile returns the row with which the file of key is adopted.
@@ -187,15 +211,7 @@ func (m *mount) describeFile(key Key) (record, error) {
 	if err != nil {
 		return record{}, err
 	}
-	row, err := m.store.readTrailer(key, file, info.Size())
+	row, err := m.config.readTrailer(key, file, info.Size())
 	row.Epoch, row.Pending, row.Disk = UnknownEpoch, true, m.id
 	return row, err
-}
-
-// isDamage reports whether the error of a read means a truncated file, an unreadable sector, or an inode
-// that the file system has found corrupt.
-func isDamage(err error) bool {
-	const errnoCorrupted = syscall.Errno(117) // EFSCORRUPTED, which package syscall has only on some systems
-	damages := []error{io.EOF, syscall.EIO, syscall.EBADMSG, errnoCorrupted}
-	return slices.ContainsFunc(damages, func(damage error) bool { return errors.Is(err, damage) })
 }

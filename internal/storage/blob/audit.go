@@ -2,100 +2,133 @@ package blob
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
-	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-const (
-	maxAuditExamples = 10
-	scanPageSize     = 256
-)
+const maxAuditExamples = 10
 
-// Audit compares the catalog with the files in both directions, and with verify rereads all bytes.
-// Damaged blobs are marked as corrupt. Concurrent writes and deletions cause no false report.
+// Audit compares the catalog with the files in both directions, and with verify rereads all bytes. Blobs without
+// intact bytes are marked as corrupt. Concurrent writes and deletions cause no false report. Without verify, its
+// cost follows the number of extents, of blobs that have their own file, and of findings.
 func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
-	var report AuditReport
 	if err := s.WaitForAdoption(ctx); err != nil {
-		return report, err
+		return AuditReport{}, err
 	}
-	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
-	err := s.visitBlobs(Key{}, func(info Info) error {
-		key := info.Key
-		err := s.CheckPresence(key)
-		if err == nil && verify {
-			err = s.verifyBlob(key, buffer, func(int) error { return ctx.Err() })
+	a := &auditor{mounts: s.mountTable, segments: s.segments}
+	for _, m := range s.listMounts() {
+		if err := a.auditMount(ctx, m, verify); err != nil && !m.isOffline() {
+			return a.report, err
 		}
-		switch {
-		case err == nil && s.isAwaitingMove(key):
-			report.UnmovedBlobs++
-		case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrOffline):
-			report.addFinding(&report.MissingBlobs, err.Error())
-		case errors.Is(err, core.ErrCorrupt):
-			report.addFinding(&report.CorruptBlobs, err.Error())
+	}
+	for _, id := range s.ListOfflineDisks() {
+		count := s.getDiskTotals(id).BlobCount
+		a.addFinding(&a.report.MissingBlobs, count, fmt.Sprintf("%d blobs are on disk %s, which is offline", count, id))
+	}
+	err := s.visitBlobs(tableCorrupt, Key{}, func(b storedBlob) error {
+		switch err := s.CheckPresence(b.key); {
+		case errors.Is(err, disk.ErrOffline):
+		case errors.Is(err, fs.ErrNotExist):
+			a.addFinding(&a.report.MissingBlobs, 1, err.Error())
+		case errors.Is(err, core.ErrCorrupt), errors.Is(err, core.ErrUnavailable):
+			a.addFinding(&a.report.CorruptBlobs, 1, err.Error())
 		case err != nil && !IsLost(err):
 			return err
 		}
 		return ctx.Err()
 	})
-	for _, m := range s.listMounts() {
-		for _, directory := range m.listDirectories() {
-			if err == nil {
-				err = ignoreOffline(m.auditDirectory(ctx, directory, &report))
-			}
+	return a.report, err
+}
+
+// auditor holds the state of one Audit.
+type auditor struct {
+	mounts   *mountTable
+	segments *segmentSet
+	report   AuditReport
+}
+
+func (a *auditor) addFinding(counter *int64, count int64, description string) {
+	*counter += count
+	if len(a.report.Examples) < maxAuditExamples {
+		a.report.Examples = append(a.report.Examples, description)
+	}
+}
+
+// ignoreFinding returns nil for an error that the table of corrupt blobs records, or that a change has caused.
+func ignoreFinding(err error) error {
+	if IsLost(err) || errors.Is(err, core.ErrUnavailable) {
+		return nil
+	}
+	return err
+}
+
+func (a *auditor) auditMount(ctx context.Context, m *mount, verify bool) error {
+	if err := a.auditExtents(ctx, m); err != nil {
+		return err
+	}
+	auditCopy := func(b storedBlob) error {
+		err := a.mounts.CheckPresence(b.key)
+		if err == nil && verify {
+			err = a.mounts.verifyBlob(ctx, b.key, func(storedBlob, int) error { return nil })
+		}
+		if err == nil && m.canMove(b.record) {
+			a.report.UnmovedBlobs++
+		}
+		return errors.Join(ignoreFinding(err), ctx.Err())
+	}
+	var err error
+	if verify || m.isDraining() {
+		err = m.visitCopies(&scrubCursor{}, auditCopy)
+	} else {
+		err = m.visitFiles(&scrubCursor{}, auditCopy)
+	}
+	for _, directory := range m.listDirectories() {
+		if err == nil {
+			err = a.auditDirectory(ctx, m, directory)
 		}
 	}
-	return report, err
+	return err
 }
 
-func (s *Store) isAwaitingMove(key Key) bool {
-	if !s.HasDisks() {
-		return false
+// auditExtents marks the records that a missing or truncated extent has lost.
+func (a *auditor) auditExtents(ctx context.Context, m *mount) error {
+	if m.disk != nil {
+		return m.extents.reconcileExtents(ctx, false)
 	}
-	row, exists, _ := s.getRecord(key) // CheckPresence reports a failing catalog
-	m := s.findMount(row.Disk)
-	return exists && row.isMovable() && m != nil && m.selectMoveTarget(s.getTableEnd(row)+headerSize) != nil
-}
-
-func (r *AuditReport) addFinding(counter *int64, description string) {
-	*counter++
-	if len(r.Examples) < maxAuditExamples {
-		r.Examples = append(r.Examples, description)
-	}
-}
-
-// visitBlobs calls visit for each blob whose key follows after. It holds no iterator during a call.
-func (s *Store) visitBlobs(after Key, visit func(Info) error) error {
-	for {
-		page, err := s.Scan(after, scanPageSize)
-		if err != nil || len(page) == 0 {
+	for _, segment := range m.catalog.listExtents(m.id, nil) {
+		last, exists, err := m.catalog.findLastMember(m.getExtentID(segment))
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		for _, info := range page {
-			if err := visit(info); err != nil {
-				return err
-			}
-			after = info.Key
+		if !exists || a.mounts.CheckPresence(last) == nil {
+			continue
+		}
+		members, err := m.catalog.listMembers(m.getExtentID(segment))
+		for _, member := range members {
+			err = errors.Join(err, ignoreFinding(a.mounts.CheckPresence(member.key)))
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-func (m *mount) auditDirectory(ctx context.Context, directory string, report *AuditReport) error {
-	s := m.store
-	if directory == segmentDirectory {
-		s.compactionLock.acquire()
-		defer s.compactionLock.release()
+func (a *auditor) auditDirectory(ctx context.Context, m *mount, directory string) error {
+	if directory == m.getExtentDirectory() {
+		m.extentLock.acquire()
+		defer m.extentLock.release()
 	}
 	names, err := m.fs.List(m.joinPath(directory, ""))
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		isReferenced, err := m.isFileReferenced(directory, name)
+		isReferenced, err := a.isFileReferenced(m, directory, name)
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -105,43 +138,34 @@ func (m *mount) auditDirectory(ctx context.Context, directory string, report *Au
 		// A reference outlives its file, so a file that still exists now is an orphan.
 		path := m.joinPath(directory, name)
 		if _, err := m.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) && !m.isOffline() {
-			report.addFinding(&report.OrphanedFiles, "file "+path+" is not in the catalog")
+			a.addFinding(&a.report.OrphanedFiles, 1, "file "+path+" is not in the catalog")
 		}
 	}
 	return nil
 }
 
-func (m *mount) isFileReferenced(directory, name string) (bool, error) {
-	s := m.store
+func (a *auditor) isFileReferenced(m *mount, directory, name string) (bool, error) {
+	t := a.mounts
 	switch directory {
 	case uploadDirectory:
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.uploads[name] == m, nil
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.uploads[name] == m, nil
+	case extentDirectory:
+		_, ok := parseExtentName(name) // An extent without a row is about to be rescanned.
+		return ok, nil
 	case segmentDirectory:
-		s.log.lock.acquire() // waits for the first batch of a new segment
-		defer s.log.lock.release()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		segment, ok := parseSegmentName(name)
-		return ok && s.segments[segment] != segmentUsage{}, nil
+		a.segments.log.lock.acquire() // waits for the first batch of a new segment
+		defer a.segments.log.lock.release()
+		segment, ok := parseExtentName(name)
+		return ok && t.catalog.getExtent(m.getExtentID(segment)) != extentUsage{}, nil
 	}
 	key, ok := m.parseFileName(directory, name)
 	if !ok {
 		return false, nil
 	}
-	s.catalogLock.acquire() // keeps a seal or a move from finishing between the two lookups
-	defer s.catalogLock.release()
-	row, exists, err := s.getRecord(key)
-	return exists && row.Disk == m.id || s.changingBlobs.contains(key), err
-}
-
-// parseFileName is the inverse of getFilePath.
-func (m *mount) parseFileName(directory, name string) (Key, bool) {
-	encoded, err := hex.DecodeString(strings.Replace(name, "-", "", 1))
-	if err != nil || len(encoded) != keySize {
-		return Key{}, false
-	}
-	key := decodeKey(encoded)
-	return key, m.getFilePath(key) == m.joinPath(directory, name)
+	t.catalog.catalogLock.acquire() // keeps a seal or a move from finishing between the two lookups
+	defer t.catalog.catalogLock.release()
+	row, exists, err := t.catalog.getRecord(key)
+	return exists && m.isNamedFile(row) || t.changingBlobs.contains(key), err
 }

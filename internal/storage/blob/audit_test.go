@@ -60,7 +60,7 @@ func TestAuditFindsEachKindOfDamage(t *testing.T) {
 		f.requireReadable(f.addBlob(smallSize)) // the removed segment was the active one
 		f.flipBit(f.addBlob(largeSize), 0)
 		truncated := f.data.getFilePath(f.addBlob(largeSize))
-		for _, path := range []string{truncated, f.data.getFilePath(Key{}), f.getSegmentPath(99), f.data.joinPath(uploadDirectory, "x")} {
+		for _, path := range []string{truncated, f.data.getFilePath(Key{}), f.data.getExtentPath(99), f.data.joinPath(uploadDirectory, "x")} {
 			file, err := f.memory.Create(path, writeCategory)
 			require.NoError(t, err)
 			require.NoError(t, file.Close())

@@ -28,7 +28,7 @@ func TestCompressedBlobsSurviveReplayCompactionAndAdoption(t *testing.T) {
 		}
 		f.restart(f.captureDisk())
 		requireUnchanged()
-		removedCount, err := f.compactSegments(t.Context(), func(segmentUsage) bool { return true })
+		removedCount, err := f.segmentCollector.compactExtents(t.Context(), func(uint64, extentUsage) bool { return true })
 		require.NoError(t, err)
 		require.Equal(t, 1, removedCount)
 		requireUnchanged()
@@ -52,7 +52,7 @@ func TestDamagedCompressedFileYieldsNoWrongBytes(t *testing.T) {
 		blocks := slices.Collect(slices.Chunk(data, testBlockSize))
 		buffer, output := make([]byte, testBlockSize+MaxProofSize), make([]byte, testBlockSize)
 		undetectedCount := 0
-		for offset := range f.getTableEnd(reader.row) {
+		for offset := range f.config.getTableEnd(reader.row) {
 			f.flipBit(key, offset)
 			corruptCount := 0
 			for index, expected := range blocks {
@@ -108,7 +108,7 @@ func TestFragmentVerifiesAgainstItsDigest(t *testing.T) {
 			require.True(t, reader.GetInfo().Fragment)
 			reader.Close()
 
-			f.flipBit(key, f.getTableEnd(reader.row)+30)
+			f.flipBit(key, f.config.getTableEnd(reader.row)+30)
 			_, err = f.OpenReader(key)
 			require.ErrorIs(t, err, core.ErrCorrupt)
 			require.ErrorIs(t, f.CheckPresence(key), core.ErrCorrupt)

@@ -1,144 +1,220 @@
 package blob
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-// table is a prefix of Pebble keys.
-type table string
+const catalogVersion = 3
 
-const (
-	tableState    table = "bv" // the catalogState
-	tableBlobs    table = "bb" // Key → record
-	tablePending  table = "bp" // Key → record, for pending blobs
-	tableCorrupt  table = "bc" // Key → record, for corrupt blobs
-	tableSegments table = "bs" // segment → segmentUsage
-	tableMembers  table = "bm" // segment, offset, Key → nothing, for the live records of each segment
-	tableErasures table = "be" // segment, offset, Key → record, for the deleted records to erase
-	tableDisks    table = "bt" // disk → diskTotals
-	tableFiles    table = "bf" // disk, Key → record, for the movable blobs; disk 0 only while there are others
-	tableUnlink   table = "bu" // Key → nothing, in version 1 only
+// catalog holds the rows that locate every blob. Its memory follows the number of extents, and not that of blobs.
+type catalog struct {
+	config        *Config
+	failure       *failureLatch
+	recentRecords *recordCache
+	// catalogLock is held for a transaction. No other ioLock is acquired under it.
+	catalogLock ioLock
 
-	catalogVersion = 2
-
-	keySize = len(core.Fingerprint{}) + len(core.BlobID{})
-)
-
-func (t table) appendNumber(number uint64) table {
-	return table(binary.BigEndian.AppendUint64([]byte(t), number))
+	// These fields are written under catalogLock and mu.
+	mu         sync.Mutex
+	state      catalogState
+	extents    map[disk.ID]map[uint64]extentUsage
+	diskTotals map[disk.ID]diskTotals
 }
 
-func encodeRowKey(t table, key Key) []byte {
-	return slices.Concat([]byte(t), key.Fingerprint[:], key.ID[:])
-}
-
-// encodeOffsetKey orders the records of a segment by offset, so that they are accessed sequentially.
-func encodeOffsetKey(t table, key Key, row record) []byte {
-	return encodeRowKey(t.appendNumber(row.Segment).appendNumber(uint64(row.Offset)), key)
-}
-
-func decodeKey(encoded []byte) Key {
-	return Key{Fingerprint: core.Fingerprint(encoded), ID: core.BlobID(encoded[len(core.Fingerprint{}):])}
-}
-
-// Scan returns up to limit sealed blobs whose keys follow after, in Key order.
-func (s *Store) Scan(after Key, limit int) ([]Info, error) {
-	return s.listBlobs(tableBlobs, after, limit)
-}
-
-// ListPending is Scan for the blobs that are not confirmed. Its cost follows their number.
-func (s *Store) ListPending(after Key, limit int) ([]Info, error) {
-	if s.getState().Totals.PendingCount == 0 {
-		return nil, nil // skips the tombstones of confirmed blobs
+// loadCatalog leaves state.Version at zero if there is no catalog.
+func loadCatalog(config *Config) (*catalog, error) {
+	c := &catalog{
+		config:        config,
+		failure:       &failureLatch{config: config},
+		recentRecords: newRecordCache(),
+		catalogLock:   make(ioLock, 1),
+		state:         catalogState{BlockSize: config.BlockSize},
+		extents:       map[disk.ID]map[uint64]extentUsage{},
+		diskTotals:    map[disk.ID]diskTotals{},
 	}
-	return s.listBlobs(tablePending, after, limit)
+	exists, err := database.Get(config.DB, []byte(tableState), &c.state)
+	switch {
+	case err != nil:
+		return nil, err
+	case !exists:
+		c.state.HasFileRows = true
+	case c.state.Version > catalogVersion:
+		return nil, fmt.Errorf("blob catalog version %d is not supported: expected 1 to %d", c.state.Version, catalogVersion)
+	case c.state.BlockSize != config.BlockSize:
+		return nil, fmt.Errorf("BlockSize is %d, but the store was written with %d", config.BlockSize, c.state.BlockSize)
+	}
+	if err := errors.Join(c.loadExtents(), c.loadDiskTotals()); err != nil {
+		return nil, err
+	}
+	return c, c.upgradeVersion()
 }
 
-// ListCorrupt is Scan for the blobs that failed verification or lost their file.
-func (s *Store) ListCorrupt(after Key, limit int) ([]Info, error) {
-	return s.listBlobs(tableCorrupt, after, limit)
-}
-
-// ScanDisk is Scan for the blobs on disk id. Zero selects those that may yet move to a disk.
-func (s *Store) ScanDisk(id disk.ID, after Key, limit int) ([]Info, error) {
-	return s.listBlobs(tableFiles.appendNumber(uint64(id)), after, limit)
-}
-
-func (s *Store) listBlobs(t table, after Key, limit int) ([]Info, error) {
-	var infos []Info
-	err := s.scanRows(t, append(encodeRowKey("", after), 0), limit, func(suffix, value []byte) error {
-		var row record
-		err := codec.Decode(value, &row)
-		infos = append(infos, row.getInfo(decodeKey(suffix)))
+func (c *catalog) loadExtents() error {
+	return c.scanRows(tableExtents, nil, func(suffix, value []byte) error {
+		var usage extentUsage
+		err := codec.Decode(value, &usage)
+		id, extent := decodeExtentKey(suffix)
+		c.storeExtent(extentID{id, extent}, usage)
 		return err
 	})
-	return infos, err
 }
 
-const noLimit = -1
-
-var errLimitReached = errors.New("row limit reached")
-
-func (s *Store) listKeys(t table) ([]Key, error) {
-	var keys []Key
-	err := s.scanRows(t, nil, noLimit, func(suffix, _ []byte) error {
-		keys = append(keys, decodeKey(suffix[len(suffix)-keySize:]))
-		return nil
+func (c *catalog) loadDiskTotals() error {
+	return c.scanRows(tableDisks, nil, func(suffix, value []byte) error {
+		var totals diskTotals
+		err := codec.Decode(value, &totals)
+		c.diskTotals[disk.ID(binary.BigEndian.Uint64(suffix))] = totals
+		return err
 	})
-	return keys, err
 }
 
-// scanRows visits up to limit rows of t, from the key suffix start.
-func (s *Store) scanRows(t table, start []byte, limit int, visit func(suffix, value []byte) error) error {
-	end := append([]byte(t), slices.Repeat([]byte{0xff}, keySize+1)...)
-	err := database.Scan(s.config.DB, append([]byte(t), start...), end, func(rowKey, value []byte) error {
-		if limit == 0 {
-			return errLimitReached
-		}
-		limit--
-		return visit(rowKey[len(t):], value)
-	})
-	if errors.Is(err, errLimitReached) {
+// upgradeVersion takes one transaction. Version 1 removed the files in tableUnlink at each start, but a row may be
+// left from a seal that was later acknowledged.
+func (c *catalog) upgradeVersion() error {
+	if c.state.Version == 0 || c.state.Version == catalogVersion {
 		return nil
 	}
-	return err
+	return c.updateCatalog(func(t *transaction) error {
+		keys, err := c.listKeys(tableUnlink)
+		for _, key := range keys {
+			t.deleteRow(encodeRowKey(tableUnlink, key))
+		}
+		t.state.Version = catalogVersion
+		return err
+	})
 }
 
-func (s *Store) getRecord(key Key) (row record, exists bool, err error) {
-	exists, err = database.Get(s.config.DB, encodeRowKey(tableBlobs, key), &row)
+// storeExtent requires mu. A zero usage removes the extent.
+func (c *catalog) storeExtent(id extentID, usage extentUsage) {
+	if c.extents[id.disk] == nil {
+		c.extents[id.disk] = map[uint64]extentUsage{}
+	}
+	storeRow(c.extents[id.disk], id.number, usage)
+}
+
+func storeRow[ID, Row comparable](rows map[ID]Row, id ID, row Row) {
+	var absent Row
+	if rows[id] = row; row == absent {
+		delete(rows, id)
+	}
+}
+
+func (c *catalog) getRecord(key Key) (row record, exists bool, err error) {
+	exists, err = database.Get(c.config.DB, encodeRowKey(tableBlobs, key), &row)
 	return row, exists, err
 }
 
-func (s *Store) getState() catalogState {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.state
+func (c *catalog) getState() catalogState {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state
 }
 
-// listSegments returns the segments whose usage satisfies isSelected, in ascending order.
-func (s *Store) listSegments(isSelected func(segmentUsage) bool) []uint64 {
-	var segments []uint64
-	s.mu.Lock()
-	for segment, usage := range s.segments {
-		if isSelected(usage) {
-			segments = append(segments, segment)
+func (c *catalog) getDiskTotals(id disk.ID) diskTotals {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.diskTotals[id]
+}
+
+// listUsedDisks returns the disks that have blobs, in ascending order.
+func (c *catalog) listUsedDisks() (ids []disk.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, totals := range c.diskTotals {
+		if totals.BlobCount > 0 {
+			ids = append(ids, id)
 		}
 	}
-	s.mu.Unlock()
-	slices.Sort(segments)
-	return segments
+	slices.Sort(ids)
+	return ids
+}
+
+// getExtent returns zero for an extent without a row.
+func (c *catalog) getExtent(id extentID) extentUsage {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.extents[id.disk][id.number]
+}
+
+// listExtents returns the extents of disk id whose usage satisfies isSelected, in ascending order. Nil selects all.
+func (c *catalog) listExtents(id disk.ID, isSelected func(extent uint64, usage extentUsage) bool) []uint64 {
+	var extents []uint64
+	c.mu.Lock()
+	for extent, usage := range c.extents[id] {
+		if isSelected == nil || isSelected(extent, usage) {
+			extents = append(extents, extent)
+		}
+	}
+	c.mu.Unlock()
+	slices.Sort(extents)
+	return extents
 }
 
 // syncCatalog makes all earlier transactions durable.
-func (s *Store) syncCatalog() error {
-	return s.checkSync(s.config.DB.LogData(nil, pebble.Sync))
+func (c *catalog) syncCatalog() error {
+	return c.failure.checkSync(c.config.DB.LogData(nil, pebble.Sync))
+}
+
+// Confirm clears the pending state of the blobs that exist. A crash may undo it.
+func (c *catalog) Confirm(keys []Key) error {
+	return c.updateRecords(keys, func(t *transaction, key Key, current record) {
+		confirmed := current
+		confirmed.Pending = false
+		if current.Epoch == UnknownEpoch {
+			// The caller has fenced all commands for an adopted blob. No later fence could pass UnknownEpoch.
+			confirmed.Epoch = 0
+		}
+		t.replaceRecord(key, &current, &confirmed)
+	})
+}
+
+// markCorrupt is setCorrupt, and returns cause.
+func (c *catalog) markCorrupt(damaged storedBlob, cause error) error {
+	return errors.Join(cause, c.setCorrupt(damaged, cause))
+}
+
+// setCorrupt adds the blob to ListCorrupt if its row names the damaged copy.
+func (c *catalog) setCorrupt(damaged storedBlob, cause error) error {
+	return c.updateRecords([]Key{damaged.key}, func(t *transaction, key Key, current record) {
+		if marked := current; !current.Corrupt && current.getPosition() == damaged.getPosition() {
+			c.config.Logger.Error("blob is corrupt", "blob", key, "error", cause)
+			coverage.Mark("corrupt blob found")
+			marked.Corrupt = true
+			t.replaceRecord(key, &current, &marked)
+		}
+	})
+}
+
+// completeFileRows lists the files of an upgraded catalog in tableFiles and tableResident.
+func (c *catalog) completeFileRows(ctx context.Context) error {
+	if c.getState().HasFileRows {
+		return nil
+	}
+	err := c.visitBlobs(tableBlobs, Key{}, func(b storedBlob) error {
+		if b.Extent != 0 || b.Disk != 0 {
+			return ctx.Err()
+		}
+		return errors.Join(ctx.Err(), c.updateRecords([]Key{b.key}, func(t *transaction, key Key, current record) {
+			t.replaceRecord(key, &current, &current)
+		}))
+	})
+	if err != nil {
+		return err
+	}
+	return c.updateCatalog(func(t *transaction) error {
+		t.state.HasFileRows = true
+		return nil
+	})
 }

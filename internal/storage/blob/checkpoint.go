@@ -57,7 +57,11 @@ type Layout struct {
 
 // GetLayout returns the layout of content in this store.
 func (s *Store) GetLayout(fingerprint core.Fingerprint, size int64) Layout {
-	return Layout{Fingerprint: fingerprint, Size: size, BlockSize: int64(s.config.BlockSize)}
+	return s.config.getLayout(fingerprint, size)
+}
+
+func (c *Config) getLayout(fingerprint core.Fingerprint, size int64) Layout {
+	return Layout{Fingerprint: fingerprint, Size: size, BlockSize: int64(c.BlockSize)}
 }
 
 // CountBlocks returns the number of blocks.

@@ -213,8 +213,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *catalogState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendUint64(o, z.TailSegment)
@@ -226,19 +226,20 @@ func (z *catalogState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.ScrubCursor.Fingerprint.MarshalMsg(o)
+	o, err = z.Unused.Fingerprint.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "ScrubCursor", "Fingerprint")
+		err = msgp.WrapError(err, "Unused", "Fingerprint")
 		return
 	}
-	o, err = z.ScrubCursor.ID.MarshalMsg(o)
+	o, err = z.Unused.ID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "ScrubCursor", "ID")
+		err = msgp.WrapError(err, "Unused", "ID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.MinGeneration)
 	o = msgp.AppendUint64(o, z.MaxGeneration)
 	o = msgp.AppendBool(o, z.NeedsRescan)
+	o = msgp.AppendBool(o, z.HasFileRows)
 	return
 }
 
@@ -294,21 +295,21 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ScrubCursor")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.ScrubCursor.Fingerprint.UnmarshalMsg(bts)
+			bts, err = z.Unused.Fingerprint.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ScrubCursor", "Fingerprint")
+				err = msgp.WrapError(err, "Unused", "Fingerprint")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			bts, err = z.ScrubCursor.ID.UnmarshalMsg(bts)
+			bts, err = z.Unused.ID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ScrubCursor", "ID")
+				err = msgp.WrapError(err, "Unused", "ID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -349,6 +350,14 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasFileRows, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFileRows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -363,17 +372,18 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *catalogState) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Totals.Msgsize() + 1 + z.ScrubCursor.Fingerprint.Msgsize() + z.ScrubCursor.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Totals.Msgsize() + 1 + z.Unused.Fingerprint.Msgsize() + z.Unused.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z diskTotals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.ContentBytes)
+	o = msgp.AppendInt64(o, z.GarbageBytes)
 	return
 }
 
@@ -402,6 +412,14 @@ func (z *diskTotals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GarbageBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GarbageBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -416,7 +434,7 @@ func (z *diskTotals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z diskTotals) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -449,32 +467,37 @@ func (z encodingFlags) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *extentIndex) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o = msgp.AppendInt64(o, z.StoredSize)
-	o, err = z.Epoch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	o = msgp.AppendBool(o, z.Pending)
-	o = msgp.AppendBool(o, z.Corrupt)
-	o = msgp.AppendUint64(o, z.Segment)
-	o = msgp.AppendInt64(o, z.Offset)
-	o = msgp.AppendUint8(o, uint8(z.Encoding))
-	o = msgp.AppendInt64(o, z.SavedBytes)
-	o, err = z.Disk.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Disk")
-		return
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		// array header, size 2
+		o = append(o, 0x92)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Entries[za0001].Key.Fingerprint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001, "Key", "Fingerprint")
+			return
+		}
+		o, err = z.Entries[za0001].Key.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001, "Key", "ID")
+			return
+		}
+		o, err = z.Entries[za0001].Row.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001, "Row")
+			return
+		}
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *extentIndex) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -482,78 +505,75 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.StoredSize, bts, err = msgp.ReadInt64Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StoredSize")
+			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]indexEntry, zb0002)
 		}
-		bts, err = z.Epoch.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Pending, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pending")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Corrupt, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Corrupt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Segment, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Segment")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offset")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		for za0001 := range z.Entries {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Encoding")
+				err = msgp.WrapError(err, "Entries", za0001)
 				return
 			}
-			z.Encoding = encodingFlags(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SavedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SavedBytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Disk.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Disk")
-			return
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Key")
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.Entries[za0001].Key.Fingerprint.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Entries", za0001, "Key", "Fingerprint")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					bts, err = z.Entries[za0001].Key.ID.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Entries", za0001, "Key", "ID")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Entries[za0001].Row.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Row")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -571,27 +591,33 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *record) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Disk.Msgsize()
+func (z *extentIndex) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += 1 + 1 + z.Entries[za0001].Key.Fingerprint.Msgsize() + z.Entries[za0001].Key.ID.Msgsize() + z.Entries[za0001].Row.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *segmentUsage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *extentUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.LiveBytes)
 	o = msgp.AppendInt64(o, z.GarbageBytes)
 	o = msgp.AppendInt64(o, z.QueuedBytes)
 	o = msgp.AppendInt64(o, z.SlackBytes)
 	o = msgp.AppendInt64(o, z.HoleBytes)
 	o = msgp.AppendInt64(o, z.FinalBytes)
+	o = msgp.AppendInt64(o, z.Length)
+	o = msgp.AppendBool(o, z.IsErasing)
+	o = msgp.AppendBool(o, z.IsIndexed)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *segmentUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *extentUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -647,6 +673,30 @@ func (z *segmentUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Length, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsErasing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsErasing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsIndexed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIndexed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -660,7 +710,337 @@ func (z *segmentUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *segmentUsage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+func (z *extentUsage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *indexEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.Fingerprint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key", "Fingerprint")
+		return
+	}
+	o, err = z.Key.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key", "ID")
+		return
+	}
+	o, err = z.Row.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Row")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *indexEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Key.Fingerprint.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key", "Fingerprint")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Key.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Row.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Row")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *indexEntry) Msgsize() (s int) {
+	s = 1 + 1 + z.Key.Fingerprint.Msgsize() + z.Key.ID.Msgsize() + z.Row.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendInt64(o, z.StoredSize)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendBool(o, z.Pending)
+	o = msgp.AppendBool(o, z.Corrupt)
+	o = msgp.AppendUint64(o, z.Extent)
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendUint8(o, uint8(z.Encoding))
+	o = msgp.AppendInt64(o, z.SavedBytes)
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	o = msgp.AppendInt64(o, z.PackedSize)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.StoredSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pending, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Corrupt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Corrupt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Extent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encoding")
+				return
+			}
+			z.Encoding = encodingFlags(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SavedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SavedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Disk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PackedSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PackedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *record) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + z.Epoch.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Disk.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *scrubCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.TableCount)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.Fingerprint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key", "Fingerprint")
+		return
+	}
+	o, err = z.Key.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key", "ID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Extent)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *scrubCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.TableCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TableCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Key.Fingerprint.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key", "Fingerprint")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Key.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Extent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *scrubCursor) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + 1 + z.Key.Fingerprint.Msgsize() + z.Key.ID.Msgsize() + msgp.Uint64Size
 	return
 }

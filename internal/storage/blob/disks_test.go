@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -52,7 +51,7 @@ func (f *fixture) addMovedBlobs() (all, onDiskA []Key) {
 	// One move at a time, because concurrent ones all avoid a disk whose move the scheduler has delayed.
 	for _, key := range all {
 		require.NoError(f.t, f.Confirm([]Key{key}))
-		time.Sleep(moveInterval)
+		time.Sleep(2 * moveInterval)
 	}
 	waitForDisks()
 	onDiskA = slices.DeleteFunc(slices.Clone(all), func(key Key) bool { return !f.isInDirectory(key, diskA) })
@@ -146,26 +145,13 @@ func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
 	})
 }
 
-func TestMoveSurvivesPowerCutAtEveryStep(t *testing.T) {
+func TestMoveOfFileSurvivesPowerCutAtEveryStep(t *testing.T) {
 	runWithDisks(t, func(t *testing.T, f *fixture) {
-		key := f.addBlob(largeSize)
+		key := f.addBlob(unpackedSize)
 		require.NoError(t, f.Confirm([]Key{key}))
 		require.NoError(t, f.syncCatalog())
 		synctest.Wait()
-		var mu sync.Mutex
-		var images []*vfs.MemFS
-		f.setInterceptor(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !strings.Contains(op.Path, "DISK") {
-				mu.Lock()
-				defer mu.Unlock()
-				killed := f.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random})
-				images = append(images, f.captureDisk(), killed)
-			}
-			return nil
-		})
-		waitForDisks()
-		require.Greater(t, len(images), 20)
-		for _, image := range append(images, f.captureDisk()) {
+		for _, image := range f.captureEveryStep(waitForDisks) {
 			f.restart(image)
 			f.requireReadable(key)
 			waitForDisks()
@@ -176,16 +162,20 @@ func TestMoveSurvivesPowerCutAtEveryStep(t *testing.T) {
 
 func TestDeleteDuringMoveLeavesNoFile(t *testing.T) {
 	runWithDisks(t, func(t *testing.T, f *fixture) {
-		key := f.addBlob(largeSize)
-		f.setInterceptor(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpLink {
-				return f.Delete([]Key{key})
-			}
-			return nil
-		})
-		require.NoError(t, f.Confirm([]Key{key}))
-		waitForDisks()
-		require.Empty(t, f.requireConsistent())
+		for _, size := range []int{largeSize, unpackedSize} {
+			key := f.addBlob(size)
+			f.setInterceptor(func(op errorfs.Op) error {
+				if isSync(op) && strings.HasPrefix(op.Path, "/disk") && !strings.Contains(op.Path, "DISK") {
+					f.setInterceptor(nil)
+					return f.Delete([]Key{key})
+				}
+				return nil
+			})
+			require.NoError(t, f.Confirm([]Key{key}))
+			waitForDisks()
+			require.Empty(t, f.requireConsistent())
+			require.Empty(t, f.listExtentPaths())
+		}
 	})
 }
 
@@ -208,11 +198,9 @@ func TestUnmountedDiskCostsOnlyItsBlobsAndReturnsWithoutLeak(t *testing.T) {
 		require.NoError(t, f.memory.Rename("/unmounted", diskA))
 		waitForDisks()
 		require.True(t, core.IsClosed(diskReturned))
-		require.Equal(t, all, f.requireConsistent())
-		pending, err := f.ListPending(Key{}, noLimit)
-		require.NoError(t, err)
-		require.Len(t, pending, 1)
-		require.Equal(t, []any{onDiskA[0], UnknownEpoch}, []any{pending[0].Key, pending[0].Epoch})
+		remaining := slices.DeleteFunc(all, func(key Key) bool { return key == onDiskA[0] })
+		require.Equal(t, remaining, f.requireConsistent())
+		f.requireErasedExtents()
 	})
 }
 
@@ -246,8 +234,9 @@ func TestRepeatedSyncFailuresKeepDiskOffline(t *testing.T) {
 func TestUnreadableSectorCostsOneBlob(t *testing.T) {
 	runWithDisks(t, func(t *testing.T, f *fixture) {
 		_, onDiskA := f.addMovedBlobs()
+		path, offset := f.locateBlob(onDiskA[0])
 		f.interceptDiskA(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, onDiskA[0].String()) {
+			if op.Kind == errorfs.OpFileReadAt && op.Path == path && op.Offset == offset {
 				return syscall.EIO
 			}
 			return nil
@@ -324,6 +313,8 @@ func TestOldCatalogFindsMovedBlobs(t *testing.T) {
 		_, err := vfs.Clone(old, restored, "/db", "/db")
 		require.NoError(t, err)
 		f.restart(restored)
+		require.False(t, IsLost(f.CheckPresence(key)))
+		require.NoError(t, f.WaitForAdoption(t.Context()))
 		require.NoError(t, f.CheckPresence(key))
 		require.Equal(t, []Key{key}, f.requireConsistent())
 	})
@@ -398,12 +389,15 @@ func TestUploadContinuesOnDiskWhenDataDirectoryFills(t *testing.T) {
 func TestCanceledDrainKeepsEveryBlob(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartWithDisks(diskA)
-		key := f.addBlob(largeSize)
+		key := f.addBlob(unpackedSize)
 		require.NoError(t, f.Confirm([]Key{key}))
 		waitForDisks()
 		id, queryCount := f.getDisk(diskA).ID, 0
 		f.setInterceptor(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpGetDiskUsage || op.Path != testDirectory {
+				return nil
+			}
+			if !f.findMount(id).isDraining() {
 				return nil
 			}
 			if queryCount++; queryCount == 2 {

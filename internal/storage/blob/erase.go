@@ -3,151 +3,165 @@ package blob
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/directio"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
 	// diskBlockSize is the unit in which the file system is assumed to deallocate.
 	diskBlockSize = 4096
-	// erasureBatchSize is the number of records after which a batch takes no further segment.
-	erasureBatchSize = 16 << 10
+	// A batch takes no further extent once it has this many records or extents.
+	erasureBatchRecordCount = 16 << 10
+	erasureBatchExtentCount = 256
+	// maxZeroWriteSize bounds the memory for an erasure on a file system without holes.
+	maxZeroWriteSize = 2 << 20
 )
 
-// erasure is a deleted record that its segment still holds.
+// erasure is the work of one batch on one extent.
 type erasure struct {
-	segmentRecord
-	// holeBytes is the space that erasing the record has freed.
-	holeBytes int64
+	extent  uint64
+	records []storedBlob
+	// holeBytes has the space that erasing each record has freed.
+	holeBytes []int64
+	// file is open from the first change until its sync. It stays nil if the extent is missing.
+	file   vfs.File
+	length int64
+	err    error
 }
 
-// queueErasure requires that the record is already counted as garbage.
-func (t *transaction) queueErasure(key Key, row record) {
-	t.setRow(encodeOffsetKey(tableErasures, key, row), codec.Encode(&row))
-	t.addToSegment(row.Segment, segmentUsage{QueuedBytes: headerSize + row.StoredSize})
-}
-
-func (t *transaction) dequeueErasure(e erasure) {
-	t.deleteRow(encodeOffsetKey(tableErasures, e.key, e.record))
-	t.addToSegment(e.Segment, segmentUsage{QueuedBytes: -(headerSize + e.StoredSize)})
-}
-
-func (s *Store) listErasures(segment uint64) ([]erasure, error) {
-	var erasures []erasure
-	err := s.scanRows(tableErasures.appendNumber(segment), nil, noLimit, func(suffix, value []byte) error {
-		deleted := segmentRecord{key: decodeKey(suffix[len(suffix)-keySize:])}
-		err := codec.Decode(value, &deleted.record)
-		erasures = append(erasures, erasure{segmentRecord: deleted})
-		return err
-	})
-	return erasures, err
-}
-
-// cancelErasures leaves the garbage of segment to compaction.
-func (s *Store) cancelErasures(segment uint64) error {
-	erasures, err := s.listErasures(segment)
-	if err != nil {
-		return err
-	}
-	return updateEach(s, erasures, func(t *transaction, e erasure) error {
-		t.dequeueErasure(e)
-		return nil
-	})
-}
-
-// eraseSegments erases the deleted records of segments that no Reader pins. A segment that fails does
+// eraseExtents erases the deleted records of extents that no Reader pins. An extent that fails does
 // not hold up the others.
-func (s *Store) eraseSegments(ctx context.Context, segments []uint64) (lastErr error) {
-	s.compactionLock.acquire()
-	defer s.compactionLock.release()
-	for len(segments) > 0 {
-		var batch [][]erasure
-		for count := 0; len(segments) > 0 && count < erasureBatchSize; segments = segments[1:] {
-			erasures, err := s.listErasures(segments[0])
+func (c *collector) eraseExtents(ctx context.Context, extents []uint64) (lastErr error) {
+	c.mount.extentLock.acquire()
+	defer c.mount.extentLock.release()
+	for len(extents) > 0 && ctx.Err() == nil {
+		var batch []*erasure
+		for count := 0; len(extents) > 0 && count < erasureBatchRecordCount && len(batch) < erasureBatchExtentCount; {
+			records, err := c.catalog.listErasures(c.mount.getExtentID(extents[0]))
 			if err != nil {
 				return err
 			}
-			erasures = slices.DeleteFunc(erasures, func(e erasure) bool { return s.isPinned(e.key) })
-			if len(erasures) > 0 {
-				batch, count = append(batch, erasures), count+len(erasures)
+			if records = slices.DeleteFunc(records, c.readers.isPinned); len(records) > 0 {
+				batch, count = append(batch, &erasure{extent: extents[0], records: records}), count+len(records)
 			}
+			extents = extents[1:]
 		}
-		if len(batch) == 0 {
-			break
+		if err := c.eraseBatch(batch); err != nil {
+			lastErr = err
 		}
-		// This follows the listing, so every catalog of the new generation has all these deletions.
-		if err := s.advanceGeneration(); err != nil {
-			return err
-		}
-		for _, erasures := range batch {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := s.eraseRecords(erasures); err != nil {
-				lastErr = err
-			}
+	}
+	return errors.Join(lastErr, ctx.Err())
+}
+
+// eraseBatch changes all extents before it syncs the first, so that they share one commit of the file system's journal.
+func (c *collector) eraseBatch(batch []*erasure) (lastErr error) {
+	if len(batch) == 0 {
+		return nil
+	}
+	var extents []uint64
+	for _, e := range batch {
+		extents = append(extents, e.extent)
+	}
+	// This follows the listing, so every catalog that matches the erased extents has all these deletions.
+	permitted, err := c.owner.prepareDestruction(extents)
+	if err != nil {
+		return err
+	}
+	batch = slices.DeleteFunc(batch, func(e *erasure) bool { return !slices.Contains(permitted, e.extent) })
+	for _, e := range batch {
+		e.err = c.zeroRecords(e)
+	}
+	for _, e := range batch {
+		if err := c.finishErasure(e); err != nil {
+			lastErr = err
 		}
 	}
 	return lastErr
 }
 
-// eraseRecords performs and dequeues erasures, which are all in one segment.
-func (s *Store) eraseRecords(erasures []erasure) error {
-	switch err := s.zeroRecords(erasures); {
-	case isDamage(err): // an unreadable block cannot be changed in part, but compaction can drop it
-		return s.cancelErasures(erasures[0].Segment)
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+// zeroRecords neither creates the extent nor writes past its end, because its length is the evidence that the
+// other records exist.
+func (c *collector) zeroRecords(e *erasure) (err error) {
+	m := c.mount
+	e.holeBytes = make([]int64, len(e.records))
+	if e.length, err = m.measureExtent(e.extent); err != nil || e.length == 0 {
 		return err
+	}
+	if e.file, err = m.fs.OpenReadWrite(m.getExtentPath(e.extent), writeCategory); err != nil {
+		return err
+	}
+	end := e.length
+	if m.disk != nil {
+		if e.length, err = markChange(e.file, e.length); err != nil {
+			return err
+		}
+	}
+	for index, deleted := range e.records {
+		span := deleted.getSpan()
+		if span.Size = min(span.Size, end-span.Offset); span.Size > 0 {
+			if e.holeBytes[index], err = zeroSpan(e.file, span); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// finishErasure syncs the extent and dequeues the records.
+func (c *collector) finishErasure(e *erasure) error {
+	m, id := c.mount, c.mount.getExtentID(e.extent)
+	if e.file != nil {
+		if e.err == nil { // Without this sync, a crash could restore the bytes and keep the removal of their rows.
+			e.err = m.checkSync(e.file.Sync())
+		}
+		e.err = errors.Join(e.err, e.file.Close())
+	}
+	if isDamage(e.err) { // An unreadable block cannot be changed in part, but compaction can drop it.
+		return c.catalog.cancelErasures(id)
+	}
+	if e.err != nil {
+		return e.err
 	}
 	coverage.Mark("record erased in place")
-	return updateEach(s, erasures, func(t *transaction, e erasure) error {
-		size := headerSize + e.StoredSize
-		t.dequeueErasure(e)
-		t.addToSegment(e.Segment, segmentUsage{GarbageBytes: -size, SlackBytes: size - e.holeBytes, HoleBytes: e.holeBytes})
+	index := 0
+	err := updateEach(c.catalog, e.records, func(t *transaction, deleted storedBlob) error {
+		t.dequeueErasure(deleted)
+		t.updateExtent(id, func(usage *extentUsage) {
+			size := deleted.getSpan().Size
+			usage.GarbageBytes -= size
+			usage.SlackBytes += size - e.holeBytes[index]
+			usage.HoleBytes += e.holeBytes[index]
+		})
+		index++
 		return nil
 	})
-}
-
-// zeroRecords durably zeroes the records of erasures, and sets their holeBytes. It neither creates
-// nor extends the segment, because its length is the evidence that the other records exist.
-func (s *Store) zeroRecords(erasures []erasure) error {
-	path := s.getSegmentPath(erasures[0].Segment)
-	info, err := s.fs.Stat(path)
-	if err != nil {
+	if err != nil || m.disk == nil || e.file == nil {
 		return err
 	}
-	file, err := s.fs.OpenReadWrite(path, writeCategory)
-	if err != nil {
-		return err
-	}
-	for index := range erasures {
-		e := &erasures[index]
-		start, end := e.Offset-headerSize, min(e.Offset+e.StoredSize, info.Size())
-		if start >= end {
-			continue
-		}
-		if e.holeBytes, err = zeroRange(file, start, end); err != nil {
-			return errors.Join(err, file.Close())
-		}
-	}
-	// Without this sync, a crash could restore the bytes and keep the removal of their rows.
-	return errors.Join(s.checkSync(file.Sync()), file.Close())
+	return m.extents.recordLength(e.extent, e.length)
 }
 
-// zeroRange punches a hole, or writes zeros if the file system cannot. It returns the freed space.
+// zeroSpan punches a hole, or writes zeros if the file system cannot. It returns the freed space.
 //
 // A disk block at either end may hold live records too. It is rewritten with their bytes unchanged, so
 // any mix of old and new sectors after a power cut preserves them. Appending to a log relies on the same.
-func zeroRange(file vfs.File, start, end int64) (holeBytes int64, err error) {
-	if punchHole(file, start, end-start) == nil {
+func zeroSpan(file vfs.File, span disk.Span) (holeBytes int64, err error) {
+	start, end := span.Offset, span.Offset+span.Size
+	isPunched, err := disk.Control(file, func(raw vfs.File) (bool, error) {
+		return directio.PunchHole(raw, span.Offset, span.Size) == nil, nil
+	})
+	if isPunched || err != nil {
 		firstBlock, endBlock := (start+diskBlockSize-1)/diskBlockSize, end/diskBlockSize
-		return max(endBlock-firstBlock, 0) * diskBlockSize, nil
+		return max(endBlock-firstBlock, 0) * diskBlockSize, err
 	}
-	_, err = file.WriteAt(make([]byte, end-start), start)
+	zeros := make([]byte, min(span.Size, maxZeroWriteSize))
+	for offset := start; offset < end && err == nil; offset += int64(len(zeros)) {
+		_, err = file.WriteAt(zeros[:min(int64(len(zeros)), end-offset)], offset)
+	}
 	return 0, err
 }

@@ -30,18 +30,18 @@ func deleteAndCollect(t testing.TB, store *Store, keys []Key) {
 	require.NoError(t, store.Delete(keys))
 	for removedCount := 1; removedCount > 0 || store.GetUsage().GarbageBytes > 0; {
 		var err error
-		removedCount, err = store.collectGarbage(t.Context())
+		removedCount, err = store.segmentCollector.collectGarbage(t.Context())
 		require.NoError(t, err)
 	}
 }
 
 func sumAllocatedBytes(t testing.TB, store *Store) (total int64) {
-	store.compactionLock.acquire()
-	defer store.compactionLock.release()
-	segments, err := store.listSegmentFiles()
+	store.data.extentLock.acquire()
+	defer store.data.extentLock.release()
+	segments, err := store.data.listExtentFiles()
 	require.NoError(t, err)
 	for _, segment := range segments {
-		info, err := os.Stat(store.getSegmentPath(segment))
+		info, err := os.Stat(store.data.getExtentPath(segment))
 		require.NoError(t, err)
 		total += info.Sys().(*syscall.Stat_t).Blocks * 512
 	}
@@ -67,13 +67,13 @@ func TestHoleFreesBlocksAndKeepsNeighbors(t *testing.T) {
 	keys := fillStore(t, store, size, 20*size)
 	row, _, err := store.getRecord(keys[0])
 	require.NoError(t, err)
-	expected, err := store.readSegment(row.Segment)
+	expected, err := store.segments.readSegment(row.Extent)
 	require.NoError(t, err)
 	clear(expected[row.Offset-headerSize : row.Offset+size])
 	allocatedBytes := sumAllocatedBytes(t, store)
 
 	deleteAndCollect(t, store, keys[:1])
-	actual, err := store.readSegment(row.Segment)
+	actual, err := store.segments.readSegment(row.Extent)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(expected, actual))
 	require.InDelta(t, size, allocatedBytes-sumAllocatedBytes(t, store), 3*diskBlockSize)

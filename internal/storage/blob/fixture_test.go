@@ -25,6 +25,7 @@ import (
 const (
 	testBlockSize   = 4096
 	testSegmentSize = 64 << 10
+	testExtentSize  = 512 << 10
 	smallSize       = 1000
 	largeSize       = 3*testBlockSize + 100
 	testDirectory   = "/data/blobs"
@@ -99,7 +100,7 @@ func (f *fixture) open() {
 		Logger: slog.New(slog.NewTextHandler(&f.logBuffer, nil)),
 		Disks:  f.disksConfig, IsDueForMove: func(info Info) bool { return !info.Pending },
 		OnFatal:   func(error) { f.fatalCount.Add(1) },
-		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ReserveBytes: 1 << 20,
+		BlockSize: testBlockSize, SegmentSize: testSegmentSize, ExtentSize: testExtentSize, ReserveBytes: 1 << 20,
 	})
 	require.NoError(t, err)
 }
@@ -153,7 +154,7 @@ func (f *fixture) generateBlob(size int) (Key, []byte) {
 
 func appendBlocks(writer *Writer, data []byte) error {
 	digest := sha256.New()
-	for block := range slices.Chunk(data, writer.store.BlockSize()) {
+	for block := range slices.Chunk(data, writer.mounts.config.BlockSize) {
 		digest.Write(block)
 		if err := writer.AppendStoredBlock(CompressBlock(block, nil), GetCheckpoint(digest)); err != nil {
 			return err
@@ -240,10 +241,10 @@ func (f *fixture) requireErasure() {
 	queued, err := f.listKeys(tableErasures)
 	require.NoError(f.t, err)
 	require.Empty(f.t, queued)
-	segments, err := f.listSegmentFiles()
+	segments, err := f.data.listExtentFiles()
 	require.NoError(f.t, err)
 	for _, segment := range segments {
-		data, err := f.readSegment(segment)
+		data, err := f.segments.readSegment(segment)
 		require.NoError(f.t, err)
 		members, err := f.listKeys(tableMembers.appendNumber(segment))
 		require.NoError(f.t, err)
@@ -276,8 +277,8 @@ func (f *fixture) sumFileSizes() (total int64) {
 }
 
 func (f *fixture) locateBlob(key Key) (path string, offset int64) {
-	row, err := f.accessFile(key, func(_ *mount, found string, _ record) error {
-		path = found
+	row, err := f.accessBlob(key, func(m *mount, b storedBlob) error {
+		path = m.getPath(b)
 		return nil
 	})
 	require.NoError(f.t, err)

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -25,6 +26,28 @@ func checkFragmentID(key Key, digest core.Fingerprint) error {
 	return nil
 }
 
+// loadDigest returns the layout against which the blocks verify. That of a fragment has the digest from its trailer.
+func (r *Reader) loadDigest() (Layout, error) {
+	if !r.row.Encoding.has(flagFragment) {
+		return r.layout, nil
+	}
+	if digest := r.digest.Load(); digest != nil {
+		return r.mount.config.getLayout(*digest, r.layout.Size), nil
+	}
+	h, err := readHeader(r.file, r.mount.config.getTableEnd(r.row))
+	if err == nil {
+		err = checkFragmentID(r.key, h.key.Fingerprint)
+	}
+	if errors.Is(err, core.ErrCorrupt) {
+		return Layout{}, r.markCorrupt(err)
+	}
+	if err != nil {
+		return Layout{}, r.checkRead(err)
+	}
+	r.digest.Store(&h.key.Fingerprint)
+	return r.mount.config.getLayout(h.key.Fingerprint, r.layout.Size), nil
+}
+
 // ReadFragmentAt fills buffer with the bytes of a fragment at offset. It verifies nothing.
 func (r *Reader) ReadFragmentAt(buffer []byte, offset int64) error {
 	info := r.GetInfo()
@@ -32,8 +55,8 @@ func (r *Reader) ReadFragmentAt(buffer []byte, offset int64) error {
 		return fmt.Errorf("%w: blob %s is not a fragment with %d bytes at offset %d",
 			core.ErrCorrupt, r.key, len(buffer), offset)
 	}
-	_, err := r.file.ReadAt(buffer, offset)
-	return r.store.checkRead(r.key, err)
+	_, err := r.file.ReadAt(buffer, r.row.Offset+offset)
+	return r.checkRead(err)
 }
 
 // ContentVerifier verifies all encoded blocks of some content, in order. Each must start at the checkpoint

@@ -28,9 +28,11 @@ type header struct {
 	flags encodingFlags
 }
 
-func (h header) appendTo(buffer []byte) []byte {
+func (h header) appendTo(buffer []byte) []byte { return h.appendVersion(buffer, headerVersion) }
+
+func (h header) appendVersion(buffer []byte, version uint8) []byte {
 	start := len(buffer)
-	buffer = append(append(buffer, headerMagic...), headerVersion, byte(h.flags))
+	buffer = append(append(buffer, headerMagic...), version, byte(h.flags))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.size))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.epoch))
 	buffer = append(append(buffer, h.key.Fingerprint[:]...), h.key.ID[:]...)
@@ -59,12 +61,14 @@ func (h header) verifyRecord(data []byte, blockSize int) (rawSize int64, isIntac
 func (h header) describeRecord(segment uint64, offset, rawSize int64) record {
 	return record{
 		StoredSize: h.size, SavedBytes: rawSize - h.size, Encoding: h.flags,
-		Epoch: h.epoch, Pending: true, Segment: segment, Offset: offset + headerSize,
+		Epoch: h.epoch, Pending: true, Extent: segment, Offset: offset + headerSize,
 	}
 }
 
 // decodeHeader returns core.ErrCorrupt unless encoded starts with an intact header.
-func decodeHeader(encoded []byte) (header, error) {
+func decodeHeader(encoded []byte) (header, error) { return decodeVersion(encoded, headerVersion) }
+
+func decodeVersion(encoded []byte, version uint8) (header, error) {
 	const checksumOffset = headerSize - crc32.Size
 	if len(encoded) < headerSize || string(encoded[:2]) != headerMagic ||
 		binary.BigEndian.Uint32(encoded[checksumOffset:]) != crc32.Checksum(encoded[:checksumOffset], castagnoli) {
@@ -75,13 +79,13 @@ func decodeHeader(encoded []byte) (header, error) {
 		epoch: core.Epoch(binary.BigEndian.Uint64(encoded[12:])),
 		key:   decodeKey(encoded[20:]),
 		flags: encodingFlags(encoded[3]),
-	}, checkFormat(encoded[2], encodingFlags(encoded[3]))
+	}, checkFormat(encoded[2], version, encodingFlags(encoded[3]))
 }
 
-func checkFormat(version uint8, flags encodingFlags) error {
-	if version != headerVersion || flags > knownFlags {
+func checkFormat(version, expectedVersion uint8, flags encodingFlags) error {
+	if version != expectedVersion || flags > knownFlags {
 		return fmt.Errorf("%w: blob has version %d and encoding %d, expected version %d and an encoding up to %d",
-			errors.ErrUnsupported, version, flags, headerVersion, knownFlags)
+			errors.ErrUnsupported, version, flags, expectedVersion, knownFlags)
 	}
 	return nil
 }

@@ -32,6 +32,17 @@ func (s *keySet) addExclusive(key Key) {
 	s.addLocked(key)
 }
 
+// tryAddExclusive is add for a key that is absent, and otherwise returns false.
+func (s *keySet) tryAddExclusive(key Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.counts[key] > 0 {
+		return false
+	}
+	s.addLocked(key)
+	return true
+}
+
 func (s *keySet) addLocked(keys ...Key) {
 	if s.counts == nil {
 		s.counts = map[Key]int{}

@@ -2,12 +2,16 @@ package blob
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
@@ -16,8 +20,9 @@ import (
 // The subdirectories of a mount.
 const (
 	segmentDirectory = "segments" // only in Config.Directory
+	extentDirectory  = "extents"  // only on a disk
 	uploadDirectory  = "uploads"
-	// fileDirectoryCount directories hold the large blobs: at most 560,000 each on a 9 TB disk.
+	// fileDirectoryCount directories hold the blobs that have their own file.
 	fileDirectoryCount = 16
 )
 
@@ -25,15 +30,40 @@ const writeCategory vfs.DiskWriteCategory = "blob"
 
 // mount is a directory that holds blob files: Config.Directory, or a disk while it is online.
 type mount struct {
-	store     *Store
+	config    *Config
+	catalog   *catalog
+	mounts    *mountTable
 	fs        disk.FS
 	directory string
-	// id and disk are zero for Config.Directory.
-	id   disk.ID
-	disk *disk.Disk
-	// adopted is closed once the catalog has all large blobs in the directory, or the disk is offline.
-	adopted chan struct{}
+	// id, disk and extents are zero for Config.Directory.
+	id      disk.ID
+	disk    *disk.Disk
+	extents *extentSet
+
+	// These are closed once the catalog has all blobs of their kind in the directory, or the disk is offline.
+	filesAdopted, extentsAdopted chan struct{}
+	// extentLock is held across an erasure or compaction, and on a disk across every change to an extent.
+	// It precedes segmentLog.lock and catalogLock.
+	extentLock ioLock
+	// garbageAdded wakes the collector.
+	garbageAdded chan struct{}
+	// queuedMoveCount is the number of files that the mover has yet to take. It may briefly be too high.
+	queuedMoveCount atomic.Int64
 }
+
+func (t *mountTable) newMount(files disk.FS, directory string) *mount {
+	return &mount{
+		config: t.config, catalog: t.catalog, mounts: t, fs: files, directory: directory,
+		filesAdopted: make(chan struct{}), extentsAdopted: make(chan struct{}),
+		extentLock: make(ioLock, 1), garbageAdded: make(chan struct{}, 1),
+	}
+}
+
+func (m *mount) isAdopted() bool {
+	return core.IsClosed(m.filesAdopted) && core.IsClosed(m.extentsAdopted)
+}
+
+func (m *mount) isDraining() bool { return m.disk != nil && m.disk.IsDraining() }
 
 func (m *mount) isOffline() bool { return m.disk != nil && m.disk.Err() != nil }
 
@@ -47,27 +77,27 @@ func listFileDirectories() (directories []string) {
 }
 
 func (m *mount) listDirectories() []string {
-	directories := append([]string{uploadDirectory}, listFileDirectories()...)
+	return append([]string{m.getExtentDirectory(), uploadDirectory}, listFileDirectories()...)
+}
+
+// listFileTables returns the tables of the blobs that have their own file in m.
+func (m *mount) listFileTables() []table {
 	if m.disk != nil {
-		return directories
+		return []table{tableFiles.appendDisk(m.id)}
 	}
-	return append([]string{segmentDirectory}, directories...)
+	return []table{tableFiles.appendDisk(m.id), tableResident}
 }
 
 func (m *mount) joinPath(directory, name string) string {
-	return m.store.fs.PathJoin(m.directory, directory, name)
-}
-
-func (s *Store) getSegmentPath(segment uint64) string {
-	return s.data.joinPath(segmentDirectory, fmt.Sprintf("%016x", segment))
+	return m.config.FS.PathJoin(m.directory, directory, name)
 }
 
 func (m *mount) getFilePath(key Key) string {
 	return m.joinPath(formatFileDirectory(key.ID[0]), key.String())
 }
 
-func (s *Store) subtractReserve(usage vfs.DiskUsage) int64 {
-	reserve := cmp.Or(s.config.ReserveBytes, min(int64(usage.TotalBytes/8), 2<<30))
+func (c *Config) subtractReserve(usage vfs.DiskUsage) int64 {
+	reserve := cmp.Or(c.ReserveBytes, min(int64(usage.TotalBytes/8), 2<<30))
 	return max(int64(usage.AvailBytes)-reserve, 0)
 }
 
@@ -75,10 +105,10 @@ func (s *Store) subtractReserve(usage vfs.DiskUsage) int64 {
 // file system that reports no usage has no reserve.
 func (m *mount) admitWrite(size int64) error {
 	usage, err := m.fs.GetDiskUsage(m.directory)
-	if freeBytes := m.store.subtractReserve(usage); err == nil && size > freeBytes {
+	if freeBytes := m.config.subtractReserve(usage); err == nil && size > freeBytes {
 		return fmt.Errorf("%w: %d bytes are needed and %d are free", core.ErrNoSpace, size, freeBytes)
 	}
-	return m.store.checkSync(nil)
+	return m.catalog.failure.checkSync(nil)
 }
 
 // classifyWriteError adds core.ErrNoSpace to the errors of a full disk.
@@ -89,27 +119,12 @@ func classifyWriteError(err error) error {
 	return err
 }
 
-// checkSync takes the result of a sync, and returns an error if it or any earlier sync failed. The
-// kernel may drop the dirty pages of a failed fsync, so a later success proves nothing.
-func (s *Store) checkSync(err error) error {
-	if err != nil {
-		fatalError := fmt.Errorf("sync blob store %s: %w", s.config.Directory, err)
-		if s.fatalError.CompareAndSwap(nil, &fatalError) {
-			s.config.OnFatal(fatalError)
-		}
-	}
-	if fatalError := s.fatalError.Load(); fatalError != nil {
-		return *fatalError
-	}
-	return nil
-}
-
-// checkSync is Store.checkSync, except that a failed sync takes a disk offline and leaves the store running.
+// checkSync is failureLatch.checkSync, except that a failed sync takes a disk offline and leaves the store running.
 func (m *mount) checkSync(err error) error {
 	if m.disk != nil {
 		return err
 	}
-	return m.store.checkSync(err)
+	return m.catalog.failure.checkSync(err)
 }
 
 func (m *mount) syncDirectory(path string) error {
@@ -136,7 +151,7 @@ func (m *mount) unlinkFiles(keys ...Key) error {
 		if err := m.removeFile(path); err != nil {
 			return err
 		}
-		directories[m.store.fs.PathDir(path)] = struct{}{}
+		directories[m.config.FS.PathDir(path)] = struct{}{}
 	}
 	// Without this sync, a crash could restore a file, and the deleted blob would be adopted.
 	for directory := range directories {
@@ -153,4 +168,53 @@ func ignoreOffline(err error) error {
 		return nil
 	}
 	return err
+}
+
+// recoverDirectory creates the subdirectories, and removes unsealed uploads.
+func (m *mount) recoverDirectory() error {
+	for _, directory := range m.listDirectories() {
+		if err := m.fs.MkdirAll(m.joinPath(directory, ""), 0o700); err != nil {
+			return err
+		}
+	}
+	if err := m.syncDirectory(m.directory); err != nil {
+		return err
+	}
+	if err := m.removeUploads(); err != nil {
+		return err
+	}
+	return m.syncSubdirectories()
+}
+
+func (m *mount) removeUploads() error {
+	names, err := m.fs.List(m.joinPath(uploadDirectory, ""))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := m.fs.RemoveAll(m.joinPath(uploadDirectory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncSubdirectories makes the links and unlinks of a killed process durable. A power cut could otherwise
+// restore a deleted blob, or remove the file of an adopted one.
+func (m *mount) syncSubdirectories() error {
+	var group errgroup.Group
+	for _, directory := range m.listDirectories() {
+		group.Go(func() error { return m.syncDirectory(m.joinPath(directory, "")) })
+	}
+	return group.Wait()
+}
+
+// parseFileName is the inverse of getFilePath.
+func (m *mount) parseFileName(directory, name string) (Key, bool) {
+	encoded, err := hex.DecodeString(strings.Replace(name, "-", "", 1))
+	if err != nil || len(encoded) != keySize {
+		return Key{}, false
+	}
+	key := decodeKey(encoded)
+	return key, m.getFilePath(key) == m.joinPath(directory, name)
 }

@@ -3,156 +3,250 @@ package blob
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/coverage"
-	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-const moveInterval = 2 * time.Second
+const (
+	moveInterval = 2 * time.Second
+	// A scan that finds nothing due is followed by a pause of idleScanSpacing times its duration.
+	idleScanSpacing = 20
+)
 
-// maintainFiles runs the background work of a mount until ctx ends.
-func (m *mount) maintainFiles(ctx context.Context) {
-	m.adoptFiles(ctx)
-	for m.store.HasDisks() && core.Sleep(ctx, core.ComputeTickDelay(moveInterval)) {
-		if m.selectMoveTarget(1) == nil {
-			continue
-		}
-		if err := m.moveFiles(ctx); err != nil && ctx.Err() == nil {
-			m.store.config.Logger.Warn("blobs were not moved to another disk", "directory", m.directory, "error", err)
-		}
-	}
+// mover takes the blobs from one mount that belong elsewhere. The files in Config.Directory go into extents on the
+// disks, and those on a disk into its own extents. A draining disk gives up all its blobs.
+type mover struct {
+	source *mount
+	// hasFiles means that the last scan found files that should move, now or later.
+	hasFiles bool
+	// dueSince is when the oldest blob that waits for a run became due.
+	dueSince time.Time
 }
 
 func (r record) isMovable() bool {
-	return r.Segment == 0 && (r.Disk != 0 || !r.Encoding.has(flagResident))
+	return r.Extent == 0 && (r.Disk != 0 || !r.Encoding.has(flagResident))
+}
+
+// shouldMove reports whether row names a file in m that is not at its final position, unless m is drained.
+func (m *mount) shouldMove(row record) bool {
+	return m.mounts.HasDisks() && row.isMovable() && !row.Corrupt && (m.disk == nil || m.config.fitsExtent(row))
+}
+
+// queueMove tells the mover of a new file.
+func (m *mount) queueMove(row record) {
+	if m.shouldMove(row) {
+		m.queuedMoveCount.Add(1)
+	}
+}
+
+// CountQueuedMoves returns the number of blobs that have yet to move to a disk or into an extent, and have space there.
+func (t *mountTable) CountQueuedMoves() (count int64) {
+	for _, m := range t.listMounts() {
+		count += m.queuedMoveCount.Load()
+	}
+	return count
 }
 
 // selectMoveTarget returns the mount to which a blob of size bytes should move from m, or nil.
 func (m *mount) selectMoveTarget(size int64) *mount {
-	s := m.store
+	t := m.mounts
 	switch {
 	case m.disk == nil:
-	case !m.disk.IsDraining():
-		return nil
-	case len(s.listActiveMounts()) == 0 && s.hasHeadroom(size, uploadHeadroomPercent):
-		return s.data
+	case !m.isDraining():
+		if size > m.getMoveCapacity(m) {
+			return nil
+		}
+		return m
+	case len(t.listActiveMounts()) == 0 && t.hasHeadroom(size, uploadHeadroomPercent):
+		return t.data
 	}
-	return s.selectDisk(size, m.id) // The drain may have been canceled since the check above.
+	return t.selectDisk(size, m.id) // The drain may have been canceled since the check above.
+}
+
+// getMoveCapacity returns the bytes that a disk can take from source. Within one disk, a move frees what it takes,
+// so it may use the reserve.
+func (m *mount) getMoveCapacity(source *mount) int64 {
+	if m == source {
+		return int64(m.disk.GetCachedUsage().AvailBytes / 2)
+	}
+	return m.getCachedFreeBytes()
+}
+
+// canMove reports whether the blob of row should leave its position in m, and has space elsewhere.
+func (m *mount) canMove(row record) bool {
+	isLeaving := m.shouldMove(row) || m.isDraining() && !row.Corrupt
+	return isLeaving && m.selectMoveTarget(m.config.getPackedSize(row)) != nil
 }
 
 // LacksMoveTarget reports whether the blob of key is on a draining disk, and the node has no space to move it to.
-func (s *Store) LacksMoveTarget(key Key) bool {
-	row, exists, _ := s.getRecord(key)
-	m := s.findMount(row.Disk)
-	isDraining := exists && m != nil && m.disk != nil && m.disk.IsDraining()
-	return isDraining && m.selectMoveTarget(s.getTableEnd(row)+headerSize) == nil
+func (t *mountTable) LacksMoveTarget(key Key) bool {
+	row, exists, _ := t.catalog.getRecord(key)
+	m := t.findMount(row.Disk)
+	return exists && m != nil && m.isDraining() && m.selectMoveTarget(t.config.getPackedSize(row)) == nil
 }
 
-// moveFiles moves the large blobs that are due, one for each disk at a time. It continues after a failure.
-func (m *mount) moveFiles(ctx context.Context) error {
-	s := m.store
-	isUrgent := m.disk != nil || !s.hasHeadroom(0, moveHeadroomPercent)
-	var moves errgroup.Group
-	moves.SetLimit(max(len(s.listActiveMounts()), 1))
-	if m.disk != nil {
-		moves.SetLimit(2) // The source is the bottleneck, and would only seek more.
-	}
-	for after := (Key{}); ; {
-		page, err := s.ScanDisk(m.id, after, scanPageSize)
-		if err != nil || len(page) == 0 || ctx.Err() != nil {
-			return errors.Join(err, moves.Wait())
+// isShortOfSpace reports whether m is Config.Directory, and should give up its files before they are due.
+func (m *mount) isShortOfSpace() bool {
+	return m.disk == nil && !m.mounts.hasHeadroom(0, moveHeadroomPercent)
+}
+
+func (v *mover) run(ctx context.Context) {
+	m := v.source
+	for v.hasFiles = true; ctx.Err() == nil; core.Sleep(ctx, core.ComputeTickDelay(moveInterval)) {
+		var err error
+		if m.isDraining() {
+			v.hasFiles = true
+			m.queuedMoveCount.Store(0)
+			err = v.drainDisk(ctx)
+		} else if v.hasFiles || m.queuedMoveCount.Load() > 0 {
+			err = v.moveDueFiles(ctx)
 		}
-		for _, info := range page {
-			if after = info.Key; isUrgent || s.config.IsDueForMove(info) {
-				moves.Go(func() error { return m.moveFile(ctx, info.Key) })
-			}
+		if err != nil && ctx.Err() == nil {
+			m.config.Logger.Warn("blobs were not moved", "directory", m.directory, "error", err)
 		}
 	}
 }
 
-// moveFile copies the file of key to another mount as it is. A crash can leave both files, of which
-// adoption removes the one that the row does not name. Open Readers keep the old one.
-func (m *mount) moveFile(ctx context.Context, key Key) error {
-	s := m.store
-	s.changingBlobs.addExclusive(key)
-	defer s.changingBlobs.remove(key)
-	row, exists, err := s.getRecord(key)
-	if !exists || row.Disk != m.id || row.Corrupt { // Repair replaces a corrupt blob.
-		return err
-	}
-	target := m.selectMoveTarget(s.getTableEnd(row) + headerSize)
-	if target == nil {
+// drainDisk moves all blobs in the order of their positions.
+func (v *mover) drainDisk(ctx context.Context) error {
+	m := v.source
+	if m.catalog.getDiskTotals(m.id).BlobCount == 0 || m.selectMoveTarget(1) == nil {
 		return nil
 	}
-	copied, err := target.createUploadFile(row.StoredSize, disk.Background)
-	if err != nil {
-		return err
-	}
-	defer copied.Close()
-	if err := m.copyFile(ctx, key, row, copied); err != nil {
-		return err
-	}
-	if err := target.removeFile(target.getFilePath(key)); err != nil { // the copy of an interrupted move
-		return err
-	}
-	if err := copied.linkBlob(key); err != nil {
-		return err
-	}
-	coverage.Mark("blob moved to another disk")
-	return target.takeOverBlob(key, func(current record) record { return current })
+	runs := newRunQueue(m, 2) // The source is the bottleneck, and would only seek more.
+	err := m.visitCopies(&scrubCursor{}, func(b storedBlob) error {
+		if !m.isDraining() {
+			return errStopScan
+		}
+		runs.addBlob(ctx, b)
+		return ctx.Err()
+	})
+	return errors.Join(ignoreStop(err), runs.wait(ctx))
 }
 
-// copyFile durably fills destination with the file of key.
-func (m *mount) copyFile(ctx context.Context, key Key, row record, destination *uploadFile) error {
-	source, err := m.openBlobFile(key, m.getFilePath(key), row)
-	if errors.Is(err, fs.ErrNotExist) {
-		return m.store.markCorrupt(key, err)
+// moveDueFiles moves the files that are due, once they fill half a run or have waited for the batch delay.
+func (v *mover) moveDueFiles(ctx context.Context) error {
+	m, isUrgent := v.source, v.source.isShortOfSpace()
+	isDue := func(b storedBlob) bool {
+		// A blob is compressed before it becomes a record, which cannot shrink.
+		isReady := !b.awaitsCompression() || !m.config.fitsExtent(b.record)
+		return isUrgent || isReady && m.config.IsDueForMove(b.getInfo(b.key))
 	}
-	if err != nil {
-		return m.store.checkRead(key, err)
-	}
-	defer source.file.Close()
-	size := m.store.getTableEnd(source.row) + headerSize
-	err = destination.fillPrefix(size, func(block []byte, offset int64) error {
-		if err := source.PrefetchRange(ctx, offset, int64(len(block)), disk.Background); err != nil {
-			return err
-		}
-		_, err := source.file.ReadAt(block, offset)
-		return m.store.checkRead(key, err)
-	})
-	if err != nil {
+	dueBytes, err := v.countFiles(ctx, isDue)
+	if err != nil || dueBytes == 0 {
+		v.dueSince = time.Time{}
 		return err
 	}
-	return destination.syncContents(size)
+	if v.dueSince.IsZero() {
+		v.dueSince = time.Now()
+	}
+	if dueBytes < m.config.getMaxRunSize()/2 && time.Since(v.dueSince) < m.config.getBatchDelay() {
+		return nil
+	}
+	v.dueSince = time.Time{}
+	runs := newRunQueue(m, 1)
+	if m.disk == nil {
+		runs = newRunQueue(m, max(len(m.mounts.listActiveMounts()), 1))
+	}
+	err = m.catalog.visitBlobs(tableFiles.appendDisk(m.id), Key{}, func(b storedBlob) error {
+		if m.isDraining() {
+			return errStopScan
+		}
+		if m.shouldMove(b.record) && isDue(b) {
+			runs.addBlob(ctx, b)
+		}
+		return ctx.Err()
+	})
+	err = errors.Join(ignoreStop(err), runs.wait(ctx))
+	_, countErr := v.countFiles(ctx, isDue)
+	return errors.Join(err, countErr)
 }
 
-// takeOverBlob points the row of key at a durable file in m, and then removes the previous file. describe
-// derives the new row from the current one. The caller has key in changingBlobs exclusively.
-func (m *mount) takeOverBlob(key Key, describe func(current record) record) error {
-	s := m.store
-	surplus := m // unless the row changes
-	err := s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
-		if current.Disk == m.id { // The file in m is the only one.
-			surplus = nil
-			return
+// countFiles updates hasFiles and queuedMoveCount, and returns the size of the files that are due and can move.
+func (v *mover) countFiles(ctx context.Context, isDue func(storedBlob) bool) (dueBytes int64, _ error) {
+	m, start := v.source, time.Now()
+	previousCount, count, hasFiles := m.queuedMoveCount.Load(), int64(0), false
+	err := m.catalog.visitBlobs(tableFiles.appendDisk(m.id), Key{}, func(b storedBlob) error {
+		hasFiles = hasFiles || m.shouldMove(b.record)
+		if m.canMove(b.record) {
+			if count++; isDue(b) {
+				dueBytes += b.StoredSize
+			}
 		}
-		if m.isOffline() {
-			return
-		}
-		next := describe(current)
-		next.Disk, surplus = m.id, s.findMount(current.Disk)
-		t.replaceRecord(key, &current, &next)
+		return ctx.Err()
 	})
-	if err == nil {
-		err = s.syncCatalog()
+	if err != nil {
+		return 0, err
 	}
-	if err != nil || surplus == nil {
+	v.hasFiles = hasFiles
+	m.queuedMoveCount.Add(count - previousCount) // keeps the files that were sealed meanwhile
+	if dueBytes == 0 {
+		core.Sleep(ctx, idleScanSpacing*time.Since(start))
+	}
+	return dueBytes, nil
+}
+
+// runQueue groups blobs into runs, and moves several runs at a time. It continues after a failure.
+type runQueue struct {
+	source *mount
+	moves  errgroup.Group
+	// These describe the run that is not started yet.
+	target         *mount
+	blobs          []storedBlob
+	remainingBytes int64
+}
+
+func newRunQueue(source *mount, concurrency int) *runQueue {
+	q := &runQueue{source: source}
+	q.moves.SetLimit(concurrency)
+	return q
+}
+
+// addBlob skips a blob for which no mount has space.
+func (q *runQueue) addBlob(ctx context.Context, b storedBlob) {
+	config := q.source.config
+	size := config.getPackedSize(b.record)
+	if size > q.remainingBytes {
+		q.startRun(ctx)
+		if q.target = q.source.selectMoveTarget(size); q.target == nil {
+			return
+		}
+		if q.remainingBytes = size; q.target.disk != nil {
+			q.remainingBytes = min(config.getMaxRunSize(), q.target.getMoveCapacity(q.source))
+		}
+	}
+	q.blobs, q.remainingBytes = append(q.blobs, b), q.remainingBytes-size
+}
+
+func (q *runQueue) startRun(ctx context.Context) {
+	target, blobs := q.target, q.blobs
+	if q.blobs, q.remainingBytes = nil, 0; len(blobs) > 0 {
+		q.moves.Go(func() error { return target.receiveBlobs(ctx, q.source, blobs) })
+	}
+}
+
+func (q *runQueue) wait(ctx context.Context) error {
+	q.startRun(ctx)
+	return q.moves.Wait()
+}
+
+// receiveBlobs moves blobs from source into an extent of m, or into files if no extent can take them.
+func (m *mount) receiveBlobs(ctx context.Context, source *mount, blobs []storedBlob) (err error) {
+	var packed []storedBlob
+	for _, b := range blobs {
+		if m.disk != nil && m.config.fitsExtent(b.record) && !b.awaitsCompression() {
+			packed = append(packed, b)
+		} else {
+			err = errors.Join(err, m.moveToFile(ctx, source, b))
+		}
+	}
+	if len(packed) == 0 {
 		return err
 	}
-	return surplus.unlinkFiles(key)
+	err = errors.Join(err, m.extents.packBlobs(ctx, source, packed))
+	_, _ = m.fs.GetDiskUsage(m.directory) // The next run depends on the cached free space.
+	return err
 }

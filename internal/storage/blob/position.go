@@ -17,15 +17,19 @@ type Position struct {
 
 // Compare orders positions by disk, extent and offset.
 func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(p.Disk, other.Disk), cmp.Compare(p.Extent, other.Extent), cmp.Compare(p.Offset, other.Offset))
+	return cmp.Or(
+		cmp.Compare(p.Disk, other.Disk),
+		cmp.Compare(p.Extent, other.Extent),
+		cmp.Compare(p.Offset, other.Offset),
+	)
 }
 
 func (r record) getPosition() Position {
-	return Position{Disk: r.Disk, Extent: r.Segment, Offset: r.Offset}
+	return Position{Disk: r.Disk, Extent: r.Extent, Offset: r.Offset}
 }
 
 // GetPosition reads only the catalog, and returns zero for an unknown blob. The blob may move at any time.
-func (s *Store) GetPosition(key Key) (Position, error) {
-	row, _, err := s.getRecord(key)
+func (c *catalog) GetPosition(key Key) (Position, error) {
+	row, _, err := c.getRecord(key)
 	return row.getPosition(), err
 }

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 
 func (r record) awaitsCompression() bool { return !r.Encoding.has(flagFinal) && !r.Corrupt }
 
-func (u segmentUsage) awaitsCompression() bool { return u.FinalBytes < u.LiveBytes }
+func (u extentUsage) awaitsCompression() bool { return u.FinalBytes < u.LiveBytes }
 
 // CountUncompressed returns the number of blobs that await compression.
 func (u Usage) CountUncompressed() int64 { return u.BlobCount - u.FinalCount }
@@ -34,62 +33,63 @@ func (r record) copyStoredForm(source record) record {
 	return r
 }
 
-// finalizeRecord compresses encoded, a raw record with its header, in place. A damaged one is left unchanged.
-func (s *Store) finalizeRecord(key Key, row record, encoded []byte) (record, []byte) {
-	row.Encoding |= flagFinal
-	h, rawSize, isIntact := decodeIntactRecord(encoded, s.config.BlockSize)
-	if !isIntact || h.key != key || rawSize != row.StoredSize {
-		return row, encoded
-	}
-	scratch := getScratchBuffer(s.config.BlockSize)
-	defer scratchPool.Put(scratch)
-	block := CompressBlock(encoded[headerSize:], *scratch)
-	h.size, h.flags = int64(len(block.Data)), newEncodingFlags(block.IsCompressed(), true)
-	return row.copyStoredForm(h.describeRecord(0, 0, rawSize)), append(h.appendTo(encoded[:0]), block.Data...)
+// compressor compresses the blobs that have their own file.
+type compressor struct {
+	mounts *mountTable
 }
 
-func (s *Store) runRecompression(ctx context.Context) {
+func (c *compressor) run(ctx context.Context) {
+	t := c.mounts
 	for core.Sleep(ctx, core.ComputeTickDelay(recompressionInterval)) {
-		totals := s.getState().Totals
-		if totals.CountUncompressed() == 0 {
+		if t.catalog.getState().Totals.CountUncompressed() == 0 {
 			continue
 		}
-		if err := s.compressFiles(ctx); err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("some blobs were not compressed", "error", err)
+		fileCount, err := c.compressFiles(ctx)
+		if err != nil && ctx.Err() == nil {
+			t.config.Logger.Warn("some blobs were not compressed", "error", err)
 		}
-		core.Sleep(ctx, time.Duration(totals.BlobCount)*scanDelayPerBlob)
+		core.Sleep(ctx, time.Duration(fileCount)*scanDelayPerBlob)
 	}
 }
 
-// compressFiles makes one pass over the catalog, and continues after a failure.
-func (s *Store) compressFiles(ctx context.Context) error {
-	var lastErr error
-	err := s.visitBlobs(Key{}, func(info Info) error {
-		if info.AwaitsCompression && !info.Pending {
-			if err := s.compressFile(ctx, info.Key); err != nil && !IsLost(err) {
-				lastErr = err
+// compressFiles makes one pass over the rows of the files, and continues after a failure.
+func (c *compressor) compressFiles(ctx context.Context) (fileCount int, lastErr error) {
+	for _, m := range c.mounts.listMounts() {
+		err := m.catalog.visitBlobs(tableFiles.appendDisk(m.id), Key{}, func(b storedBlob) error {
+			if fileCount++; b.awaitsCompression() && !b.Pending {
+				if err := m.compressFile(ctx, b.key); err != nil && !IsLost(err) {
+					lastErr = err
+				}
 			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return fileCount, err
 		}
-		return ctx.Err()
-	})
-	return errors.Join(err, lastErr)
+	}
+	return fileCount, lastErr
 }
 
-// compressFile makes the blob key final, if it is large.
-func (s *Store) compressFile(ctx context.Context, key Key) error {
-	s.changingBlobs.addExclusive(key)
-	defer s.changingBlobs.remove(key)
-	row, exists, err := s.getRecord(key)
-	m := s.findMount(row.Disk)
-	if !exists || row.Segment != 0 || m == nil || m.selectMoveTarget(row.StoredSize) != nil { // a move goes first
+// movesBeforeCompression reports whether the file of row should leave m as it is.
+func (m *mount) movesBeforeCompression(row record) bool {
+	isLeaving := m.isDraining() || m.disk == nil && !m.config.fitsExtent(row) || m.mounts.HasDisks() && m.isShortOfSpace()
+	return isLeaving && m.canMove(row)
+}
+
+// compressFile makes the blob key final, if its file is in m.
+func (m *mount) compressFile(ctx context.Context, key Key) error {
+	m.mounts.changingBlobs.addExclusive(key)
+	defer m.mounts.changingBlobs.remove(key)
+	row, exists, err := m.catalog.getRecord(key)
+	if !exists || !m.isNamedFile(row) || m.movesBeforeCompression(row) {
 		return err
 	}
 	// OpenReader may return a shared Reader, whose file has been replaced or moved.
-	source, err := m.openBlobFile(key, m.getFilePath(key), row)
+	source, err := m.openSource(storedBlob{key, row})
 	if err != nil {
 		return err
 	}
-	defer source.file.Close()
+	defer source.Close()
 	final := source.row
 	if !final.Encoding.has(flagFinal) {
 		if final, err = source.rewriteFile(ctx); err != nil {
@@ -98,7 +98,7 @@ func (s *Store) compressFile(ctx context.Context, key Key) error {
 	}
 	final.Encoding |= flagFinal
 	isDeleted := true
-	err = s.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
+	err = m.catalog.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
 		isDeleted = false
 		t.replaceRecord(key, &current, new(current.copyStoredForm(final)))
 	})
@@ -106,7 +106,7 @@ func (s *Store) compressFile(ctx context.Context, key Key) error {
 		return err
 	}
 	// The rename may have followed the unlink of a concurrent Delete, whose row may not be durable yet.
-	if err := s.syncCatalog(); err != nil {
+	if err := m.catalog.syncCatalog(); err != nil {
 		return err
 	}
 	return m.unlinkFiles(key)
@@ -118,14 +118,14 @@ func (r *Reader) rewriteFile(ctx context.Context) (record, error) {
 	if err := r.mount.admitWrite(2 * r.row.StoredSize); err != nil {
 		return r.row, err
 	}
-	if isWorthwhile, err := r.predictShorterFile(ctx); err != nil || !isWorthwhile {
+	if isShorter, err := r.predictShorterFile(ctx); err != nil || !isShorter {
 		return r.row, err
 	}
 	file, err := r.mount.createUploadFile(1, disk.Background)
 	if err != nil {
 		return r.row, err
 	}
-	w := &Writer{store: r.store, file: file, expectedSize: r.row.StoredSize, isDirect: true}
+	w := &Writer{mounts: r.mount.mounts, file: file, expectedSize: r.row.StoredSize, isDirect: true}
 	defer w.Close()
 	err = r.visitFinalBlocks(ctx, func(block StoredBlock, end Checkpoint, _ int) (bool, error) {
 		err := w.AppendStoredBlock(block, end)
@@ -136,7 +136,7 @@ func (r *Reader) rewriteFile(ctx context.Context) (record, error) {
 	})
 	rewritten := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize}
 	rewritten.Encoding = flagCompressed | flagFinal
-	if err != nil || r.store.getTableEnd(rewritten) >= r.store.getTableEnd(r.row) {
+	if err != nil || r.mount.config.getTableEnd(rewritten) >= r.mount.config.getTableEnd(r.row) {
 		return r.row, err
 	}
 	// The new bytes are durable before the rename, so a crash leaves one whole file or the other.
@@ -148,7 +148,7 @@ func (r *Reader) rewriteFile(ctx context.Context) (record, error) {
 		return r.row, err
 	}
 	coverage.Mark("blob file compressed in the background")
-	return rewritten, r.mount.syncDirectory(r.store.fs.PathDir(path))
+	return rewritten, r.mount.syncDirectory(r.mount.config.FS.PathDir(path))
 }
 
 // predictShorterFile reads until compression has saved more than an offset table costs. An incompressible
@@ -171,7 +171,7 @@ func (r *Reader) visitFinalBlocks(
 	defer scratchPool.Put(output)
 	for index := range r.layout.CountBlocks() {
 		start := time.Now()
-		if err := r.checkStillInPlace(); err != nil {
+		if err := r.checkNotLeaving(); err != nil {
 			return err
 		}
 		if err := r.PrefetchBlock(ctx, index, disk.Background); err != nil {
@@ -194,10 +194,10 @@ func (r *Reader) visitFinalBlocks(
 	return nil
 }
 
-// checkStillInPlace ends a long rewrite that would retain a deleted blob, or delay the drain of a disk.
-func (r *Reader) checkStillInPlace() error {
-	_, exists, err := r.store.getRecord(r.key)
-	if err == nil && (!exists || r.mount.selectMoveTarget(r.row.StoredSize) != nil) {
+// checkNotLeaving ends a long rewrite that would retain a deleted blob, or delay the drain of a disk.
+func (r *Reader) checkNotLeaving() error {
+	_, exists, err := r.mount.catalog.getRecord(r.key)
+	if err == nil && (!exists || r.mount.movesBeforeCompression(r.row)) {
 		return fmt.Errorf("%w: blob %s is leaving %s", core.ErrContentMissing, r.key, r.mount.directory)
 	}
 	return err
@@ -206,20 +206,21 @@ func (r *Reader) checkStillInPlace() error {
 // matchFileLength corrects r.row if the file is another intact form of the same content. That follows a
 // crash during rewriteFile, an open that races with it, and a restore of only the catalog or only the files.
 func (r *Reader) matchFileLength() error {
-	s := r.store
+	config := r.mount.config
 	info, err := r.file.Stat()
-	if err != nil || info.Size() == s.getTableEnd(r.row)+headerSize {
+	if err != nil || info.Size() == config.getFileSize(r.row) {
 		return err
 	}
-	found, err := s.readTrailer(r.key, r.file, info.Size())
+	found, err := config.readTrailer(r.key, r.file, info.Size())
 	if err != nil || found.Corrupt || found.Encoding.has(flagFragment) || found.getRawSize() != r.row.getRawSize() {
 		return err // the file is damaged, which its reads report
 	}
 	r.row = r.row.copyStoredForm(found)
 	// Only compressFile excludes a concurrent replacement of the file, so the row is left to it.
-	return s.updateRecords([]Key{r.key}, func(t *transaction, key Key, current record) {
-		queued := current
-		queued.Encoding &^= flagFinal
-		t.replaceRecord(key, &current, &queued)
+	return r.mount.catalog.updateRecords([]Key{r.key}, func(t *transaction, key Key, current record) {
+		if queued := current; current.Extent == 0 {
+			queued.Encoding &^= flagFinal
+			t.replaceRecord(key, &current, &queued)
+		}
 	})
 }

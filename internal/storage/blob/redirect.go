@@ -9,18 +9,26 @@ import (
 // KeepResident keeps a fragment from moving to a disk, so that no access to small content waits for a seek.
 func (w *Writer) KeepResident() { w.residency = flagResident }
 
-// RedirectToDisk continues the blob on a disk, if one has space. It suits bytes that would only be moved
-// there. The blocks so far follow in FlushBlocks, because a long pause would look like a stalled host.
+// RedirectToDisk suits bytes that would only be moved to a disk. It continues the blob there if it is too large for
+// an extent. A smaller one is sealed in Config.Directory, and then shares its seek and its sync with many others.
 func (w *Writer) RedirectToDisk(priority disk.Priority) {
-	size := max(w.expectedSize, w.storedSize+int64(w.store.config.BlockSize))
-	if w.file.priority = priority; w.file.mount.disk != nil || w.isFinished {
+	if w.file.priority = priority; w.expectedSize > w.mounts.config.getMaxRunSize() {
+		w.continueOnDisk()
+	}
+}
+
+// continueOnDisk does nothing unless a disk has space. The blocks so far follow in FlushBlocks, because a long
+// pause would look like a stalled host.
+func (w *Writer) continueOnDisk() {
+	if w.file.mount.disk != nil || w.isFinished {
 		return
 	}
-	target := w.store.selectDisk(size, 0)
+	size := max(w.expectedSize, w.storedSize+int64(w.mounts.config.BlockSize))
+	target := w.mounts.selectDisk(size, 0)
 	if target == nil {
 		return
 	}
-	file, err := target.createUploadFile(size, priority)
+	file, err := target.createUploadFile(size, w.file.priority)
 	if err != nil { // The disk is full or offline, which the status reports.
 		return
 	}
@@ -28,7 +36,7 @@ func (w *Writer) RedirectToDisk(priority disk.Priority) {
 	w.prefix, w.prefixSize, w.file = w.file, w.getFileSize(), file
 }
 
-// movePrefix copies the bytes from before RedirectToDisk, and calls reportProgress for each block.
+// movePrefix copies the bytes from before continueOnDisk, and calls reportProgress for each block.
 func (w *Writer) movePrefix(reportProgress func() error) error {
 	if w.prefix == nil {
 		return nil

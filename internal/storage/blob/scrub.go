@@ -2,80 +2,149 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/disk"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
 // minScrubCost is the least number of bytes that a read is charged, which bounds reads per second.
 const minScrubCost = 64 << 10
 
-func (s *Store) runScrubber(ctx context.Context) {
-	for core.Sleep(ctx, s.config.ScrubInterval) {
+// scrubber verifies all blobs of one mount, again and again.
+type scrubber struct {
+	mount  *mount
+	cursor scrubCursor
+	// delay is the time that the reads since the last sleep have earned.
+	delay time.Duration
+}
+
+func (s *scrubber) run(ctx context.Context) {
+	for core.Sleep(ctx, s.mount.config.ScrubInterval) {
 		if err := s.scrubBlobs(ctx); err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("scrub failed", "error", err)
+			s.mount.config.Logger.Warn("scrub failed", "directory", s.mount.directory, "error", err)
 		}
 	}
 }
 
-// scrubBlobs verifies the blobs from the saved cursor to the end of the catalog. It sleeps about
-// once per second and then saves the cursor, so that restarts do not starve the last keys.
-func (s *Store) scrubBlobs(ctx context.Context) error {
-	cursor := s.getState().ScrubCursor
-	var delay time.Duration
-	paceRead := func(size int) error {
-		cost := max(size, min(minScrubCost, s.config.BlockSize))
-		// Keys are random, so the disks share the rate evenly.
-		bytesPerSecond := s.config.ScrubBytesPerSecond * int64(max(len(s.listDiskMounts()), 1))
-		delay += time.Duration(cost) * time.Second / time.Duration(bytesPerSecond)
-		if delay < time.Second || !core.Sleep(ctx, delay) {
-			return ctx.Err()
-		}
-		delay = 0
-		return s.saveScrubCursor(cursor)
+func (s *scrubber) getCursorKey() []byte { return []byte(tableScrub.appendDisk(s.mount.id)) }
+
+// scrubBlobs verifies the blobs from the saved cursor to the last. It sleeps about once per second and then
+// saves the cursor, so that restarts do not starve the last blobs.
+func (s *scrubber) scrubBlobs(ctx context.Context) error {
+	m := s.mount
+	s.cursor = scrubCursor{}
+	if _, err := database.Get(m.config.DB, s.getCursorKey(), &s.cursor); err != nil {
+		return err
 	}
-	buffer := make([]byte, s.config.BlockSize+MaxProofSize)
-	err := s.visitBlobs(cursor, func(info Info) error {
-		if err := s.verifyBlob(info.Key, buffer, paceRead); err != nil && !IsLost(err) && ctx.Err() == nil {
-			s.config.Logger.Warn("scrub skipped a blob", "blob", info.Key, "error", err)
+	err := m.visitCopies(&s.cursor, func(b storedBlob) error {
+		err := m.mounts.verifyBlob(ctx, b.key, func(current storedBlob, size int) error {
+			return s.paceRead(ctx, current, size)
+		})
+		if ignoreStop(err) != nil && !IsLost(err) && ctx.Err() == nil {
+			m.config.Logger.Warn("scrub skipped a blob", "blob", b.key, "error", err)
 		}
-		cursor = info.Key
 		return ctx.Err()
 	})
 	if err != nil {
 		return err
 	}
-	return s.saveScrubCursor(Key{})
+	return m.config.DB.Delete(s.getCursorKey(), pebble.NoSync)
 }
 
-func (s *Store) saveScrubCursor(cursor Key) error {
-	return s.updateCatalog(func(t *transaction) error {
-		t.state.ScrubCursor = cursor
-		return nil
+// paceRead follows each read of b. It stops a verification that would retain the space of a deleted blob.
+func (s *scrubber) paceRead(ctx context.Context, b storedBlob, size int) error {
+	config := s.mount.config
+	cost := max(size, min(minScrubCost, config.BlockSize))
+	s.delay += time.Duration(cost) * time.Second / time.Duration(config.ScrubBytesPerSecond)
+	if s.delay < time.Second || !core.Sleep(ctx, s.delay) {
+		return ctx.Err()
+	}
+	s.delay = 0
+	row, exists, err := s.mount.catalog.getRecord(b.key)
+	if err == nil && (!exists || row.getPosition() != b.getPosition()) {
+		err = errStopScan
+	}
+	return errors.Join(err, config.DB.Set(s.getCursorKey(), codec.Encode(&s.cursor), pebble.NoSync))
+}
+
+// visitFiles calls visit for the blobs that have their own file in m, from cursor on, which it advances.
+func (m *mount) visitFiles(cursor *scrubCursor, visit func(storedBlob) error) error {
+	for tables := m.listFileTables(); cursor.TableCount < len(tables); cursor.TableCount++ {
+		err := m.catalog.visitBlobs(tables[cursor.TableCount], cursor.Key, func(b storedBlob) error {
+			err := visit(b)
+			cursor.Key = b.key
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		cursor.Key = Key{}
+	}
+	return nil
+}
+
+// visitCopies is visitFiles, and then visits the records in m in the order of their positions.
+func (m *mount) visitCopies(cursor *scrubCursor, visit func(storedBlob) error) error {
+	if err := m.visitFiles(cursor, visit); err != nil {
+		return err
+	}
+	isAhead := func(extent uint64, _ extentUsage) bool { return extent > cursor.Extent }
+	for _, extent := range m.catalog.listExtents(m.id, isAhead) {
+		members, err := m.catalog.listMembers(m.getExtentID(extent))
+		if err != nil {
+			return err
+		}
+		for _, member := range members {
+			if err := visit(member); err != nil {
+				return err
+			}
+		}
+		cursor.Extent = extent
+	}
+	return nil
+}
+
+// verifyBlob reads every block of a blob, wherever it is now, and calls afterRead with the size of each.
+func (t *mountTable) verifyBlob(ctx context.Context, key Key, afterRead func(b storedBlob, size int) error) error {
+	_, err := t.accessBlob(key, func(m *mount, b storedBlob) error {
+		return m.verifyBlocks(ctx, b, func(size int) error { return afterRead(b, size) })
 	})
+	return err
 }
 
-func (s *Store) verifySmallBlob(key Key, row record) error {
-	return s.verifyBlob(key, make([]byte, row.StoredSize), func(int) error { return nil })
+// verifyCopy reads every block of one copy. If that is damaged and its row names it, the blob is marked as corrupt.
+func (m *mount) verifyCopy(ctx context.Context, b storedBlob) error {
+	err := m.verifyBlocks(ctx, b, func(int) error { return ctx.Err() })
+	if isMissing(err) {
+		return m.markMissing(b)
+	}
+	return m.checkRead(b, err)
 }
 
-// verifyBlob reads every block of a blob into buffer, and calls afterRead with the size of each. It
-// holds no pin during that call, so a paced pass does not retain the space of a deleted blob.
-func (s *Store) verifyBlob(key Key, buffer []byte, afterRead func(size int) error) error {
-	for index := int64(0); ; index++ {
-		reader, err := s.OpenReader(key)
+func (m *mount) verifyBlocks(ctx context.Context, b storedBlob, afterRead func(size int) error) error {
+	reader, err := m.openCopy(b)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	buffer := getScratchBuffer(m.config.BlockSize)
+	defer scratchPool.Put(buffer)
+	for index := range reader.layout.CountBlocks() {
+		if err := reader.prefetchBlock(ctx, index, reader.describeScan()); err != nil {
+			return err
+		}
+		encoded, err := reader.ReadBlock(index, *buffer)
 		if err != nil {
 			return err
 		}
-		_ = reader.PrefetchBlock(context.Background(), index, disk.Background) // fails only with its context
-		encoded, err := reader.ReadBlock(index, buffer)
-		reader.Close()
-		if err != nil {
-			return err
-		}
-		if err := afterRead(len(encoded)); err != nil || index == reader.layout.CountBlocks()-1 {
+		if err := afterRead(len(encoded)); err != nil {
 			return err
 		}
 	}
+	return nil
 }

@@ -2,7 +2,9 @@ package blob
 
 import (
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +17,21 @@ const (
 	compactedSegment = 1
 )
 
-// segmentLog appends small blobs to the active segment, with group commit.
+// segmentSet is the extentOwner of Config.Directory. It appends small blobs to the active segment, with group commit.
+type segmentSet struct {
+	mount       *mount
+	config      *Config
+	catalog     *catalog
+	log         segmentLog
+	lastSegment atomic.Uint64
+	generation  uint64 // guarded by mount.extentLock
+}
+
+func newSegmentSet(m *mount) *segmentSet {
+	return &segmentSet{mount: m, config: m.config, catalog: m.catalog, log: segmentLog{lock: make(ioLock, 1)}}
+}
+
+// segmentLog is the active segment, and the requests that wait for it.
 type segmentLog struct {
 	mu    sync.Mutex
 	queue []*putRequest
@@ -28,12 +44,6 @@ type segmentLog struct {
 	buffer        []byte
 	// meanBatchSize is an exponential moving average, in bytes.
 	meanBatchSize int64
-}
-
-// segmentRecord is one copy of a small blob.
-type segmentRecord struct {
-	key Key
-	record
 }
 
 // SmallBlob is a blob of at most SmallLimit content bytes.
@@ -77,7 +87,7 @@ func (s *Store) PutBlocks(blobs []SmallBlob) []PutResult {
 	if len(request.blobs) == 0 {
 		return results
 	}
-	shared := s.submitRequest(request)
+	shared := s.segments.submitRequest(request)
 	for index := range results {
 		if results[index].Err == nil {
 			results[index] = shared
@@ -86,7 +96,7 @@ func (s *Store) PutBlocks(blobs []SmallBlob) []PutResult {
 	return results
 }
 
-func (s *Store) submitRequest(request *putRequest) PutResult {
+func (s *segmentSet) submitRequest(request *putRequest) PutResult {
 	s.log.mu.Lock()
 	s.log.queue = append(s.log.queue, request)
 	s.log.mu.Unlock()
@@ -125,9 +135,9 @@ func (b SmallBlob) getHeader(epoch core.Epoch) header {
 	return header{key: b.Key, size: int64(len(b.Block.Data)), epoch: epoch, flags: flags}
 }
 
-func (s *Store) commitBatch(batch []*putRequest, size int64) (core.Epoch, error) {
+func (s *segmentSet) commitBatch(batch []*putRequest, size int64) (core.Epoch, error) {
 	log := &s.log
-	if err := s.data.admitWrite(size); err != nil {
+	if err := s.mount.admitWrite(size); err != nil {
 		return 0, err
 	}
 	if !s.isSegmentWritable() {
@@ -146,11 +156,11 @@ func (s *Store) commitBatch(batch []*putRequest, size int64) (core.Epoch, error)
 		// A later, shorter batch would leave client data where recovery expects a header.
 		return 0, errors.Join(err, s.abandonSegment(size))
 	}
-	if err := s.checkSync(log.file.SyncData()); err != nil {
+	if err := s.mount.checkSync(log.file.SyncData()); err != nil {
 		return 0, err
 	}
 	// This transaction needs no sync, because recovery repeats it from the segment.
-	return epoch, s.updateCatalog(func(t *transaction) error {
+	return epoch, s.catalog.updateCatalog(func(t *transaction) error {
 		for _, request := range batch {
 			for _, small := range request.blobs {
 				row := small.getHeader(epoch).describeRecord(log.segment, log.offset, int64(small.Block.RawSize))
@@ -194,21 +204,21 @@ func (l *segmentLog) writeBuffer(paddingSize int64) error {
 // insertLogRecord catalogs a record of the log, advances the tail and returns the record's end.
 func (t *transaction) insertLogRecord(key Key, row record) int64 {
 	t.replaceRecord(key, nil, &row)
-	t.state.TailSegment, t.state.TailOffset = row.Segment, row.Offset+row.StoredSize
+	t.state.TailSegment, t.state.TailOffset = row.Extent, row.Offset+row.StoredSize
 	return t.state.TailOffset
 }
 
 // isSegmentWritable reports whether an active segment is below SegmentSize and still exists: the fsync of a file
 // that was removed by another process would succeed and preserve nothing.
-func (s *Store) isSegmentWritable() bool {
+func (s *segmentSet) isSegmentWritable() bool {
 	if s.log.file == nil || s.log.offset >= s.config.SegmentSize {
 		return false
 	}
-	_, err := s.fs.Stat(s.getSegmentPath(s.log.segment))
+	_, err := s.config.FS.Stat(s.mount.getExtentPath(s.log.segment))
 	return err == nil
 }
 
-func (s *Store) startSegment() (err error) {
+func (s *segmentSet) startSegment() (err error) {
 	if err := s.log.closeSegment(); err != nil {
 		return err
 	}
@@ -217,37 +227,45 @@ func (s *Store) startSegment() (err error) {
 }
 
 // createSegment returns a new segment whose directory entry is durable.
-func (s *Store) createSegment(kind uint64) (uint64, vfs.File, error) {
+func (s *segmentSet) createSegment(kind uint64) (uint64, vfs.File, error) {
 	segment := s.lastSegment.Add(2)&^1 | kind
-	path := s.getSegmentPath(segment)
-	file, err := s.fs.Create(path, writeCategory)
+	file, err := s.mount.createExtent(segment)
 	if err != nil {
 		return 0, nil, err
-	}
-	if err := s.data.syncDirectory(s.fs.PathDir(path)); err != nil {
-		return 0, nil, errors.Join(err, file.Close(), s.data.removeFile(path))
 	}
 	return segment, file, nil
 }
 
 // abandonSegment closes the active segment after a failed write of up to writtenBytes, and removes it
 // if it has no record.
-func (s *Store) abandonSegment(writtenBytes int64) error {
+func (s *segmentSet) abandonSegment(writtenBytes int64) error {
 	segment, isEmpty := s.log.segment, s.log.offset == 0
 	err := s.log.closeSegment()
 	if isEmpty {
-		return errors.Join(err, s.data.removeFile(s.getSegmentPath(segment)))
+		return errors.Join(err, s.mount.removeFile(s.mount.getExtentPath(segment)))
 	}
-	defer core.Notify(s.compactionTrigger)
+	defer core.Notify(s.mount.garbageAdded)
 	return errors.Join(err, s.addGarbage(segment, writtenBytes))
 }
 
 // addGarbage accounts for size bytes of segment that no row describes.
-func (s *Store) addGarbage(segment uint64, size int64) error {
-	return s.updateCatalog(func(t *transaction) error {
-		t.addToSegment(segment, segmentUsage{GarbageBytes: size})
-		return nil
-	})
+func (s *segmentSet) addGarbage(segment uint64, size int64) error {
+	return s.catalog.updateExtent(extentID{number: segment}, func(usage *extentUsage) { usage.GarbageBytes += size })
+}
+
+func (s *segmentSet) closeExtents(segments []uint64) error {
+	s.log.lock.acquire()
+	defer s.log.lock.release()
+	if slices.Contains(segments, s.log.segment) {
+		return s.log.closeSegment()
+	}
+	return nil
+}
+
+func (s *segmentSet) close() error {
+	s.log.lock.acquire()
+	defer s.log.lock.release()
+	return s.log.closeSegment()
 }
 
 func (l *segmentLog) closeSegment() error {

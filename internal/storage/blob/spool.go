@@ -23,8 +23,8 @@ type SpoolEntry struct {
 }
 
 // CreateSpool returns an empty Spool, which counts as an unsealed upload.
-func (s *Store) CreateSpool() (*Spool, error) {
-	file, err := s.data.createUploadFile(1, disk.Foreground)
+func (t *mountTable) CreateSpool() (*Spool, error) {
+	file, err := t.data.createUploadFile(1, disk.Foreground)
 	if err != nil {
 		return nil, err
 	}
@@ -35,14 +35,14 @@ func (s *Store) CreateSpool() (*Spool, error) {
 func (s *Spool) AppendBlock(data []byte) (SpoolEntry, error) {
 	m, size := s.file.mount, int64(len(data))
 	entry := SpoolEntry{offset: s.size, size: len(data), checksum: crc32.Checksum(data, castagnoli)}
-	if m.store.selectUploadMount(size) != m {
+	if m.mounts.selectUploadMount(size) != m {
 		return entry, fmt.Errorf("%w: %s has no headroom for a spool", core.ErrNoSpace, m.directory)
 	}
 	if err := m.admitWrite(size); err != nil {
 		return entry, err
 	}
 	s.size += size
-	m.store.unsealedBytes.Add(size)
+	m.mounts.unsealedBytes.Add(size)
 	_, err := s.file.WriteAt(data, entry.offset)
 	return entry, classifyWriteError(err)
 }
@@ -62,6 +62,6 @@ func (s *Spool) ReadBlock(entry SpoolEntry, buffer []byte) ([]byte, error) {
 
 // Close removes the file. It must be called exactly once, after all other calls have returned.
 func (s *Spool) Close() error {
-	s.file.mount.store.unsealedBytes.Add(-s.size)
+	s.file.mount.mounts.unsealedBytes.Add(-s.size)
 	return s.file.Close()
 }

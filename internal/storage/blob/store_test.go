@@ -127,9 +127,7 @@ func TestOccasionalDeletesDoNotFragmentSegments(t *testing.T) {
 		}
 		require.Len(t, f.requireConsistent(), roundCount)
 		require.Zero(t, f.GetUsage().GarbageBytes)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		require.LessOrEqual(t, len(f.segments), 4)
+		require.LessOrEqual(t, len(f.listExtents(0, nil)), 4)
 	})
 }
 
@@ -197,7 +195,7 @@ func TestOpenRefusesOtherFormats(t *testing.T) {
 			return nil
 		}))
 		_, err = Open(f.config)
-		require.ErrorContains(t, err, "version 3")
+		require.ErrorContains(t, err, "version 4")
 	})
 }
 
@@ -215,7 +213,7 @@ func TestBufferedAndDirectWritesOnDisk(t *testing.T) {
 	_, err = writer.Seal(key, int64(len(data)))
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
-	require.NoError(t, store.verifyBlob(key, data, func(int) error { return nil }))
+	require.NoError(t, store.verifyBlob(t.Context(), key, func(storedBlob, int) error { return nil }))
 }
 
 func TestPutBlocksUsesOneSyncAndRefusesOnlyInvalidBlobs(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 // The file of a large blob holds its stored blocks back to back, and then a trailer: the checkpoint
 // table, the offset table if any block is compressed, and the header. Each table has an entry for the
-// end of every block but the last.
+// end of every block but the last. A record in an extent on a disk has the same bytes.
 
 const offsetEntrySize = 8
 
@@ -39,8 +39,8 @@ func encodeTrailer(layout Layout, flags encodingFlags, ends []blockEnd) []byte {
 }
 
 // getTableSize returns the size of the tables of a blob with rawSize content bytes.
-func (s *Store) getTableSize(rawSize int64, flags encodingFlags) int64 {
-	entryCount := (rawSize - 1) / int64(s.config.BlockSize)
+func (c *Config) getTableSize(rawSize int64, flags encodingFlags) int64 {
+	entryCount := (rawSize - 1) / int64(c.BlockSize)
 	if flags.has(flagCompressed) {
 		return entryCount * (entrySize + offsetEntrySize)
 	}
@@ -48,9 +48,12 @@ func (s *Store) getTableSize(rawSize int64, flags encodingFlags) int64 {
 }
 
 // getTableEnd returns the position in the file of row at which its blocks and tables end.
-func (s *Store) getTableEnd(row record) int64 {
-	return row.Offset + row.StoredSize + s.getTableSize(row.getRawSize(), row.Encoding)
+func (c *Config) getTableEnd(row record) int64 {
+	return row.Offset + row.StoredSize + c.getTableSize(row.getRawSize(), row.Encoding)
 }
+
+// getFileSize returns the size of a large blob's blocks and trailer.
+func (c *Config) getFileSize(row record) int64 { return c.getTableEnd(row) - row.Offset + headerSize }
 
 func readHeader(file io.ReaderAt, offset int64) (header, error) {
 	encoded := make([]byte, headerSize)
@@ -62,20 +65,20 @@ func readHeader(file io.ReaderAt, offset int64) (header, error) {
 
 // readTrailer derives the sizes and encoding of the large blob key from its file. If the header is
 // damaged, the row is corrupt and describes raw blocks, some of which may still pass verification.
-func (s *Store) readTrailer(key Key, file io.ReaderAt, fileSize int64) (record, error) {
+func (c *Config) readTrailer(key Key, file io.ReaderAt, fileSize int64) (record, error) {
 	headerOffset := max(fileSize-headerSize, 1)
 	h, err := readHeader(file, headerOffset)
 	if err != nil && !isDamage(err) && !IsLost(err) && !errors.Is(err, errors.ErrUnsupported) {
 		return record{}, err
 	}
-	row := record{StoredSize: headerOffset - s.getTableSize(h.size, h.flags), Encoding: h.flags}
+	row := record{StoredSize: headerOffset - c.getTableSize(h.size, h.flags), Encoding: h.flags}
 	row.SavedBytes = h.size - row.StoredSize
 	matchesKey := h.key == Key{Fingerprint: key.Fingerprint} || h.flags.has(flagFragment)
 	matchesSize := row.StoredSize > 0 && row.SavedBytes >= 0 && (row.SavedBytes > 0) == h.flags.has(flagCompressed)
 	if err == nil && matchesKey && matchesSize {
 		return row, nil
 	}
-	entryCount := (headerOffset - 1) / int64(s.config.BlockSize+entrySize)
+	entryCount := (headerOffset - 1) / int64(c.BlockSize+entrySize)
 	return record{StoredSize: headerOffset - entryCount*entrySize, Corrupt: true}, nil
 }
 
@@ -96,7 +99,7 @@ func (r *Reader) locateBlock(index int64) (offset int64, size int, err error) {
 	}
 	if start < 0 || end <= start || end > r.row.StoredSize || end-start > int64(rawSize) {
 		cause := fmt.Errorf("%w: block %d of blob %s has the range [%d, %d)", core.ErrCorrupt, index, r.key, start, end)
-		return 0, 0, r.store.markCorrupt(r.key, cause)
+		return 0, 0, r.markCorrupt(cause)
 	}
 	return start, int(end - start), nil
 }
@@ -111,7 +114,7 @@ func (r *Reader) readBlockOffset(index int64) (int64, error) {
 		return r.row.StoredSize, nil
 	}
 	var entry [offsetEntrySize]byte
-	tableOffset := r.row.StoredSize + (blockCount-1)*entrySize
+	tableOffset := r.row.Offset + r.row.StoredSize + (blockCount-1)*entrySize
 	_, err := r.file.ReadAt(entry[:], tableOffset+(index-1)*offsetEntrySize)
 	return int64(binary.BigEndian.Uint64(entry[:])), err
 }

@@ -11,8 +11,8 @@ import (
 
 //go:generate go tool msgp -file types.go -o codec_gen.go -io=false -tests=false -unexported
 
-//msgp:vartuple Key Usage record segmentUsage diskTotals catalogState
-//msgp:ignore Info AuditReport
+//msgp:vartuple Key Usage record extentUsage diskTotals catalogState scrubCursor extentIndex indexEntry
+//msgp:ignore Info AuditReport storedBlob
 
 // Key identifies a blob. The catalog is ordered by Key, so it can be merge-joined with the index.
 type Key struct {
@@ -79,7 +79,7 @@ type AuditReport struct {
 	MissingBlobs  int64
 	CorruptBlobs  int64
 	OrphanedFiles int64
-	// UnmovedBlobs have yet to move to a disk, or off a draining one.
+	// UnmovedBlobs have yet to move to a disk, into an extent, or off a draining disk.
 	UnmovedBlobs int64
 	// Examples describes the first few differences.
 	Examples []string
@@ -116,8 +116,8 @@ type record struct {
 	Epoch      core.Epoch
 	Pending    bool
 	Corrupt    bool
-	// Segment is zero for a blob that has its own file.
-	Segment uint64
+	// Extent is zero for a blob that has its own file.
+	Extent uint64
 	// Offset is the position of the first stored byte in the file.
 	Offset   int64
 	Encoding encodingFlags
@@ -125,7 +125,26 @@ type record struct {
 	SavedBytes int64
 	// Disk holds the file. It is zero for Config.Directory.
 	Disk disk.ID
+	// PackedSize is the size of the record in an extent on a disk, with its headers, tables and padding.
+	PackedSize int64
 }
+
+// storedBlob is one copy of a blob.
+type storedBlob struct {
+	key Key
+	record
+}
+
+func (r record) isInSegment() bool { return r.Extent != 0 && r.Disk == 0 }
+
+func (r record) isInDiskExtent() bool { return r.Extent != 0 && r.Disk != 0 }
+
+// getSpan returns the bytes of its extent that the record occupies.
+func (r record) getSpan() disk.Span {
+	return disk.Span{Offset: r.Offset - headerSize, Size: cmp.Or(r.PackedSize, headerSize+r.StoredSize)}
+}
+
+func (r record) getEnd() int64 { return r.getSpan().Offset + r.getSpan().Size }
 
 func (r record) getRawSize() int64 {
 	if r.Encoding.has(flagFragment) {
@@ -142,8 +161,8 @@ func (r record) getInfo(key Key) Info {
 	}
 }
 
-// segmentUsage is the catalog row of a segment. All sizes include record headers.
-type segmentUsage struct {
+// extentUsage is the catalog row of an extent. All sizes include record headers.
+type extentUsage struct {
 	LiveBytes int64
 	// GarbageBytes are neither live nor erased.
 	GarbageBytes int64
@@ -154,12 +173,44 @@ type segmentUsage struct {
 	HoleBytes  int64
 	// FinalBytes is the part of LiveBytes that does not await compression.
 	FinalBytes int64
+
+	// The remaining fields are zero for a segment.
+
+	// Length is that of the file. Every change to the file lengthens it.
+	Length int64
+	// IsErasing means that the file may be one byte longer, and lack only records that this catalog has deleted.
+	IsErasing bool
+	IsIndexed bool
 }
 
-// diskTotals is the catalog row of a disk that has blobs.
+// matchesLength reports whether a file of length bytes is the one that the catalog describes.
+func (u extentUsage) matchesLength(length int64) bool {
+	return length == u.Length || u.IsErasing && length == u.Length+1
+}
+
+// extentIndex ends a closed extent on a disk, and lists the records that were live when it was closed.
+type extentIndex struct {
+	Entries []indexEntry
+}
+
+type indexEntry struct {
+	Key Key
+	Row record
+}
+
+// scrubCursor is the catalog row of the point after which the scrubber of a mount resumes.
+type scrubCursor struct {
+	// TableCount is the number of finished tables of files. The extents follow the last.
+	TableCount int
+	Key        Key
+	Extent     uint64
+}
+
+// diskTotals is the catalog row of a disk that has blobs or garbage.
 type diskTotals struct {
 	BlobCount    int64
 	ContentBytes int64
+	GarbageBytes int64
 }
 
 // catalogState is the row that every catalog transaction rewrites.
@@ -169,13 +220,15 @@ type catalogState struct {
 	// TailSegment and TailOffset are the log position up to which records are in the catalog.
 	TailSegment uint64
 	TailOffset  int64
-	// Totals covers sealed blobs only.
+	// Totals covers sealed blobs only. Its garbage and slack are those of the segments.
 	Totals Usage
-	// ScrubCursor is the key after which the scrubber resumes.
-	ScrubCursor Key
+	// Unused was the cursor of the scrubber up to version 2.
+	Unused Key
 	// The catalog describes segments whose generation is in this inclusive range.
 	MinGeneration uint64
 	MaxGeneration uint64
 	// NeedsRescan is set from the discovery that the catalog and the segments differ until they agree.
 	NeedsRescan bool
+	// HasFileRows means that tableFiles and tableResident are complete, which they were not up to version 2.
+	HasFileRows bool
 }

@@ -26,9 +26,9 @@ func (m *mount) createUploadFile(expectedSize int64, priority disk.Priority) (*u
 		return nil, err
 	}
 	f := &uploadFile{mount: m, name: core.NewID[core.BlobID]().String(), priority: priority}
-	m.store.mu.Lock()
-	m.store.uploads[f.name] = m
-	m.store.mu.Unlock()
+	m.mounts.mu.Lock()
+	m.mounts.uploads[f.name] = m
+	m.mounts.mu.Unlock()
 	var err error
 	if f.File, err = m.fs.Create(f.getPath(), writeCategory); err != nil {
 		return nil, errors.Join(classifyWriteError(err), f.removeName())
@@ -41,9 +41,9 @@ func (f *uploadFile) getPath() string { return f.mount.joinPath(uploadDirectory,
 // getWritebackStep is large on a disk, to save seeks, and small beside the logs, to keep their syncs fast.
 func (f *uploadFile) getWritebackStep() int64 {
 	if f.mount.disk != nil {
-		return f.mount.store.getWindowSize()
+		return f.mount.config.getWindowSize()
 	}
-	return int64(f.mount.store.config.BlockSize)
+	return int64(f.mount.config.BlockSize)
 }
 
 // writeBack sends the whole steps before end to the device, one at a time. It makes nothing durable.
@@ -60,15 +60,15 @@ func (f *uploadFile) writeBackRange(offset, size int64) error {
 	if queued, ok := f.File.(*disk.File); ok {
 		return queued.WriteBack(offset, size, f.priority)
 	}
-	s := f.mount.store
-	s.bulkSlots.acquire()
-	defer s.bulkSlots.release()
-	return s.checkSync(directio.WriteBack(f.File, offset, size))
+	mounts := f.mount.mounts
+	mounts.bulkSlots.acquire()
+	defer mounts.bulkSlots.release()
+	return f.mount.checkSync(directio.WriteBack(f.File, offset, size))
 }
 
 // fillPrefix writes the first size bytes of the file, of which readBlock supplies one block at a time.
 func (f *uploadFile) fillPrefix(size int64, readBlock func(block []byte, offset int64) error) error {
-	blockSize := int64(f.mount.store.config.BlockSize)
+	blockSize := int64(f.mount.config.BlockSize)
 	scratch := getScratchBuffer(int(blockSize))
 	defer scratchPool.Put(scratch)
 	suffixEnd := f.writebackSize
@@ -107,7 +107,7 @@ func (f *uploadFile) linkBlob(key Key) error {
 	m, path := f.mount, f.mount.getFilePath(key)
 	err := m.fs.Link(f.getPath(), path)
 	if err == nil {
-		err = m.syncDirectory(m.store.fs.PathDir(path))
+		err = m.syncDirectory(m.config.FS.PathDir(path))
 	}
 	if err != nil {
 		return errors.Join(classifyWriteError(err), m.unlinkFiles(key))
@@ -120,20 +120,9 @@ func (f *uploadFile) Close() error { return errors.Join(f.File.Close(), f.remove
 
 func (f *uploadFile) removeName() error {
 	err := f.mount.removeFile(f.getPath())
-	s := f.mount.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.uploads, f.name)
+	mounts := f.mount.mounts
+	mounts.mu.Lock()
+	defer mounts.mu.Unlock()
+	delete(mounts.uploads, f.name)
 	return err
-}
-
-func (m *mount) countUploads() (count int) {
-	m.store.mu.Lock()
-	defer m.store.mu.Unlock()
-	for _, owner := range m.store.uploads {
-		if owner == m {
-			count++
-		}
-	}
-	return count
 }

@@ -23,8 +23,8 @@ const (
 // Writer is an unsealed large blob. It is not safe for concurrent use, and after an error it can
 // only be closed.
 type Writer struct {
-	store *Store
-	file  *uploadFile
+	mounts *mountTable
+	file   *uploadFile
 	// prefix, unless it is nil, holds the first prefixSize bytes, which file still lacks.
 	prefix     *uploadFile
 	prefixSize int64
@@ -43,19 +43,19 @@ type Writer struct {
 }
 
 // CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
-func (s *Store) CreateWriter(expectedSize int64) (*Writer, error) {
+func (t *mountTable) CreateWriter(expectedSize int64) (*Writer, error) {
 	size := max(expectedSize, 1)
-	file, err := s.selectUploadMount(size).createUploadFile(size, disk.Foreground)
+	file, err := t.selectUploadMount(size).createUploadFile(size, disk.Foreground)
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{store: s, file: file, expectedSize: expectedSize, isFinal: true}, nil
+	return &Writer{mounts: t, file: file, expectedSize: expectedSize, isFinal: true}, nil
 }
 
 // AppendStoredBlock writes the next block, given the checkpoint at its end. Only the last block may
 // have fewer than BlockSize content bytes, and its checkpoint is ignored.
 func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
-	blockSize := w.store.config.BlockSize
+	blockSize := w.mounts.config.BlockSize
 	if w.isFinished || w.rawSize%int64(blockSize) != 0 {
 		return fmt.Errorf("%w: cannot append at offset %d with BlockSize %d", core.ErrInvalid, w.rawSize, blockSize)
 	}
@@ -63,8 +63,8 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 		return err
 	}
 	size := int64(len(block.Data))
-	if w.file.mount.disk == nil && w.store.selectUploadMount(size).disk != nil {
-		w.RedirectToDisk(w.file.priority)
+	if w.file.mount.disk == nil && w.mounts.selectUploadMount(size).disk != nil {
+		w.continueOnDisk()
 	}
 	if err := w.file.mount.admitWrite(size); err != nil {
 		return err
@@ -75,7 +75,7 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 	w.rawSize += int64(block.RawSize)
 	w.storedSize += size
 	w.isFinal = w.isFinal && block.IsFinal
-	w.store.unsealedBytes.Add(size)
+	w.mounts.unsealedBytes.Add(size)
 	w.blockEnds = append(w.blockEnds, blockEnd{checkpoint: end, storedOffset: w.storedSize})
 	if len(w.blockEnds) > deferredBlockCount {
 		w.BypassPageCache()
@@ -97,7 +97,7 @@ func (w *Writer) BypassPageCache() { w.isDirect = true }
 func (w *Writer) writeBlock(data []byte) error {
 	offset := w.getFileSize()
 	if len(w.tail) > 0 || !directio.IsAligned(data, offset) {
-		scratch := getScratchBuffer(w.store.config.BlockSize)
+		scratch := getScratchBuffer(w.mounts.config.BlockSize)
 		defer scratchPool.Put(scratch)
 		data = append(append((*scratch)[:0], w.tail...), data...)
 	}
@@ -107,8 +107,8 @@ func (w *Writer) writeBlock(data []byte) error {
 		return nil
 	}
 	if w.isDirect && w.file.mount.disk == nil { // On a disk, the page cache collects a large transfer.
-		w.store.bulkSlots.acquire()
-		defer w.store.bulkSlots.release()
+		w.mounts.bulkSlots.acquire()
+		defer w.mounts.bulkSlots.release()
 		directio.SetEnabled(w.file, true)
 		defer directio.SetEnabled(w.file, false)
 	}
@@ -132,7 +132,7 @@ func (w *Writer) FlushBlocks(reportProgress func() error) error {
 // if the first was deleted.
 func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 	flags := newEncodingFlags(w.storedSize < w.rawSize, w.isFinal)
-	return w.sealFile(key, w.store.GetLayout(key.Fingerprint, size), flags)
+	return w.sealFile(key, w.mounts.config.getLayout(key.Fingerprint, size), flags)
 }
 
 // SetFragmentSaving adds byteCount to Usage.SavedBytes for each fragment that is sealed afterwards: its share
@@ -146,36 +146,37 @@ func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (cor
 	if w.storedSize != w.rawSize {
 		return 0, fmt.Errorf("%w: fragment %s has compressed blocks", core.ErrInvalid, key)
 	}
-	return w.sealFile(key, w.store.GetLayout(digest, size), flagFragment|flagFinal|w.residency)
+	return w.sealFile(key, w.mounts.config.getLayout(digest, size), flagFragment|flagFinal|w.residency)
 }
 
 func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epoch, error) {
 	if layout.Size != w.rawSize || layout.Size == 0 {
 		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.rawSize, layout.Size)
 	}
-	s := w.store
-	s.changingBlobs.add(key)
-	defer s.changingBlobs.remove(key)
+	w.mounts.changingBlobs.add(key)
+	defer w.mounts.changingBlobs.remove(key)
 	if err := w.finishFile(layout, flags); err != nil {
 		return 0, classifyWriteError(err)
 	}
 	if err := w.file.linkBlob(key); err != nil {
 		return 0, err
 	}
-	epoch := s.config.Epochs.Now()
-	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Disk: w.file.mount.id}
+	m := w.file.mount
+	epoch := m.config.Epochs.Now()
+	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Disk: m.id}
 	row.Epoch, row.Pending = epoch, true
 	if flags.has(flagFragment) {
 		row.SavedBytes = w.fragmentSaving
 	}
-	err := s.updateCatalog(func(t *transaction) error {
+	err := m.catalog.updateCatalog(func(t *transaction) error {
 		t.replaceRecord(key, nil, &row)
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	return epoch, s.syncCatalog()
+	m.queueMove(row)
+	return epoch, m.catalog.syncCatalog()
 }
 
 // finishFile appends the tail and the trailer, and syncs the file.
@@ -194,14 +195,14 @@ func (w *Writer) finishFile(layout Layout, flags encodingFlags) error {
 		return err
 	}
 	w.isFinished, w.blockEnds = true, nil
-	w.store.unsealedBytes.Add(-w.storedSize)
+	w.mounts.unsealedBytes.Add(-w.storedSize)
 	return nil
 }
 
 // Close removes the unsealed bytes. Sealed blobs remain. It must be called exactly once.
 func (w *Writer) Close() error {
 	if !w.isFinished {
-		w.store.unsealedBytes.Add(-w.storedSize)
+		w.mounts.unsealedBytes.Add(-w.storedSize)
 	}
 	return errors.Join(w.file.Close(), w.closePrefix())
 }

@@ -80,6 +80,9 @@ type Disk struct {
 	usage      atomic.Pointer[vfs.DiskUsage]
 	queue      queue
 	readahead  readahead
+	pins       pinTable
+	// hasSynced is set by each successful sync, and cleared by the monitor.
+	hasSynced atomic.Bool
 }
 
 func newDisk(config *Config, directory string) *Disk {
@@ -97,6 +100,7 @@ func newDisk(config *Config, directory string) *Disk {
 		for range maxRequestCount {
 			d.requestSlots <- struct{}{}
 		}
+		d.pins.closeFiles()
 		close(d.idle)
 	})
 	return d

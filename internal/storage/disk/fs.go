@@ -13,6 +13,7 @@ import (
 type FS interface {
 	Create(path string, category vfs.DiskWriteCategory) (vfs.File, error)
 	Open(path string, options ...vfs.OpenOption) (vfs.File, error)
+	OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error)
 	OpenDir(path string) (vfs.File, error)
 	Link(oldPath, newPath string) error
 	Rename(oldPath, newPath string) error
@@ -33,6 +34,12 @@ func (d *Disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 // Open implements FS.
 func (d *Disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	raw, err := runRead(d, func() (vfs.File, error) { return d.fs.Open(path, options...) })
+	return d.wrapFile(path, raw, err)
+}
+
+// OpenReadWrite implements FS.
+func (d *Disk) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	raw, err := runRead(d, func() (vfs.File, error) { return d.fs.OpenReadWrite(path, category, options...) })
 	return d.wrapFile(path, raw, err)
 }
 
@@ -148,7 +155,9 @@ func (f *File) Stat() (vfs.FileInfo, error) { return runRead(f.disk, f.raw.Stat)
 
 // Sync also confirms that no other disk was mounted in the directory when the file was opened.
 func (f *File) Sync() error {
-	return f.disk.runCommand(func() error { return errors.Join(f.raw.Sync(), f.disk.checkLabel()) })
+	err := f.disk.runCommand(func() error { return errors.Join(f.raw.Sync(), f.disk.checkLabel()) })
+	f.disk.hasSynced.Store(err == nil)
+	return err
 }
 
 // SyncData is Sync.
@@ -171,7 +180,16 @@ func (f *File) Close() error {
 	return err
 }
 
-// Fd returns vfs.InvalidFd, because a system call on the descriptor could hang.
+// Control returns the result of call for the file that has the descriptor of file. If file is on a Disk, call is
+// a request that may be abandoned, so it must share no memory with the caller. Its error takes no disk offline.
+func Control[Result any](file vfs.File, call func(raw vfs.File) (Result, error)) (Result, error) {
+	if f, isOnDisk := file.(*File); isOnDisk {
+		return runRequest(f.disk, func() (Result, error) { return call(f.raw) })
+	}
+	return call(file)
+}
+
+// Fd returns vfs.InvalidFd, because a system call on the descriptor could hang. See Control.
 func (*File) Fd() uintptr { return vfs.InvalidFd }
 
 // Read is not supported.

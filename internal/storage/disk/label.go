@@ -16,20 +16,23 @@ const (
 	labelFile = "DISK"
 	// temporaryLabelFile is also the file that probeWrite writes.
 	temporaryLabelFile = "DISK.tmp"
-	labelFormat        = "dedupvol disk format 2\ndisk %016x\nnode %016x\ncluster %016x\n"
+	labelFormat        = "dedupvol disk format %d\ndisk %016x\nnode %016x\ncluster %016x\n"
+	// labelVersion 3 added extents. An attached disk of version 2 gets a new label.
+	labelVersion, minLabelVersion = 3, 2
 
 	maxTextFileSize = 1 << 20
 )
 
 // label identifies a disk and its owner. Its zero value stands for the absence of labelFile.
 type label struct {
+	version int
 	disk    ID
 	node    core.NodeID
 	cluster core.ClusterID
 }
 
 func (l label) encode() string {
-	return fmt.Sprintf(labelFormat, uint64(l.disk), uint64(l.node), uint64(l.cluster))
+	return fmt.Sprintf(labelFormat, l.version, uint64(l.disk), uint64(l.node), uint64(l.cluster))
 }
 
 // The methods in this file access the file system directly, so they must run within a request.
@@ -42,8 +45,9 @@ func (d *Disk) readLabel() (found label, err error) {
 	if err != nil {
 		return label{}, err
 	}
-	_, err = fmt.Sscanf(text, labelFormat, &found.disk, &found.node, &found.cluster)
-	if err != nil || found.disk == 0 || found.encode() != text {
+	_, err = fmt.Sscanf(text, labelFormat, &found.version, &found.disk, &found.node, &found.cluster)
+	isSupported := found.version >= minLabelVersion && found.version <= labelVersion
+	if err != nil || !isSupported || found.disk == 0 || found.encode() != text {
 		return label{}, newOfflineError(Refused, "its file %s is damaged or has an unknown format: %.40q", labelFile, text)
 	}
 	return found, nil

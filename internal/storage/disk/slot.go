@@ -91,7 +91,8 @@ func (s *slot) useDisk(d *Disk) error {
 		return err
 	}
 	isNew := found.label.disk == 0
-	d.device, d.label = found.device, label{disk: found.label.disk, node: config.Node, cluster: config.GetCluster()}
+	d.device = found.device
+	d.label = label{version: labelVersion, disk: found.label.disk, node: config.Node, cluster: config.GetCluster()}
 	if isNew {
 		d.label.disk = core.NewShortID[ID]()
 	}
@@ -197,7 +198,7 @@ func (s *slot) recordCause(d *Disk, cause *offlineError) {
 func (d *Disk) monitorHealth() error {
 	for checkCount := 1; core.Sleep(d.ctx, core.ComputeTickDelay(checkInterval)); checkCount++ {
 		check := d.checkLabel
-		if checkCount%checksPerProbe == 0 {
+		if checkCount%checksPerProbe == 0 && !d.hasSynced.Swap(false) { // A sync proves as much as a test write.
 			check = d.probeWrite
 		}
 		_ = d.checkHealth(check) // a fault of the disk ends d.ctx

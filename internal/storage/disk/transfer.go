@@ -11,17 +11,34 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/directio"
 )
 
-// A transfer moves up to Config.WindowSize consecutive bytes between the disk and the page cache.
+// A transfer moves about Config.WindowSize consecutive bytes between the disk and the page cache.
 // ReadAt and WriteAt then only copy memory, and the process holds no buffer for each open file.
 
 // windowLifetime is the least time for which a loaded window is assumed to stay in the page cache. A
 // wrong assumption costs only the ordering of a read.
 const windowLifetime = 5 * time.Second
 
-// windowKey names the bytes of a file from index*windowSize up to the next multiple.
+// Span is the part of a file that holds one blob, or all of the file. It is divided into windows from its start.
+type Span struct {
+	Offset int64
+	Size   int64
+}
+
+// windowKey names one window of a span.
 type windowKey struct {
 	path  string
+	span  Span
 	index int64
+}
+
+// locateWindow returns the window of s that has offset. A short rest belongs to the previous window, because its
+// bytes cost less than a seek. All offsets are relative to s.
+func (s Span) locateWindow(offset, windowSize int64) (index, start, end int64) {
+	lastIndex := max((s.Size+windowSize/2)/windowSize-1, 0)
+	if index = offset / windowSize; index >= lastIndex {
+		return lastIndex, lastIndex * windowSize, s.Size
+	}
+	return index, index * windowSize, (index + 1) * windowSize
 }
 
 type window struct {
@@ -55,7 +72,7 @@ func (r *readahead) recordRead(key windowKey) *window {
 		return known
 	}
 	added := &window{loaded: make(chan struct{})}
-	predecessor := r.findWindow(windowKey{path: key.path, index: key.index - 1})
+	predecessor := r.findWindow(windowKey{path: key.path, span: key.span, index: key.index - 1})
 	added.isSequential.Store(predecessor != nil && predecessor.isSequential.Load())
 	r.current[key] = added
 	return added
@@ -63,27 +80,44 @@ func (r *readahead) recordRead(key windowKey) *window {
 
 func (r *readahead) findWindow(key windowKey) *window { return cmp.Or(r.current[key], r.previous[key]) }
 
-// LoadRange queues for the disk, and brings size bytes at offset into the page cache. If the file is
-// read sequentially, it loads the whole windows around them. It fails only if ctx ends, and leaves
+// Load describes bytes that are about to be read.
+type Load struct {
+	Span Span
+	// Offset is relative to Span.
+	Offset int64
+	Size   int64
+	// IsSequential announces that the bytes around them will be read too.
+	IsSequential bool
+	Priority     Priority
+}
+
+// LoadRange queues for the disk, and brings the bytes of load into the page cache. It loads the whole windows around
+// them if their span is read sequentially, or is at most half a window. It fails only if ctx ends, and leaves
 // I/O errors to the ReadAt that follows, whose own range may be intact.
-func (f *File) LoadRange(ctx context.Context, offset, size int64, priority Priority) error {
+func (f *File) LoadRange(ctx context.Context, load Load) error {
 	windowSize := f.disk.readahead.windowSize
-	for end := offset + size; offset < end && ctx.Err() == nil; {
-		partSize := min(end-offset, windowSize-offset%windowSize)
-		f.loadWindow(ctx, offset, partSize, priority)
-		offset += partSize
+	load.IsSequential = load.IsSequential || load.Span.Size <= windowSize/2
+	for end := min(load.Offset+load.Size, load.Span.Size); load.Offset < end && ctx.Err() == nil; {
+		_, _, windowEnd := load.Span.locateWindow(load.Offset, windowSize)
+		load.Size = min(end, windowEnd) - load.Offset
+		f.loadWindow(ctx, load)
+		load.Offset += load.Size
 	}
 	return ctx.Err()
 }
 
 // loadWindow is LoadRange within one window.
-func (f *File) loadWindow(ctx context.Context, offset, size int64, priority Priority) {
+func (f *File) loadWindow(ctx context.Context, load Load) {
 	d, windowSize := f.disk, f.disk.readahead.windowSize
-	target := d.readahead.recordRead(windowKey{path: f.path, index: offset / windowSize})
+	index, start, end := load.Span.locateWindow(load.Offset, windowSize)
+	target := d.readahead.recordRead(windowKey{path: f.path, span: load.Span, index: index})
+	if load.IsSequential {
+		target.isSequential.Store(true)
+	}
 	if core.IsClosed(target.loaded) {
 		return
 	}
-	admitted := d.queue.addTicket(priority)
+	admitted := d.queue.addTicket(load.Priority)
 	defer d.queue.removeTicket(admitted)
 	select {
 	case <-admitted:
@@ -94,14 +128,14 @@ func (f *File) loadWindow(ctx context.Context, offset, size int64, priority Prio
 		return
 	}
 	if target.isSequential.Load() {
-		offset, size = offset-offset%windowSize, windowSize
+		load.Offset, load.Size = start, end-start
 		defer close(target.loaded)
 	}
 	if d.readahead.discardBuffer == nil {
-		d.readahead.discardBuffer = make([]byte, windowSize)
+		d.readahead.discardBuffer = make([]byte, windowSize+windowSize/2)
 	}
-	buffer := d.readahead.discardBuffer[:size]
-	_, _ = runRequest(d, func() (int, error) { return f.raw.ReadAt(buffer, offset) })
+	buffer := d.readahead.discardBuffer[:load.Size]
+	_, _ = runRequest(d, func() (int, error) { return f.raw.ReadAt(buffer, load.Span.Offset+load.Offset) })
 }
 
 // WriteBack queues for the disk, and sends it the size bytes at offset. It makes nothing durable.

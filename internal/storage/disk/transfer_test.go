@@ -38,6 +38,10 @@ func newModelDisk(windowSize int64) func(path string) *File {
 	return func(path string) *File { return &File{disk: d, path: path, raw: modelFile{actuator: actuator}} }
 }
 
+func describeBlock(offset int64, priority Priority) Load {
+	return Load{Span: Span{Size: 1 << 40}, Offset: offset, Size: modelBlockSize, Priority: priority}
+}
+
 // measureShares returns the fractions of the bandwidth that 8 foreground readers and backgroundCount others get.
 func measureShares(t *testing.T, windowSize int64, backgroundCount int) (foreground, background float64) {
 	const duration = 30 * time.Second
@@ -49,7 +53,7 @@ func measureShares(t *testing.T, windowSize int64, backgroundCount int) (foregro
 	for index := range 8 + backgroundCount {
 		file, priority := openFile(fmt.Sprint(index)), Priority(min(index/8, 1))
 		readers.Go(func() {
-			for offset := int64(0); file.LoadRange(ctx, offset, modelBlockSize, priority) == nil; offset += modelBlockSize {
+			for offset := int64(0); file.LoadRange(ctx, describeBlock(offset, priority)) == nil; offset += modelBlockSize {
 				readBytes[priority].Add(modelBlockSize)
 			}
 		})
@@ -76,7 +80,7 @@ func TestRandomReadsLoadNoWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file, start := newModelDisk(8*modelBlockSize)("file"), time.Now()
 		for _, index := range []int64{50, 3, 20} {
-			require.NoError(t, file.LoadRange(t.Context(), index*modelBlockSize, modelBlockSize, Foreground))
+			require.NoError(t, file.LoadRange(t.Context(), describeBlock(index*modelBlockSize, Foreground)))
 		}
 		require.Less(t, time.Since(start), 45*time.Millisecond)
 	})

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -42,6 +44,9 @@ var bulkDiskFaults = []fault{
 	{"full --disk", func(i *instance) { setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], bulkIsFull) }},
 	{"unmounted --disk", onVictim(unmountBulkDisk)},
 	{"replaced --disk", onVictim(replaceBulkDisk)},
+	{"old copy of a --disk", onVictim(restoreBulkDisk)},
+	{"truncated or deleted extent", onVictim(damageExtent)},
+	{"power cut at an fsync of an extent", cutPowerAtExtentSync},
 	{"swapped --disk directories", func(i *instance) { i.reconfigure(i.disk.swapBulkDisks) }},
 	{"drained --disk", drainBulkDisk},
 }
@@ -49,6 +54,8 @@ var bulkDiskFaults = []fault{
 // addBulkDisks gives every node bulk disks, and enables some of their faults, about as often as all others.
 func (s *scenario) addBulkDisks() {
 	s.tunables.Blob.Disks = storage.Config{Directories: bulkDirectories, HangTimeout: 2 * time.Second}
+	// The smallest extents take two records, and no blob of over 4 blocks.
+	s.tunables.Blob.ExtentSize = choose[int64](8<<10, 64<<10, 256<<10)
 	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
 	s.faults = append(s.faults, slices.Repeat(enabled, 1+len(s.faults)/(1+len(enabled)))...)
 }
@@ -65,8 +72,8 @@ func (d *disk) findBulkFault(path string) *bulkFault {
 func (d *mountedDisk) interceptBulkOperation(operation errorfs.Op, current *bulkFault) error {
 	isSync := operation.Kind == errorfs.OpFileSync
 	if isSync {
-		if index := strings.Index(operation.Path, "/files-"); index >= 0 {
-			d.process.instance.offerBlobSync(blobDirectory + operation.Path[index:])
+		if index := strings.Index(operation.Path[1:], "/"); index >= 0 {
+			d.process.instance.offerBlobSync(blobDirectory + operation.Path[1+index:])
 		}
 		time.Sleep(rand.N(4 * d.process.instance.syncLatency))
 	}
@@ -122,6 +129,58 @@ func unmountBulkDisk(i *instance) {
 		i.lastLossAt = time.Now()
 		time.Sleep(time.Second + drawFaultDuration())
 		i.mountBulkDisks()
+	}
+}
+
+// restoreBulkDisk returns a disk to an earlier state while the node is down. The catalog keeps its own.
+func restoreBulkDisk(i *instance) {
+	directory, image := choose(bulkDirectories...), i.disk.files.CrashClone(vfs.CrashCloneCfg{})
+	if _, err := image.Stat(directory + bulkLabel); err != nil {
+		return
+	}
+	time.Sleep(drawDuration(time.Second, 10*time.Second))
+	i.reconfigure(func() {
+		restored := directory + ".restored"
+		must(vfs.Clone(image, i.disk.files, directory, restored, vfs.CloneSync))
+		if i.disk.readLabel(directory) == i.disk.readLabel(restored) {
+			i.disk.moveBulkDisk(restored, directory)
+			i.lastLossAt = time.Now()
+		}
+		must(0, i.disk.files.RemoveAll(restored))
+		i.disk.syncPath("/")
+	})
+}
+
+func (d *disk) readLabel(directory string) string {
+	label, _ := d.files.UnsafeGetFileDataBuffer(directory + bulkLabel)
+	return string(label)
+}
+
+// damageExtent durably truncates or deletes an extent while the node is down.
+func damageExtent(i *instance) {
+	i.reconfigure(func() {
+		files := i.disk.files
+		paths := slices.DeleteFunc(i.disk.listBlobFiles(), func(path string) bool {
+			return !strings.Contains(path, "/extents/")
+		})
+		if len(paths) == 0 {
+			return
+		}
+		path := choose(paths...)
+		data := slices.Clone(must(files.UnsafeGetFileDataBuffer(path)))
+		if must(0, files.Remove(path)); drawBool(0.7) {
+			file := must(files.Create(path, vfs.WriteCategoryUnspecified))
+			must(file.Write(data[:rand.IntN(len(data))]))
+			must(0, errors.Join(file.Sync(), file.Close()))
+		}
+		i.disk.syncPath(files.PathDir(path))
+		i.lastLossAt = time.Now()
+	})
+}
+
+func cutPowerAtExtentSync(i *instance) {
+	if target := i.waitForBlobSync(choose("/extents", "/extents/*", "/extents/*"), 10*time.Second); target != nil {
+		target.restartAfter(choose(target.cutPower, target.killProcess))
 	}
 }
 

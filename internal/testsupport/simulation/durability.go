@@ -105,6 +105,8 @@ func (s *simulation) recoverBlobs(image vfs.FS, fingerprint core.Fingerprint) (i
 	config.Database.FS, config.Database.Directory, config.Database.Logger = image, metadataDirectory, logger
 	db := must(database.Open(config.Database))
 	config.Blob.FS, config.Blob.Directory, config.Blob.Logger, config.Blob.DB = image, blobDirectory, logger, db
+	config.Blob.Epochs = core.NewEpochClock(config.EpochInterval)
+	config.Blob.IsDueForMove = func(blob.Info) bool { return false }
 	config.Blob.Disks.GetCluster = func() core.ClusterID { return s.cluster }
 	config.Blob.Disks.IsNodeGone = func(core.NodeID) bool { return false }
 	store := must(blob.Open(config.Blob))

@@ -2,7 +2,8 @@ package schema
 
 // Redundancy is the part of Status that says which failures the cluster survives.
 type Redundancy struct {
-	// EncodingQueuedCount is the number of contents that do not have their final scheme.
+	// EncodingQueuedCount is the number of contents that do not have their final scheme, and of blobs that
+	// have yet to move to a --disk.
 	EncodingQueuedCount int64 `json:"encoding_queued_count"`
 	// ToleratedHostFailures is the lowest number of further hosts that any content or shard can lose.
 	// ConvergedToleratedHostFailures omits new content that awaits its final scheme, so it does not fall

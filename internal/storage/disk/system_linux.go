@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,4 +14,11 @@ func lockFile(file vfs.File) error {
 		return nil
 	}
 	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+// getDescriptorLimit returns zero if the limit is unknown.
+func getDescriptorLimit() int64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int64(min(limit.Cur, math.MaxInt64))
 }

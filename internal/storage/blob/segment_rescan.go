@@ -7,33 +7,23 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-
-	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// IsRescanning reports whether the catalog is being rebuilt from the segments, because one of the two
-// was lost or rolled back. The store serves requests meanwhile.
-func (s *Store) IsRescanning() bool {
-	return !core.IsClosed(s.segmentsAdopted) && s.getState().NeedsRescan
-}
-
-// adoptSegments rescans segments, which are all closed. It returns false if ctx ends first, and the
-// next start then repeats the rescan.
-func (s *Store) adoptSegments(ctx context.Context, segments []uint64) bool {
+// adoptSegments rescans segments, which are all closed. If ctx ends first, the next start repeats the rescan.
+func (s *segmentSet) adoptSegments(ctx context.Context, segments []uint64) {
+	m := s.mount
 	for _, segment := range segments {
-		if !s.retryAdoption(ctx, func() error { return s.rescanSegment(segment) }) {
-			return false
+		if !m.retryAdoption(ctx, func() error { return s.rescanSegment(segment) }) {
+			return
 		}
 	}
-	if s.IsRescanning() && !s.retryAdoption(ctx, s.finishRescan) {
-		return false
+	if !m.mounts.IsRescanning() || m.retryAdoption(ctx, s.finishRescan) {
+		close(m.extentsAdopted)
 	}
-	close(s.segmentsAdopted)
-	return true
 }
 
-func (s *Store) finishRescan() error {
-	return s.updateCatalog(func(t *transaction) error {
+func (s *segmentSet) finishRescan() error {
+	return s.catalog.updateCatalog(func(t *transaction) error {
 		totals := t.state.Totals
 		s.config.Logger.Info("rescanned the segments", "blob_count", totals.BlobCount, "corrupt_count", totals.CorruptCount)
 		t.state.NeedsRescan = false
@@ -42,8 +32,8 @@ func (s *Store) finishRescan() error {
 }
 
 // rescanSegment gives each intact record of segment a row, and marks its other rows as corrupt.
-func (s *Store) rescanSegment(segment uint64) error {
-	if err := s.syncSegment(segment); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *segmentSet) rescanSegment(segment uint64) error {
+	if err := s.mount.syncExtent(segment); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	data, err := s.readSegment(segment)
@@ -51,14 +41,14 @@ func (s *Store) rescanSegment(segment uint64) error {
 		return err
 	}
 	found, garbageBytes := findRecords(segment, data, s.config.BlockSize)
-	keys, err := s.listKeys(tableMembers.appendNumber(segment))
+	keys, err := s.catalog.listKeys(tableMembers.appendNumber(segment))
 	if err != nil {
 		return err
 	}
 	keys = slices.AppendSeq(keys, maps.Keys(found))
 	slices.SortFunc(keys, Key.Compare)
-	err = updateEach(s, slices.Compact(keys), func(t *transaction, key Key) error {
-		current, exists, err := s.getRecord(key)
+	err = updateEach(s.catalog, slices.Compact(keys), func(t *transaction, key Key) error {
+		current, exists, err := s.catalog.getRecord(key)
 		next, isFound := found[key]
 		switch {
 		case isFound && exists: // a compaction that the catalog has lost may have moved the record here
@@ -80,12 +70,12 @@ func (s *Store) rescanSegment(segment uint64) error {
 		garbageBytes = max(garbageBytes, 1) // gives an empty file a row, so that compaction removes it
 	}
 	// A queued erasure may point at a record that has just been adopted.
-	return errors.Join(s.cancelErasures(segment), s.addGarbage(segment, garbageBytes))
+	return errors.Join(s.catalog.cancelErasures(extentID{number: segment}), s.addGarbage(segment, garbageBytes))
 }
 
 // readSegment returns the bytes of segment, with zeros for the disk blocks that are unreadable.
-func (s *Store) readSegment(segment uint64) ([]byte, error) {
-	file, err := s.fs.Open(s.getSegmentPath(segment))
+func (s *segmentSet) readSegment(segment uint64) ([]byte, error) {
+	file, err := s.config.FS.Open(s.mount.getExtentPath(segment))
 	if err != nil {
 		return nil, err
 	}

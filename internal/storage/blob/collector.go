@@ -1,0 +1,193 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// compactionDelay lets a burst of deletions finish before its survivors are copied.
+	compactionDelay      = time.Second
+	compactionRetryDelay = 10 * time.Second
+
+	// While the slack of the segments exceeds maxStoreSlackRatio of their content, those with the most
+	// slack are compacted, down to minSegmentSlackRatio. With their headers, blobs of 1 KiB then
+	// occupy less than 1.1 times their size. See journal/erasure-in-place.md.
+	maxStoreSlackRatio   = 0.025
+	minSegmentSlackRatio = 0.02
+)
+
+// collector frees the space of the deleted records in the extents of one mount.
+type collector struct {
+	mount   *mount
+	catalog *catalog
+	owner   extentOwner
+	readers *readerTable
+	// delay separates the rounds, so that many deletions share one.
+	delay time.Duration
+	// maxOutputSize bounds the bytes that one compaction copies.
+	maxOutputSize int64
+}
+
+func newCollector(m *mount, owner extentOwner, readers *readerTable) *collector {
+	c := &collector{mount: m, catalog: m.catalog, owner: owner, readers: readers}
+	c.delay, c.maxOutputSize = compactionDelay, m.config.SegmentSize
+	if m.disk != nil {
+		c.delay, c.maxOutputSize = m.config.getBatchDelay(), m.config.getMaxRunSize()
+	}
+	return c
+}
+
+// getLiveRatio returns the share of the extent's allocated bytes that a compaction would copy.
+func (u extentUsage) getLiveRatio() float64 {
+	return float64(u.LiveBytes) / float64(max(u.LiveBytes+u.GarbageBytes+u.SlackBytes, 1))
+}
+
+func (u extentUsage) hasExcessSlack() bool {
+	return float64(u.SlackBytes) > minSegmentSlackRatio*float64(u.LiveBytes)
+}
+
+func (c *collector) run(ctx context.Context) {
+	core.Notify(c.mount.garbageAdded)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.mount.garbageAdded:
+		}
+		for delay, isFinished := c.delay, false; !isFinished && core.Sleep(ctx, delay); {
+			start := time.Now()
+			compactedCount, err := c.collectGarbage(ctx)
+			switch {
+			case err != nil && ctx.Err() == nil:
+				c.mount.config.Logger.Warn("erasure or compaction failed", "directory", c.mount.directory, "error", err)
+				delay = max(c.delay, compactionRetryDelay)
+			case compactedCount > 0:
+				delay = time.Since(start) // leaves at least half of the disk's time to clients
+			default:
+				delay, isFinished = c.delay, c.mount.getGarbageBytes() == 0
+			}
+		}
+	}
+}
+
+// collectGarbage runs one round of compaction and erasure, and returns the number of removed extents.
+// A round copies at most maxOutputSize, so a backlog of copying delays no erasure.
+func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err error) {
+	isOnDisk := c.mount.disk != nil
+	removedCount, compactionErr := c.compactExtents(ctx, c.owner.needsCompaction)
+	erasureErr := c.eraseExtents(ctx, c.catalog.listExtents(c.mount.id, func(extent uint64, usage extentUsage) bool {
+		// Erasing a segment that awaits compaction is wasted work, unless a full disk prevents compaction.
+		// On a disk, one corrupt record can prevent it too.
+		return usage.QueuedBytes > 0 && (isOnDisk || compactionErr != nil || !c.owner.needsCompaction(extent, usage))
+	}))
+	if err := errors.Join(compactionErr, erasureErr); err != nil || removedCount > 0 || isOnDisk {
+		return removedCount, err
+	}
+	totals := c.catalog.getState().Totals
+	contentBytes := totals.ContentBytes
+	for _, id := range c.catalog.listUsedDisks() {
+		contentBytes -= c.catalog.getDiskTotals(id).ContentBytes
+	}
+	hasExcessSlack := float64(totals.SlackBytes) > maxStoreSlackRatio*float64(contentBytes)
+	return c.compactExtents(ctx, func(_ uint64, usage extentUsage) bool {
+		return usage.awaitsCompression() || hasExcessSlack && usage.hasExcessSlack()
+	})
+}
+
+// compactExtents merges the due extents with the most reclaimable space, and returns how many it
+// removed. A failure at any step leaves every live record readable.
+func (c *collector) compactExtents(ctx context.Context, isDue func(uint64, extentUsage) bool) (int, error) {
+	c.mount.extentLock.acquire()
+	defer c.mount.extentLock.release()
+	sources, err := c.planCompaction(isDue)
+	if len(sources) == 0 {
+		return 0, err
+	}
+	if err := c.owner.closeExtents(sources); err != nil {
+		return 0, err
+	}
+	moveErr := c.owner.moveRecords(ctx, sources)
+	removedCount, err := c.removeEmptyExtents(sources)
+	return removedCount, errors.Join(moveErr, err)
+}
+
+// planCompaction selects extents that satisfy isDue, and whose live records fit into maxOutputSize and into half of
+// the free space. That includes the reserve, so compaction proceeds on a disk that refuses new blobs.
+// Small segments join any compaction that has an output, because each occasional delete would otherwise leave one more.
+func (c *collector) planCompaction(isDue func(uint64, extentUsage) bool) (sources []uint64, _ error) {
+	m := c.mount
+	due := c.catalog.listExtents(m.id, isDue)
+	if len(due) == 0 {
+		return nil, nil
+	}
+	small := c.catalog.listExtents(m.id, func(extent uint64, usage extentUsage) bool {
+		_, isListed := slices.BinarySearch(due, extent)
+		return m.disk == nil && !isListed && m.config.isSmallOutput(extent, usage)
+	})
+	usages := map[uint64]extentUsage{}
+	for _, extent := range slices.Concat(due, small) {
+		usages[extent] = c.catalog.getExtent(m.getExtentID(extent))
+	}
+	availableBytes := int64(math.MaxInt64)
+	if usage, err := m.fs.GetDiskUsage(m.directory); err == nil {
+		availableBytes = int64(usage.AvailBytes / 2)
+	}
+	var outputSize int64
+	addSources := func(extents []uint64) {
+		slices.SortFunc(extents, func(a, b uint64) int {
+			return cmp.Or(cmp.Compare(usages[a].getLiveRatio(), usages[b].getLiveRatio()), cmp.Compare(a, b))
+		})
+		for _, extent := range extents {
+			size := outputSize + usages[extent].LiveBytes
+			if size <= availableBytes && (size <= c.maxOutputSize || len(sources) == 0) {
+				sources, outputSize = append(sources, extent), size
+			}
+		}
+	}
+	if addSources(due); outputSize > 0 {
+		addSources(small)
+	}
+	if len(sources) == 0 {
+		return nil, fmt.Errorf("%w: the live records of no extent fit into %d bytes", core.ErrNoSpace, availableBytes)
+	}
+	return sources, nil
+}
+
+// removeEmptyExtents removes those of the closed extents that have no live record. It requires extentLock.
+func (c *collector) removeEmptyExtents(closed []uint64) (removedCount int, err error) {
+	m := c.mount
+	empty := slices.DeleteFunc(slices.Clone(closed), func(extent uint64) bool {
+		return c.catalog.getExtent(m.getExtentID(extent)).LiveBytes > 0
+	})
+	if len(empty) == 0 {
+		return 0, nil
+	}
+	if empty, err = c.owner.prepareDestruction(empty); err != nil {
+		return 0, err
+	}
+	// The rows outlast the files, because the deleted records of an extent without a row would be adopted.
+	if err := m.removeExtents(empty); err != nil {
+		return 0, err
+	}
+	return len(empty), c.catalog.forgetExtents(m.id, empty)
+}
+
+// flushEmptyExtents removes the empty extents without waiting for the next round.
+func (c *collector) flushEmptyExtents() error {
+	c.mount.extentLock.acquire()
+	defer c.mount.extentLock.release()
+	empty := c.catalog.listExtents(c.mount.id, isExtentEmpty)
+	if err := c.owner.closeExtents(empty); err != nil {
+		return err
+	}
+	_, err := c.removeEmptyExtents(empty)
+	return err
+}
