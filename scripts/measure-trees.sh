@@ -4,7 +4,7 @@
 #   measure-trees.sh DEDUPVOL
 #
 #   TREE         the directory to save (default: src of the Go toolchain)
-#   NODE_COUNT   default 12
+#   NODES        default 12
 #   BASE_PORT    default 11800
 #   TMPDIR       holds the cluster and the downloads
 #   SERVE_FLAGS  further flags of the nodes
@@ -56,7 +56,7 @@ measure_row() {
 
 cd "$directory"
 # shellcheck disable=SC2086
-"$dedupvol" cluster up --dir cluster --nodes "${NODE_COUNT:-12}" --base-port "${BASE_PORT:-11800}" -- ${SERVE_FLAGS:-} >/dev/null
+"$dedupvol" cluster up --dir cluster --nodes "${NODES:-12}" --base-port "${BASE_PORT:-11800}" -- ${SERVE_FLAGS:-} >/dev/null
 # shellcheck source=/dev/null
 source cluster/env
 mapfile -t stat_files < <(sed 's|.*|/proc/&/stat|' cluster/node-*/pid)
