@@ -3,6 +3,7 @@ package blob
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -80,8 +81,23 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
-func BenchmarkCheckPresence(b *testing.B) {
-	store, key := openDiskStore(b), generateKey()
-	require.NoError(b, writeBlob(store, key, []byte{1}))
-	runClients(b, 1, func(int) error { return store.CheckPresence(key) })
+// BenchmarkCheckPresences reports the time for one of 20,000 small blobs, which share a segment.
+func BenchmarkCheckPresences(b *testing.B) {
+	store := openDiskStore(b)
+	keys, blobs := make([]Key, 20_000), make([]SmallBlob, 20_000)
+	for index := range keys {
+		keys[index] = generateKey()
+		blobs[index] = SmallBlob{Key: keys[index], Block: CompressBlock([]byte{1}, nil)}
+	}
+	require.NoError(b, store.PutBlocks(blobs)[0].Err)
+	for _, batchLength := range []int{1, 100} {
+		b.Run(fmt.Sprint("batch=", batchLength), func(b *testing.B) {
+			for index := 0; index < b.N; index += batchLength {
+				batch := keys[index%len(keys):][:batchLength]
+				if err := errors.Join(store.CheckPresences(batch, time.Second)...); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

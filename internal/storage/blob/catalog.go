@@ -20,9 +20,8 @@ const catalogVersion = 3
 
 // catalog holds the rows that locate every blob. Its memory follows the number of extents, and not that of blobs.
 type catalog struct {
-	config        *Config
-	failure       *failureLatch
-	recentRecords *recordCache
+	config  *Config
+	failure *failureLatch
 	// catalogLock is held for a transaction. No other ioLock is acquired under it.
 	catalogLock ioLock
 
@@ -36,13 +35,12 @@ type catalog struct {
 // loadCatalog leaves state.Version at zero if there is no catalog.
 func loadCatalog(config *Config) (*catalog, error) {
 	c := &catalog{
-		config:        config,
-		failure:       &failureLatch{config: config},
-		recentRecords: newRecordCache(),
-		catalogLock:   make(ioLock, 1),
-		state:         catalogState{BlockSize: config.BlockSize},
-		extents:       map[disk.ID]map[uint64]extentUsage{},
-		diskTotals:    map[disk.ID]diskTotals{},
+		config:      config,
+		failure:     &failureLatch{config: config},
+		catalogLock: make(ioLock, 1),
+		state:       catalogState{BlockSize: config.BlockSize},
+		extents:     map[disk.ID]map[uint64]extentUsage{},
+		diskTotals:  map[disk.ID]diskTotals{},
 	}
 	exists, err := database.Get(config.DB, []byte(tableState), &c.state)
 	switch {

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -52,7 +53,7 @@ func (c *catalog) ScanDisk(id disk.ID, after Key, limit int) ([]Info, error) {
 }
 
 func describeBlobs(blobs []storedBlob, err error) ([]Info, error) {
-	var infos []Info
+	infos := slices.Grow([]Info(nil), len(blobs))
 	for _, b := range blobs {
 		infos = append(infos, b.getInfo(b.key))
 	}
@@ -63,6 +64,7 @@ func describeBlobs(blobs []storedBlob, err error) ([]Info, error) {
 func (c *catalog) listBlobs(t table, after Key, limit int, isSelected func(record) bool) ([]storedBlob, error) {
 	var blobs []storedBlob
 	var start []byte
+	var b storedBlob // escapes to the heap once, and not for each row
 	if after != (Key{}) {
 		start = append(encodeRowKey("", after), 0)
 	}
@@ -70,7 +72,7 @@ func (c *catalog) listBlobs(t table, after Key, limit int, isSelected func(recor
 		if len(blobs) == limit {
 			return errStopScan
 		}
-		b := storedBlob{key: decodeLastKey(suffix)}
+		b = storedBlob{key: decodeLastKey(suffix)}
 		err := codec.Decode(value, &b.record)
 		if isSelected == nil || isSelected(b.record) {
 			blobs = append(blobs, b)

@@ -29,6 +29,7 @@ func runWithDisks(t *testing.T, test func(*testing.T, *fixture)) {
 func (f *fixture) restartWithDisks(directories ...string) {
 	f.disksConfig.Directories = directories
 	f.restart(f.memory)
+	synctest.Wait() // for the first scan of the movers
 }
 
 // waitForDisks lets the store notice any change to its disks, and finish its moves.

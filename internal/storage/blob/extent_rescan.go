@@ -25,7 +25,7 @@ type extentScan struct {
 }
 
 // rescanExtent gives each record of an extent a row, marks its other rows as corrupt, and has all other bytes erased.
-// Until it records the length, checkRecord reads the headers of these blobs.
+// Until it records the length, checkCopy reads the headers of these blobs.
 func (x *extentSet) rescanExtent(ctx context.Context, extent uint64) error {
 	m, id := x.mount, x.mount.getExtentID(extent)
 	m.extentLock.acquire()
@@ -54,6 +54,7 @@ func (x *extentSet) rescanExtent(ctx context.Context, extent uint64) error {
 		return err
 	}
 	m.disk.PinFile(m.getExtentPath(extent))
+	m.mounts.rescanCount.Add(1)
 	defer core.Notify(m.garbageAdded)
 	return x.catalog.updateExtent(id, func(usage *extentUsage) {
 		usage.Length, usage.IsErasing, usage.IsIndexed = scan.length, false, scan.isIndexed

@@ -3,7 +3,6 @@ package blob
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"sync/atomic"
@@ -80,27 +79,21 @@ func (x *extentSet) abandonExtent(extent uint64) {
 	core.Notify(x.mismatchFound)
 }
 
-// checkRecord is mount.checkCopy for a record. The extent is pinned, so this needs no I/O unless its length is wrong.
-func (x *extentSet) checkRecord(b storedBlob) error {
-	isActive, usage := x.active.Load() == b.Extent, x.getUsage(b.Extent)
-	info, err := x.mount.fs.Stat(x.mount.getExtentPath(b.Extent))
+// compareLength is checkLength for a caller without extentLock. The extent is pinned, so it needs no I/O.
+func (x *extentSet) compareLength(extent uint64) (fileLength, error) {
+	isActive, usage := x.active.Load() == extent, x.getUsage(extent)
+	info, err := x.mount.fs.Stat(x.mount.getExtentPath(extent))
 	if err != nil {
 		if errors.Is(err, fs.ErrNotExist) && usage.Length > 0 {
 			core.Notify(x.mismatchFound)
 		}
-		return err
+		return fileLength{}, err
 	}
 	isExpected := usage.matchesLength(info.Size()) || isActive && info.Size() > usage.Length
 	if !isExpected {
 		core.Notify(x.mismatchFound)
 	}
-	switch {
-	case info.Size() < x.mount.config.getTableEnd(b.record)+headerSize:
-		return io.EOF
-	case isExpected:
-		return nil
-	}
-	return x.checkHeaders(b)
+	return fileLength{bytes: info.Size(), isExpected: isExpected}, nil
 }
 
 // checkHeaders reads both ends of a record, and returns errRecordErased unless they belong to b.

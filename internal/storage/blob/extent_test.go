@@ -362,7 +362,9 @@ func TestDamagedExtentIsDetectedAndHealed(t *testing.T) {
 					intact, lost := slices.Clone(keys[:intactCount]), keys[intactCount:]
 					switch trigger {
 					case "probe":
-						require.True(t, IsLost(f.CheckPresence(lost[0])))
+						for index, err := range f.CheckPresences(keys, time.Second) {
+							require.Equal(t, index >= intactCount, IsLost(err), "blob %d: %v", index, err)
+						}
 					case "restart":
 						f.restart(f.memory)
 					case "append":
@@ -418,8 +420,9 @@ func TestOldCatalogConfirmsNoErasedRecord(t *testing.T) {
 			}
 			return nil
 		})
-		require.Error(t, f.CheckPresence(keys[0]))
-		require.NoError(t, f.CheckPresence(keys[1]))
+		results := f.CheckPresences(keys[:2], time.Second)
+		require.Error(t, results[0])
+		require.NoError(t, results[1])
 		require.NoError(t, f.WaitForAdoption(t.Context()))
 		require.True(t, IsLost(f.CheckPresence(keys[0])))
 		require.NoError(t, f.Delete(keys[:1]))

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,24 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
-
-// CheckPresence returns nil if the blob is in the catalog, is not known to be corrupt, and is in a file of the expected
-// length. For a blob in an extent, that needs no I/O. It returns core.ErrContentMissing or core.ErrCorrupt if that is
-// not so, and core.ErrUnavailable for a blob that a rescan may still find. The blobs of an offline disk are missing
-// until it returns.
-func (t *mountTable) CheckPresence(key Key) error {
-	isRescanning := t.IsRescanning()
-	current, err := t.accessBlob(key, (*mount).checkCopy)
-	switch {
-	case err != nil:
-		return err
-	case current.Corrupt:
-		return fmt.Errorf("%w: blob %s failed verification", core.ErrCorrupt, key)
-	case isRescanning && current.isInSegment(): // the row may point at an erased record
-		return t.data.verifyCopy(context.Background(), storedBlob{key, current})
-	}
-	return nil
-}
 
 // IsRescanning reports whether the catalog is being rebuilt from the segments, because one of the two
 // was lost or rolled back. The store serves requests meanwhile.
@@ -50,7 +31,7 @@ func (t *mountTable) accessBlob(key Key, access func(*mount, storedBlob) error) 
 	var missing *Position
 	for {
 		mayLackRows := t.mayLackRows()
-		current, exists, err := t.catalog.recentRecords.getRecord(key, t.catalog.getRecord)
+		current, exists, err := t.catalog.getRecord(key)
 		if err != nil {
 			return current, err
 		}
@@ -93,14 +74,17 @@ func (m *mount) getPath(b storedBlob) string {
 	return m.getFilePath(b.key)
 }
 
-// checkCopy returns io.EOF if the file of b ends before its blocks and tables.
+// checkCopy returns io.EOF if the file of b ends before its blocks and tables. It reads nothing if the file has the
+// expected length.
 func (m *mount) checkCopy(b storedBlob) error {
-	if b.isInDiskExtent() {
-		return m.extents.checkRecord(b)
-	}
-	info, err := m.fs.Stat(m.getPath(b))
-	if err != nil || info.Size() >= m.config.getTableEnd(b.record) {
+	length, err := m.measureFile(b)
+	switch isComplete := length.bytes >= m.config.getCheckedEnd(b.record); {
+	case err != nil, isComplete && length.isExpected:
 		return err
+	case isComplete:
+		return m.extents.checkHeaders(b)
+	case b.Extent != 0:
+		return io.EOF
 	}
 	opened, err := m.openCopy(b) // The file may have been compressed since the row was written.
 	if err != nil {

@@ -38,6 +38,8 @@ type mountTable struct {
 	unsealedBytes atomic.Int64
 	// changingBlobs are being sealed, moved, adopted or deleted, so their files may differ from their rows.
 	changingBlobs keySet
+	// rescanCount rises between the correction of an extent's rows and that of its length.
+	rescanCount atomic.Uint64
 
 	mu           sync.Mutex
 	uploads      map[string]*mount // by the names of the open uploadFiles

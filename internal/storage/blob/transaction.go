@@ -26,7 +26,6 @@ type transaction struct {
 func (c *catalog) updateCatalog(update func(*transaction) error) error {
 	c.catalogLock.acquire()
 	defer c.catalogLock.release()
-	defer c.recentRecords.endChanges()
 	t := &transaction{catalog: c, batch: c.config.DB.NewBatch(), state: c.state}
 	t.extents, t.disks = map[extentID]extentUsage{}, map[disk.ID]diskTotals{}
 	defer t.batch.Close()
@@ -118,7 +117,6 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 		after, value = *next, codec.Encode(next)
 		t.addToTotals(after, 1)
 	}
-	t.catalog.recentRecords.beginChange(key)
 	t.updateRow(encodeRowKey(tableBlobs, key), value, next != nil)
 	if before.Pending || after.Pending {
 		t.updateRow(encodeRowKey(tablePending, key), value, after.Pending)

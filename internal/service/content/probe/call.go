@@ -18,6 +18,9 @@ const (
 	BatchTimeout = 50 * time.Millisecond
 	// slowHostBatchTimeout replaces it for a slow host, so that a probe waits for one long round trip and not two.
 	slowHostBatchTimeout = time.Millisecond
+	// diskTimeout is how long one disk may delay the answers about the others. It is below probeTimeout, so that
+	// their host does not count as unresponsive.
+	diskTimeout = 2 * ProbeRetryInterval
 	// maxBatchLength takes a host a few milliseconds.
 	maxBatchLength = 1024
 )
@@ -45,11 +48,10 @@ func New(local *blobrpc.Host) *Prober {
 	return p
 }
 
-// probeQueue identifies the probes that may share a batch. A blob of large content has a queue of its own,
-// because its host may wait for a seek or a hung disk.
+// probeQueue identifies the probes that may share a batch. Those of small content never wait for a hung disk.
 type probeQueue struct {
-	node      core.NodeID
-	largeBlob core.BlobID
+	node    core.NodeID
+	isLarge bool
 }
 
 // probeWaiter asks for the blob at index of the content at position of a round.
@@ -104,8 +106,8 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 
 func (p *Prober) serveProbe(_ context.Context, request *blobrpc.KeysRequest) (*probeResponse, error) {
 	response := &probeResponse{Presence: make([]core.Presence, len(request.Keys)), Host: p.Name}
-	for index, key := range request.Keys {
-		if err := p.Store.CheckPresence(key); err == nil {
+	for index, err := range p.Store.CheckPresences(request.Keys, diskTimeout) {
+		if err == nil {
 			response.Presence[index] = core.Present
 		} else if core.IsLost(err) {
 			response.Presence[index] = core.Missing

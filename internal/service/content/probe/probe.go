@@ -130,10 +130,7 @@ func (r *round) sendProbes() {
 	for position, probe := range r.listPending {
 		for _, index := range probe.silent {
 			location := probe.locations[index]
-			queue := probeQueue{node: location.Node}
-			if !r.IsSmall(probe.Size) {
-				queue.largeBlob = location.Blob
-			}
+			queue := probeQueue{node: location.Node, isLarge: !r.IsSmall(probe.Size)}
 			key := blob.Key{Fingerprint: probe.Fingerprint, ID: location.Blob}
 			waiter := probeWaiter{key: key, position: position, index: index, answers: r.answers}
 			waitersByQueue[queue] = append(waitersByQueue[queue], waiter)
