@@ -86,10 +86,32 @@ func writeLocalFile(local string, reader *client.Reader, counters *progress) err
 		return err
 	}
 	defer root.Close()
-	return writeRegularFile(root, name, reader, parseFileType(&reader.File), counters)
+	return writeRegularFile(outputDirectory{root, new(sync.Mutex)}, name, reader, parseFileType(&reader.File), counters)
 }
 
-func writeRegularFile(root *os.Root, name string, content io.Reader, attributes localAttributes, counters *progress) error {
+// outputDirectory serializes the changes of a directory's entries. That costs less CPU than contention for the
+// kernel's lock of the directory (journal/packed-batches.md).
+type outputDirectory struct {
+	*os.Root
+	entryMutex *sync.Mutex
+}
+
+func (d outputDirectory) createFile(name string, mode os.FileMode) (*os.File, error) {
+	d.entryMutex.Lock()
+	defer d.entryMutex.Unlock()
+	// O_NONBLOCK has no effect on a regular file, but without it package os makes four fcntl calls.
+	return d.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, mode)
+}
+
+func (d outputDirectory) renameEntry(oldName, newName string) error {
+	d.entryMutex.Lock()
+	defer d.entryMutex.Unlock()
+	return d.Rename(oldName, newName)
+}
+
+func writeRegularFile(
+	root outputDirectory, name string, content io.Reader, attributes localAttributes, counters *progress,
+) error {
 	mode := attributes.mode
 	if !attributes.hasMode {
 		mode = attributes.deriveMode(0o666)
@@ -98,8 +120,7 @@ func writeRegularFile(root *os.Root, name string, content io.Reader, attributes 
 		}
 	}
 	return replaceAtomically(root, name, func(temporary string) error {
-		// O_NONBLOCK has no effect on a regular file, but without it package os makes four fcntl calls.
-		file, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, mode)
+		file, err := root.createFile(temporary, mode)
 		if err != nil {
 			return err
 		}
@@ -118,11 +139,11 @@ func writeRegularFile(root *os.Root, name string, content io.Reader, attributes 
 }
 
 // replaceAtomically renames what create makes to name, or else removes it.
-func replaceAtomically(root *os.Root, name string, create func(temporary string) error) error {
+func replaceAtomically(root outputDirectory, name string, create func(temporary string) error) error {
 	temporary := filepath.Join(filepath.Dir(name), ".dedupvol-"+rand.Text())
 	err := create(temporary)
 	if err == nil {
-		err = root.Rename(temporary, name)
+		err = root.renameEntry(temporary, name)
 	}
 	if err != nil {
 		_ = root.Remove(temporary)

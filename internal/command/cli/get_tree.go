@@ -68,7 +68,7 @@ func (t transfer) getTree(ctx context.Context, command *cli.Command, prefix, dir
 	if err != nil {
 		return err
 	}
-	root := download.target.handles.root
+	root := outputDirectory{download.target.handles.root, new(sync.Mutex)}
 	for name, target := range download.symlinks {
 		if existing, err := root.Readlink(name); err == nil && existing == target {
 			continue
@@ -273,6 +273,7 @@ func (d *treeDownload) writeFile(file *plannedFile, result *client.ReadResult) e
 	}
 	attributes := parseTreeAttributes(&result.File)
 	return d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
-		return writeRegularFile(directory, file.baseName, content, attributes, d.progress)
+		output := outputDirectory{directory, &file.directory.entryMutex}
+		return writeRegularFile(output, file.baseName, content, attributes, d.progress)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type targetDirectory struct {
 	attributes localAttributes
 	// newestTime is the latest modification time of an entry.
 	newestTime time.Time
+	// entryMutex is that of the directory's outputDirectory.
+	entryMutex sync.Mutex
 }
 
 // openRoot creates the directory name if it is absent. The caller must close t.handles.
