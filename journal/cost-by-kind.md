@@ -87,3 +87,9 @@ three round trips queues behind that backlog, and let each node start its saves 
 | p99 in ms | 292 (224–516) | 263 (208–379) | 300 (179–364) | 382 (290–448) |
 
 Small windows shrink the batches, and so cost CPU. The gain at 128 is within the noise, and a fixed size would limit a larger host.
+
+## The single write of a small response, by itself
+
+`server/batching.go` had been timed only within a group, and was a candidate for removal. `BenchmarkSmallResponse` counts the CPU time
+of both ends for 16 KiB over loopback. Five pairs on a busy 2-core VM, in µs: 71, 141, 70, 66 and 70 without it; 68, 87, 55, 61 and 60
+with it. It won every pair, by a median of 10 µs, and stays.

@@ -1,5 +1,8 @@
 # The cost of `get -r`
 
+This entry describes 704c5f7, which made one request for each file. [Packed batches](packed-batches.md) have since replaced
+those requests and the `-j` of 64. The directory handles and the fsync remain.
+
 ## Problem
 
 Reading the Go toolchain's tree of 15,036 files took 4.4 s on a 32-core VM, the longest of any command.
