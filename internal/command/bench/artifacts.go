@@ -11,8 +11,8 @@ import (
 // The artifacts workload is the traffic of a CI platform with large build outputs.
 const (
 	artifactMedianSize = 256 << 10
-	// artifactSizeSigma gives the sizes a mean of 10 MB, before Parameters.Size limits them.
-	artifactSizeSigma    = 2.7
+	// artifactSizeSigma gives the sizes a mean of 10 MB when Parameters.Size limits them to 256 MiB.
+	artifactSizeSigma    = 3.14
 	artifactReadsPerSave = 3
 	// recentReadFraction of the reads go to the saves of the last recentWindow, which stands for an hour.
 	recentReadFraction = 0.8
