@@ -87,11 +87,8 @@ func (p costPhases) runPhase(name string, run func() (bench.Report, error)) erro
 		report, err = run()
 		return err
 	})
-	if err != nil {
+	if err := errors.Join(err, checkReport(report)); err != nil {
 		return fmt.Errorf("%s of %d bytes: %w", name, p.size, err)
-	}
-	if row := report.Rows[0]; row.FailureCount > 0 {
-		return fmt.Errorf("%s of %d bytes: %d requests failed: %s", name, p.size, row.FailureCount, row.FirstFailure)
 	}
 	net := total.subtractScaled(p.idle, total[elapsedSeconds]/p.idle[elapsedSeconds])
 	files := float64(p.countFiles())
@@ -101,5 +98,15 @@ func (p costPhases) runPhase(name string, run func() (bench.Report, error)) erro
 	fmt.Printf("per byte: network %.2f, disk read %.2f, write %.2f, SSD write %.2f; %.0f s\n",
 		total[networkBytes]/bytes, total[readBytes]/bytes, total[writtenBytes]/bytes, total[ssdBytes]/bytes,
 		total[elapsedSeconds])
+	return nil
+}
+
+// checkReport returns an error if a request has failed.
+func checkReport(report bench.Report) error {
+	for _, row := range report.Rows {
+		if row.FailureCount > 0 {
+			return fmt.Errorf("%d requests failed: %s", row.FailureCount, row.FirstFailure)
+		}
+	}
 	return nil
 }

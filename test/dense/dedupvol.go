@@ -107,7 +107,7 @@ func (d *dedupvol) waitUntilCoded(ctx context.Context) error {
 	var previous status
 	stableCount := 0
 	return d.waitForStatus(ctx, "encoding", func(s *status) bool {
-		isCoded := s.EncodingQueuedCount == 0 && s.ssdBytes <= s.PhysicalBytes/20
+		isCoded := s.EncodingQueuedCount == 0 && (s.ssdBytes <= s.PhysicalBytes/20 || *disksPerNode == 0)
 		if stableCount++; !isCoded || s.PhysicalBytes != previous.PhysicalBytes || s.ssdBytes != previous.ssdBytes {
 			stableCount = 0
 		}

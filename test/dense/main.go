@@ -3,7 +3,7 @@
 // Command dense measures a store whose nodes have their own disks: ext4 on loop devices, which can be given the
 // speed of hard disks. docs/dense-hosts.md has the method and the results.
 //
-//	dense [OPTION...] cost|mix SERVER [SERVE_FLAG...]
+//	dense [OPTION...] cost|mix|metadata SERVER [SERVE_FLAG...]
 //
 // SERVER is the path of a dedupvol, minio or weed binary. The command needs root, ip, mkfs.ext4 and memory for all
 // data. It runs in its own network, mount and process namespaces, but it drops the whole machine's page cache.
@@ -39,7 +39,7 @@ var (
 
 	fileMegabytes = numberList{5, 40}
 	rates         numberList
-	poolCount     = flag.Int("pool", 1000, "mix: files that are saved beforehand")
+	poolCount     = flag.Int("pool", 1000, "mix: files that are saved beforehand; metadata: all files")
 	killsNode     = flag.Bool("repair", false, "mix: finally kill a node, and time its repair at the last rate")
 )
 
@@ -65,12 +65,17 @@ func (l *numberList) Set(text string) error {
 
 func main() {
 	log.SetFlags(0)
-	flag.Var(&fileMegabytes, "megabytes", "cost: `sizes` of the files")
+	flag.Var(&fileMegabytes, "megabytes", "cost, metadata: `sizes` of the files")
 	flag.Var(&rates, "rates", "saves per second: for cost one for each size (14,7), for mix one for each phase (12,60)")
 	flag.Parse()
-	measure := map[string]func(context.Context, *testbed) error{"cost": measureCosts, "mix": measureMix}[flag.Arg(0)]
+	measure := map[string]func(context.Context, *testbed) error{
+		"cost": measureCosts, "mix": measureMix, "metadata": measureMetadata,
+	}[flag.Arg(0)]
 	if measure == nil || flag.NArg() < 2 {
-		log.Fatal("usage: dense [OPTION...] cost|mix SERVER [SERVE_FLAG...]; -help lists the options")
+		log.Fatal("usage: dense [OPTION...] cost|mix|metadata SERVER [SERVE_FLAG...]; -help lists the options")
+	}
+	if *disksPerNode < 1 && flag.Arg(0) != "metadata" {
+		log.Fatalf("dense: -disks is %d, and %s needs at least 1", *disksPerNode, flag.Arg(0))
 	}
 	// The outer process also survives an interrupt, to remove the directory.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

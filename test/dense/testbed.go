@@ -64,8 +64,10 @@ func runInTestbed(ctx context.Context, directory string, measure func(context.Co
 	if err := t.createDisks(ctx, flag.Arg(0) == "mix"); err != nil {
 		return err
 	}
-	if t.tracer, err = startTracer(filepath.Join(directory, "tracing"), t.disks); err != nil {
-		return err
+	if flag.Arg(0) != "metadata" {
+		if t.tracer, err = startTracer(filepath.Join(directory, "tracing"), t.disks); err != nil {
+			return err
+		}
 	}
 	switch filepath.Base(t.server) {
 	case "minio":
@@ -160,18 +162,24 @@ func listServerProcesses() (servers procfs.Procs, err error) {
 	return servers, err
 }
 
+// stopServers returns once all servers have exited.
+func stopServers(signal syscall.Signal) error {
+	servers, err := listServerProcesses()
+	for _, server := range servers {
+		_ = syscall.Kill(server.PID, signal) // it may have exited
+	}
+	for _, server := range servers {
+		_, _ = syscall.Wait4(server.PID, nil, 0, nil)
+	}
+	return err
+}
+
 // removeResources unmounts the disks while this process still serves their images.
 func (t *testbed) removeResources() error {
 	if t.model != nil {
 		t.model.isCharging.Store(false)
 	}
-	servers, err := listServerProcesses()
-	for _, server := range servers {
-		_ = syscall.Kill(server.PID, syscall.SIGKILL) // it may have exited
-	}
-	for _, server := range servers {
-		_, _ = syscall.Wait4(server.PID, nil, 0, nil)
-	}
+	err := stopServers(syscall.SIGKILL)
 	if t.tracer != nil {
 		err = errors.Join(err, t.tracer.removeInstance())
 	}
