@@ -57,21 +57,32 @@ func measureDiskBytes(b *testing.B, cluster *testcluster.Cluster) (size float64)
 // BenchmarkCodedSpace saves ten variants of each file, which differ in their last byte, with default settings.
 // It then deletes a random nine of each, so that the mix of files stays the same.
 func BenchmarkCodedSpace(b *testing.B) {
-	for _, nodeCount := range []int{4, 8, 24} {
-		b.Run(fmt.Sprint("corpus-", nodeCount), func(b *testing.B) { measureSpace(b, nodeCount, readCorpus(b)) })
-	}
-	b.Run("random-24", func(b *testing.B) {
-		var files [][]byte
+	generateRandomFiles := func(*testing.B) (files [][]byte) {
 		for index := range 10 {
 			files = append(files, testcluster.GenerateContent(fmt.Sprint(index), 32<<20-1))
 		}
-		measureSpace(b, 24, files)
-	})
+		return files
+	}
+	for _, shape := range []struct {
+		name                 string
+		nodeCount, diskCount int
+		loadFiles            func(*testing.B) [][]byte
+	}{
+		{"corpus-4", 4, 0, readCorpus},
+		{"corpus-8", 8, 0, readCorpus},
+		{"corpus-24", 24, 0, readCorpus},
+		{"corpus-24-disks", 24, 1, readCorpus},
+		{"random-24", 24, 0, generateRandomFiles},
+		{"random-24-disks", 24, 1, generateRandomFiles},
+	} {
+		config := testcluster.Config{NodeCount: shape.nodeCount, DiskCount: shape.diskCount, HasDefaultIntervals: true}
+		b.Run(shape.name, func(b *testing.B) { measureSpace(b, config, shape.loadFiles(b)) })
+	}
 }
 
-func measureSpace(b *testing.B, nodeCount int, files [][]byte) {
+func measureSpace(b *testing.B, config testcluster.Config, files [][]byte) {
 	const variantCount = 10
-	cluster := testcluster.Start(b, testcluster.Config{NodeCount: nodeCount, HasDefaultIntervals: true})
+	cluster := testcluster.Start(b, config)
 	reportRatio := func(name string) {
 		start := time.Now()
 		status := cluster.WaitForTolerance(1)
