@@ -360,13 +360,13 @@ func TestDrainedDisksCanBeRemoved(t *testing.T) {
 
 func TestUploadContinuesOnDiskWhenDataDirectoryFills(t *testing.T) {
 	runWithDisks(t, func(t *testing.T, f *fixture) {
-		f.fullDirectories.Store(diskB, true)
+		f.usedPercents.Store(diskB, 100)
 		waitForDisks()
 		writeCount := 0
 		f.setInterceptor(func(op errorfs.Op) error {
 			if isWrite(op) && strings.HasPrefix(op.Path, testDirectory) {
 				if writeCount++; writeCount == 11 {
-					f.fullDirectories.Store(testDirectory, true)
+					f.usedPercents.Store(testDirectory, 100)
 				}
 			}
 			return nil
@@ -378,7 +378,7 @@ func TestUploadContinuesOnDiskWhenDataDirectoryFills(t *testing.T) {
 		require.EqualValues(t, 2, f.getDisk(diskA).BlobCount)
 		f.requireConsistent()
 
-		f.fullDirectories.Store(diskA, true)
+		f.usedPercents.Store(diskA, 100)
 		_, err := f.CreateWriter(largeSize)
 		require.ErrorIs(t, err, core.ErrNoSpace)
 		waitForDisks()
@@ -402,7 +402,7 @@ func TestCanceledDrainKeepsEveryBlob(t *testing.T) {
 				return nil
 			}
 			if queryCount++; queryCount == 2 {
-				f.fullDirectories.Store(testDirectory, true)
+				f.usedPercents.Store(testDirectory, 100)
 				return f.SetDiskDraining(id, false)
 			}
 			return nil

@@ -41,23 +41,24 @@ type fixture struct {
 	interceptor    atomic.Pointer[func(errorfs.Op) error]
 	fatalCount     atomic.Int32
 	logBuffer      bytes.Buffer
+	epochInterval  time.Duration
 	isCompressible bool
 	disksConfig    disk.Config
-	// fullDirectories holds the mounts that report no free space, if the store has disks.
-	fullDirectories sync.Map
+	// usedPercents has the used share of each mount that is not empty, if the store has disks.
+	usedPercents sync.Map
 }
 
 // usageFS gives each mount of a fixture a usage of its own.
 type usageFS struct {
 	vfs.FS
-	fullDirectories *sync.Map
+	usedPercents *sync.Map
 }
 
 func (u usageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if _, isFull := u.fullDirectories.Load(path); isFull {
-		return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
+	stored, _ := u.usedPercents.Load(path)
+	percent, _ := stored.(int)
+	usedBytes := uint64(percent) << 30 / 100
+	return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: usedBytes, AvailBytes: 1<<30 - usedBytes}, nil
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -72,7 +73,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
 
 func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
-	f := &fixture{t: t, memory: memory, random: newRandom()}
+	f := &fixture{t: t, memory: memory, random: newRandom(), epochInterval: 1}
 	f.disksConfig = disk.Config{Node: 1, GetCluster: func() core.ClusterID { return 1 }}
 	f.open()
 	return f
@@ -87,7 +88,7 @@ func (f *fixture) open() {
 	f.db = db
 	var files vfs.FS = memory
 	if len(f.disksConfig.Directories) > 0 {
-		files = usageFS{FS: memory, fullDirectories: &f.fullDirectories}
+		files = usageFS{FS: memory, usedPercents: &f.usedPercents}
 	}
 	f.Store, err = Open(Config{
 		FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -96,7 +97,7 @@ func (f *fixture) open() {
 			}
 			return nil
 		})),
-		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(1),
+		Directory: testDirectory, DB: db, Epochs: core.NewEpochClock(f.epochInterval),
 		Logger: slog.New(slog.NewTextHandler(&f.logBuffer, nil)),
 		Disks:  f.disksConfig, IsDueForMove: func(info Info) bool { return !info.Pending },
 		OnFatal:   func(error) { f.fatalCount.Add(1) },

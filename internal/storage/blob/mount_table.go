@@ -34,6 +34,7 @@ type mountTable struct {
 	// diskMounts is replaced under mu. Some of its disks may have gone offline since.
 	diskMounts atomic.Pointer[[]*mount]
 
+	hotTier       *hotTier
 	bulkSlots     ioLock // admits bulkQueueDepth holders
 	unsealedBytes atomic.Int64
 	// changingBlobs are being sealed, moved, adopted or deleted, so their files may differ from their rows.
@@ -56,7 +57,7 @@ func openMountTable(c *catalog, startDisk func(*mount)) (*mountTable, error) {
 		uploads:      map[string]*mount{},
 		diskReturned: make(chan struct{}),
 	}
-	t.data = t.newMount(config.FS, config.Directory)
+	t.data, t.hotTier = t.newMount(config.FS, config.Directory), newHotTier(t)
 	t.diskMounts.Store(new([]*mount))
 	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err

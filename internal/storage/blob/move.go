@@ -104,6 +104,9 @@ func (v *mover) run(ctx context.Context) {
 		} else if v.hasFiles || m.queuedMoveCount.Load() > 0 {
 			err = v.moveDueFiles(ctx)
 		}
+		if m.disk == nil {
+			err = errors.Join(err, m.mounts.hotTier.promoteBlobs(ctx))
+		}
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("blobs were not moved", "directory", m.directory, "error", err)
 		}
@@ -130,10 +133,12 @@ func (v *mover) drainDisk(ctx context.Context) error {
 // moveDueFiles moves the files that are due, once they fill half a run or have waited for the batch delay.
 func (v *mover) moveDueFiles(ctx context.Context) error {
 	m, isUrgent := v.source, v.source.isShortOfSpace()
+	hotPeriod := m.mounts.hotTier.computeHotPeriod()
 	isDue := func(b storedBlob) bool {
 		// A blob is compressed before it becomes a record, which cannot shrink.
 		isReady := !b.awaitsCompression() || !m.config.fitsExtent(b.record)
-		return isUrgent || isReady && m.config.IsDueForMove(b.getInfo(b.key))
+		isHot := m.disk == nil && m.mounts.hotTier.isHot(b, hotPeriod)
+		return isUrgent || isReady && !isHot && m.config.IsDueForMove(b.getInfo(b.key))
 	}
 	dueBytes, err := v.countFiles(ctx, isDue)
 	if err != nil || dueBytes == 0 {

@@ -24,6 +24,9 @@ func (r *Reader) PrefetchRun(ctx context.Context, index int64, priority disk.Pri
 
 // prefetchBlock completes load with the range of block index. If load has no span, it gets that of the blob.
 func (r *Reader) prefetchBlock(ctx context.Context, index int64, load disk.Load) error {
+	if load.Priority == disk.Foreground {
+		r.mount.mounts.hotTier.recordRead(storedBlob{r.key, r.row}, index)
+	}
 	if !r.IsOnDisk() || index < 0 || index >= r.layout.CountBlocks() {
 		return nil
 	}

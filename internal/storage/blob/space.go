@@ -25,6 +25,15 @@ func (t *mountTable) hasHeadroom(size, percent int64) bool {
 	return err != nil || t.config.subtractReserve(usage)-size >= capacityBytes/100*percent
 }
 
+// measureFreePercent returns the free share of Config.Directory, which is 100 if it reports no usage.
+func (t *mountTable) measureFreePercent() int64 {
+	usage, err := t.config.FS.GetDiskUsage(t.config.Directory)
+	if capacityBytes := int64(usage.UsedBytes + usage.AvailBytes); err == nil {
+		return 100 * t.config.subtractReserve(usage) / max(capacityBytes, 1)
+	}
+	return 100
+}
+
 // getCachedFreeBytes returns the free space of a disk without its reserve. It does no I/O.
 func (m *mount) getCachedFreeBytes() int64 { return m.config.subtractReserve(m.disk.GetCachedUsage()) }
 

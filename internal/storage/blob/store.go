@@ -8,6 +8,7 @@
 //	mountTable, mount                         the directories, their free space, and the files of large blobs
 //	segmentSet, extentSet                     appends to extents, and their recovery, on either kind of mount
 //	readerTable, Reader, Writer               the open blobs
+//	hotTier                                   the reads that keep blobs off the disks
 //	collector, mover, scrubber, compressor    the background work
 //
 // The invariants are:
@@ -59,6 +60,9 @@ type Config struct {
 	Disks disk.Config
 	// IsDueForMove reports whether a large blob in Directory should move into an extent on one of Disks.
 	IsDueForMove func(Info) bool
+	// HotReadRate is the number of reads of large blobs, per second and disk, from which new and popular ones stay in
+	// Directory. The default, 5, would take 4% of a hard disk's time in seeks.
+	HotReadRate float64
 
 	// BlockSize is the unit of verification and transfer: a multiple of 64 that is equal on all
 	// nodes and never changes. The default is 1 MiB.
@@ -105,6 +109,7 @@ func Open(config Config) (*Store, error) {
 	config.SmallLimit = min(cmp.Or(config.SmallLimit, config.BlockSize), config.BlockSize)
 	config.SegmentSize = cmp.Or(config.SegmentSize, 32<<20)
 	config.ExtentSize = cmp.Or(config.ExtentSize, 1024*int64(config.BlockSize))
+	config.HotReadRate = cmp.Or(config.HotReadRate, 5)
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8e6)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, 10*time.Minute)
 	if config.BlockSize < 0 || config.BlockSize%64 != 0 {

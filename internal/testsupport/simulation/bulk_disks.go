@@ -56,6 +56,7 @@ func (s *scenario) addBulkDisks() {
 	s.tunables.Blob.Disks = storage.Config{Directories: bulkDirectories, HangTimeout: 2 * time.Second}
 	// The smallest extents take two records, and no blob of over 4 blocks.
 	s.tunables.Blob.ExtentSize = choose[int64](8<<10, 64<<10, 256<<10)
+	s.tunables.Blob.HotReadRate = choose(0, 0.01)
 	enabled := []fault{choose(bulkDiskFaults...), choose(bulkDiskFaults...), choose(bulkDiskFaults...)}
 	s.faults = append(s.faults, slices.Repeat(enabled, 1+len(s.faults)/(1+len(enabled)))...)
 }
