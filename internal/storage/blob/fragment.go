@@ -26,8 +26,9 @@ func checkFragmentID(key Key, digest core.Fingerprint) error {
 	return nil
 }
 
-// loadDigest returns the layout against which the blocks verify. That of a fragment has the digest from its trailer.
-func (r *Reader) loadDigest() (Layout, error) {
+// LoadLayout returns the layout against which the blocks verify. That of a fragment has the digest from its trailer,
+// which may take a read.
+func (r *Reader) LoadLayout() (Layout, error) {
 	if !r.row.Encoding.has(flagFragment) {
 		return r.layout, nil
 	}

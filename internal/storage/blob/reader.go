@@ -44,7 +44,7 @@ func (m *mount) openCopy(b storedBlob) (*Reader, error) {
 	switch {
 	case b.Extent != 0:
 	case b.Encoding.has(flagFragment):
-		r.layout, err = r.loadDigest()
+		r.layout, err = r.LoadLayout()
 	default:
 		err = r.matchFileLength()
 	}
@@ -61,7 +61,7 @@ func (r *Reader) Close() {
 	}
 }
 
-// Layout returns the layout of the blob. Only ReadBlock can verify the blocks of a fragment.
+// Layout returns the layout of the blob. The blocks of a fragment verify only against that of LoadLayout.
 func (r *Reader) Layout() Layout { return r.layout }
 
 // GetInfo describes the blob as it was when it was opened.
@@ -74,7 +74,7 @@ func (r *Reader) ReadBlock(index int64, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout, err := r.loadDigest()
+	layout, err := r.LoadLayout()
 	if err != nil {
 		return nil, err
 	}

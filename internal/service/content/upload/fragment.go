@@ -149,7 +149,10 @@ func (r *receiver) verifyFragment(
 		return err
 	}
 	defer reader.Close()
-	layout := reader.Layout()
+	layout, err := reader.LoadLayout()
+	if err != nil {
+		return err
+	}
 	if layout.Fingerprint != digest {
 		return fmt.Errorf("%w: fragment %s has the digest %s, expected %s", core.ErrCorrupt, key, layout.Fingerprint, digest)
 	}
