@@ -3,6 +3,7 @@ package blob
 import (
 	"archive/zip"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -32,21 +33,31 @@ func runWithOneDisk(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
+func appendRawBlocks(writer *Writer, data []byte) (err error) {
+	state := sha256.New()
+	for block := range slices.Chunk(data, testBlockSize) {
+		state.Write(block)
+		err = errors.Join(err, writer.AppendStoredBlock(NewRawBlock(block), GetCheckpoint(state)))
+	}
+	return err
+}
+
 func (f *fixture) addFragment(size int) Key {
+	writer, err := f.CreateWriter(int64(size))
+	require.NoError(f.t, err)
+	writer.RedirectToDisk(disk.Background)
+	return f.sealFragment(writer, size)
+}
+
+// sealFragment closes writer.
+func (f *fixture) sealFragment(writer *Writer, size int) Key {
+	defer writer.Close()
 	key, data := f.generateBlob(size)
 	digest := key.Fingerprint
 	key.Fingerprint[0]++
 	copy(key.ID[len(key.ID)-digestPrefixSize:], digest[:])
-	writer, err := f.CreateWriter(int64(size))
-	require.NoError(f.t, err)
-	defer writer.Close()
-	writer.RedirectToDisk(disk.Background)
-	state := sha256.New()
-	for block := range slices.Chunk(data, testBlockSize) {
-		state.Write(block)
-		require.NoError(f.t, writer.AppendStoredBlock(NewRawBlock(block), GetCheckpoint(state)))
-	}
-	_, err = writer.SealFragment(key, digest, int64(size))
+	require.NoError(f.t, appendRawBlocks(writer, data))
+	_, err := writer.SealFragment(key, digest, int64(size))
 	require.NoError(f.t, err)
 	return key
 }
@@ -515,5 +526,19 @@ func TestScrubberFindsBitRotInExtents(t *testing.T) {
 		time.Sleep(f.config.ScrubInterval + time.Minute)
 		synctest.Wait()
 		require.EqualValues(t, 3, f.GetUsage().CorruptCount)
+	})
+}
+
+func TestFileThatCompressionShrinksMovesIntoAnExtent(t *testing.T) {
+	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+		data := make([]byte, unpackedSize)
+		key := Key{Fingerprint: sha256.Sum256(data), ID: core.BlobID{1}}
+		writer, err := f.CreateWriter(unpackedSize)
+		require.NoError(t, err)
+		require.NoError(t, appendRawBlocks(writer, data))
+		_, err = writer.Seal(key, unpackedSize)
+		require.NoError(t, errors.Join(err, writer.Close(), f.Confirm([]Key{key})))
+		f.requireSettled([]Key{key})
+		require.True(t, f.getRow(key).isInDiskExtent())
 	})
 }
