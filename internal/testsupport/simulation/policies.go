@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -153,13 +155,18 @@ func purgeTrash(ctx context.Context, n *node.Node, prefix core.Path) error {
 	return visitTrash(ctx, n, prefix, func(trashed core.File) error { return n.Volume.PurgeTrashed(ctx, trashed.Path, trashed.Ref) })
 }
 
+// visitTrash runs visit concurrently, because batches put thousands of links in the trash.
 func visitTrash(ctx context.Context, n *node.Node, prefix core.Path, visit func(core.File) error) error {
+	const maxConcurrentVisits = 32
 	var cursor namespace.TrashCursor
 	for {
 		page, next, err := n.Volume.ListTrash(ctx, prefix, cursor)
+		var visits errgroup.Group
+		visits.SetLimit(maxConcurrentVisits)
 		for _, trashed := range page {
-			err = errors.Join(err, visit(trashed.File))
+			visits.Go(func() error { return visit(trashed.File) })
 		}
+		err = errors.Join(err, visits.Wait())
 		if cursor = next; err != nil || len(page) == 0 {
 			return err
 		}
