@@ -263,6 +263,31 @@ func TestConcurrentSavesShareTheirCalls(t *testing.T) {
 	})
 }
 
+func TestConcurrentReadsAndDeletesShareTheirCalls(t *testing.T) {
+	var callCount atomic.Int64
+	runCluster(t, func(c testCluster) {
+		puts, paths := generateTree("a", 400)
+		c.requireSaved(c.getVolume(0).PutAll(c.Context(), puts))
+		time.Sleep(time.Minute)
+		c.Network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		callCount.Store(0)
+		var requests sync.WaitGroup
+		for position, path := range paths {
+			requests.Go(func() {
+				file, err := c.getVolume(position).Stat(c.Context(), path)
+				assert.NoError(c, err)
+				assert.EqualValues(c, sha256.Sum256(puts[position].Data), file.Fingerprint)
+				assert.NoError(c, c.getVolume(position).Delete(c.Context(), volume.DeleteRequest{Path: path}))
+				_, err = c.getVolume(position+1).Stat(c.Context(), path)
+				assert.ErrorIs(c, err, core.ErrNotFound)
+			})
+		}
+		requests.Wait()
+		c.Logf("calls for %d requests: %d", 3*len(paths), callCount.Load())
+		require.Less(c, callCount.Load(), int64(len(paths)))
+	}, func(config *node.Config) { config.Transport = callCounter{config.Transport, &callCount} })
+}
+
 func TestCanceledSaveLeavesItsBatchAndWritesNoLink(t *testing.T) {
 	runCountedCluster(t, func(c testCluster, _ func(func()) int64) {
 		puts, _ := generateTree("a", 40)

@@ -16,45 +16,50 @@ func (v *Volume) Delete(ctx context.Context, request DeleteRequest) error {
 	return v.DeleteAll(ctx, []DeleteRequest{request})[0]
 }
 
+// unlink is one delete and its outcome.
+type unlink struct {
+	*DeleteRequest
+	err *error
+}
+
 // DeleteAll is Delete for each of requests.
 func (v *Volume) DeleteAll(ctx context.Context, requests []DeleteRequest) []error {
 	errs := make([]error, len(requests))
-	var positions []int
+	calls := make([]*pathCall[unlink], 0, len(requests))
 	for position := range requests {
 		request := &requests[position]
 		errs[position] = cmp.Or(request.Path.Validate(), v.validateIdempotency(request.Idempotency))
 		if errs[position] == nil {
-			positions = append(positions, position)
+			calls = append(calls, &pathCall[unlink]{path: request.Path, state: unlink{request, &errs[position]}})
 		}
 	}
-	isAnswered := func(position int) bool { return !errors.Is(errs[position], core.ErrFenced) }
-	for attempt := 0; attempt < maxAttempts && len(positions) > 0; attempt++ {
-		for batch := range slices.Chunk(positions, maxBatchLength) {
-			for rank, err := range v.sendUnlinks(ctx, requests, batch) {
-				errs[batch[rank]] = err
-				v.logDelete(ctx, &requests[batch[rank]], err)
-			}
-		}
-		positions = slices.DeleteFunc(positions, isAnswered)
+	isAnswered := func(call *pathCall[unlink]) bool { return !errors.Is(*call.state.err, core.ErrFenced) }
+	for attempt := 0; attempt < maxAttempts && len(calls) > 0; attempt++ {
+		v.unlinks.runCalls(ctx, calls)
+		calls = slices.DeleteFunc(calls, isAnswered)
 	}
-	for _, position := range positions {
-		errs[position] = fmt.Errorf("%w: the delete was fenced %d times", core.ErrUnavailable, maxAttempts)
+	for _, call := range calls {
+		*call.state.err = fmt.Errorf("%w: the delete was fenced %d times", core.ErrUnavailable, maxAttempts)
 	}
 	return errs
 }
 
-// sendUnlinks returns the result of each request at positions.
-func (v *Volume) sendUnlinks(ctx context.Context, requests []DeleteRequest, positions []int) []error {
-	if err := core.CheckCaller(ctx); err != nil {
-		err = fmt.Errorf("%w: the request ended before its delete: %w", core.ErrUnavailable, err)
-		return slices.Repeat([]error{err}, len(positions))
+func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
+	sent, commands := make([]*pathCall[unlink], 0, len(calls)), make([]namespace.UnlinkCall, 0, len(calls))
+	epoch := v.epochs.Now() // A delete names no ref or blob, so each attempt may take the current epoch.
+	var callers callerCheck
+	for _, call := range calls {
+		if err := callers.checkItem(call); err != nil {
+			*call.state.err = fmt.Errorf("%w: the request ended before its delete: %w", core.ErrUnavailable, err)
+			continue
+		}
+		header := call.state.Idempotency.buildHeader("delete", call.path, epoch)
+		sent = append(sent, call)
+		commands = append(commands, namespace.UnlinkCall{Header: header, Request: call.state.Precondition})
 	}
-	// A delete names no ref or blob, so each attempt may take the current epoch.
-	calls, epoch := make([]namespace.UnlinkCall, len(positions)), v.epochs.Now()
-	for rank, position := range positions {
-		request := &requests[position]
-		calls[rank].Header = request.Idempotency.buildHeader("delete", request.Path, epoch)
-		calls[rank].Request = request.Precondition
+	for rank, err := range v.namespace.UnlinkAll(ctx, commands) {
+		call := sent[rank]
+		*call.state.err = err
+		v.logDelete(call.ctx, call.state.DeleteRequest, err)
 	}
-	return v.namespace.UnlinkAll(ctx, calls)
 }

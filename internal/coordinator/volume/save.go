@@ -70,7 +70,7 @@ const (
 // unlinked is reclaimed once the watermark has passed it, as after a crash of the coordinator.
 type save struct {
 	*Volume
-	job    *job
+	job    *saveJob
 	target *Target
 	source byteSource
 	// claim names the content, and says how to wait for another upload of it.

@@ -20,9 +20,9 @@ const maxConcurrentWaits = 64
 
 // performStep makes the call of one step for all of saves, and schedules their next steps. A save belongs to
 // another goroutine once it is scheduled.
-func (v *Volume) performStep(ctx context.Context, performed step, saves []*save) {
+func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save) {
 	getFingerprint := func(s *save) core.Fingerprint { return s.claim.Fingerprint }
-	switch performed {
+	switch performed.step {
 	case stepLookUp:
 		claims := batching.Map(saves, func(s *save) index.Claim { return s.claim })
 		advanceSaves(v, saves, v.index.RequestClaims(ctx, claims), (*save).acceptLookup)
@@ -73,18 +73,13 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save) {
 	}
 }
 
-// sendLinks sets the result or the error of each save. It drops the link of a client that has gone, because that
-// client may have retried elsewhere, and deleted the path since.
+// sendLinks sets the result or the error of each save.
 func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
 	sent, calls := make([]*save, 0, len(saves)), make([]*namespace.LinkCall, 0, len(saves))
-	var checked *job
-	var callerErr error
+	var callers callerCheck
 	for _, s := range saves {
-		if s.job != checked {
-			checked, callerErr = s.job, core.CheckCaller(s.job.ctx)
-		}
-		if callerErr != nil {
-			s.err = fmt.Errorf("%w: the request ended before its link: %w", core.ErrUnavailable, callerErr)
+		if err := callers.checkItem(s); err != nil {
+			s.err = fmt.Errorf("%w: the request ended before its link: %w", core.ErrUnavailable, err)
 		} else {
 			sent, calls = append(sent, s), append(calls, &s.link)
 		}

@@ -3,12 +3,9 @@ package volume
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -17,21 +14,12 @@ import (
 // share a call, whether they come from one request or from many. A save has no goroutine, timer or context of its own,
 // and an unavailable shard delays only the saves that need it. See journal/batched-saves.md.
 
-const (
-	// maxRunningBatches lets a second batch of a lane start while the first waits for its fsync.
-	maxRunningBatches = 2
-	// maxBatchLength keeps a call far below rpc.MaxFrameSize, and a log entry at a few milliseconds of work.
-	maxBatchLength = 512
-	// stallTimeout is the longest that saves wait for the running batches of their lane.
-	stallTimeout = 20 * time.Millisecond
-	// maxSharedSealSize is the size from which the compression of one body would noticeably delay other requests.
-	maxSharedSealSize = 64 << 10
-)
+// maxSharedSealSize is the size from which the compression of one body would noticeably delay other requests.
+const maxSharedSealSize = 64 << 10
 
-// job is what the saves of one request share.
-type job struct {
-	ctx     context.Context
-	running sync.WaitGroup
+// saveJob is what the saves of one request share.
+type saveJob struct {
+	job
 	// isBatch means that the request has several saves.
 	isBatch bool
 	// finishPriority is set once a save has passed its lookup, which may wait for a large upload.
@@ -45,19 +33,14 @@ type lane struct {
 	// shard is zero for a step that calls no shard.
 	shard shard.ID
 	// job, if not nil, keeps the call to one request.
-	job *job
+	job *saveJob
 }
 
-func (v *Volume) initializeQueue() {
-	v.queue = batching.Queue[lane, *save]{
-		Process: v.processBatch, MaxRunningCount: maxRunningBatches, MaxLength: maxBatchLength,
-		GetStallTimeout: func(lane) time.Duration { return stallTimeout },
-	}
-}
+func (s *save) getJob() *job { return &s.job.job }
 
 // runSaves returns once all of saves have ended. A call that a save shares with other requests may outlast ctx.
 func (v *Volume) runSaves(ctx context.Context, saves ...*save) {
-	current := &job{ctx: ctx, isBatch: len(saves) > 1}
+	current := &saveJob{job: job{ctx: ctx}, isBatch: len(saves) > 1}
 	current.running.Add(len(saves))
 	for _, s := range saves {
 		s.job = current
@@ -93,7 +76,7 @@ func (v *Volume) scheduleSaves(saves []*save) {
 		}
 	}
 	for chosen, queued := range savesByLane {
-		v.queue.Add(chosen, queued...)
+		v.saves.Add(chosen, queued...)
 	}
 }
 
@@ -119,28 +102,4 @@ func (s *save) finish() {
 		s.reservation.Finish(s.next == linked || errors.Is(s.err, core.ErrOutcomeUnknown))
 	}
 	s.job.running.Done()
-}
-
-func (v *Volume) processBatch(processed lane, saves []*save) {
-	first := saves[0].job
-	if !slices.ContainsFunc(saves, func(s *save) bool { return s.job != first }) {
-		v.performStep(first.ctx, processed.step, saves)
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	jobs := slices.Compact(batching.Map(saves, func(s *save) *job { return s.job }))
-	defer cancelAfterJobs(jobs, cancel)()
-	v.performStep(ctx, processed.step, saves)
-}
-
-// cancelAfterJobs calls cancel once the requests of all jobs have ended. It watches one of them at a time.
-func cancelAfterJobs(jobs []*job, cancel context.CancelFunc) (stop func() bool) {
-	return context.AfterFunc(jobs[0].ctx, func() {
-		if len(jobs) == 1 {
-			cancel()
-		} else {
-			cancelAfterJobs(jobs[1:], cancel)
-		}
-	})
 }

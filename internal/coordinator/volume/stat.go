@@ -22,60 +22,68 @@ func (v *Volume) Stat(ctx context.Context, path core.Path) (core.File, error) {
 // StatAll is Stat for each of paths.
 func (v *Volume) StatAll(ctx context.Context, paths []core.Path) []StatOutcome {
 	outcomes := make([]StatOutcome, len(paths))
-	valid := make([]*StatOutcome, 0, len(paths))
+	calls := make([]*pathCall[resolution], 0, len(paths))
 	for position, path := range paths {
 		if outcomes[position].Err = path.Validate(); outcomes[position].Err == nil {
-			outcomes[position].File.Path = path
-			valid = append(valid, &outcomes[position])
+			calls = append(calls, &pathCall[resolution]{path: path, state: resolution{StatOutcome: &outcomes[position]}})
 		}
 	}
-	for batch := range slices.Chunk(valid, maxBatchLength) {
-		v.resolvePaths(ctx, batch)
+	v.resolutions.runCalls(ctx, calls)
+	for batch := range slices.Chunk(calls, maxBatchLength) {
+		links := batching.Map(batch, func(call *pathCall[resolution]) resolution { return call.state })
+		v.completeCommits(ctx, links)
+		v.recordReads(ctx, links)
 	}
 	return outcomes
 }
 
-// resolvePaths completes outcomes, which have only their File.Path.
-func (v *Volume) resolvePaths(ctx context.Context, outcomes []*StatOutcome) {
-	paths := batching.Map(outcomes, func(outcome *StatOutcome) core.Path { return outcome.File.Path })
-	var uncommitted []uncommittedLink
-	for position, call := range v.namespace.ResolveEach(ctx, paths) {
-		outcome := outcomes[position]
-		outcome.File, outcome.Err = call.Response.File, call.Err
-		if errors.Is(call.Err, core.ErrNotFound) {
-			outcome.Err = cmp.Or(v.checkPeers(), call.Err)
-		}
-		if call.Err == nil && call.Response.Acquisition != nil {
-			uncommitted = append(uncommitted, uncommittedLink{outcome, call.Response.Acquisition})
+// resolution is the outcome of a path, and the acquisition of its link if that is still queued.
+type resolution struct {
+	*StatOutcome
+	acquisition *namespace.Acquisition
+}
+
+func (v *Volume) sendResolutions(ctx context.Context, calls []*pathCall[resolution]) {
+	paths := batching.Map(calls, func(call *pathCall[resolution]) core.Path { return call.path })
+	for position, answer := range v.namespace.ResolveEach(ctx, paths) {
+		link := &calls[position].state
+		link.File, link.acquisition, link.Err = answer.Response.File, answer.Response.Acquisition, answer.Err
+		if errors.Is(answer.Err, core.ErrNotFound) {
+			link.Err = cmp.Or(v.checkPeers(), answer.Err)
 		}
 	}
-	v.completeCommits(ctx, uncommitted)
-	var unrecorded []*StatOutcome
-	for _, outcome := range outcomes {
-		if outcome.Err == nil && !outcome.File.Path.IsHidden() && !v.deferRead(ctx, &outcome.File) {
-			unrecorded = append(unrecorded, outcome)
+}
+
+// recordReads is RecordRead for each of links that belongs to a user.
+func (v *Volume) recordReads(ctx context.Context, links []resolution) {
+	var unrecorded []resolution
+	for _, link := range links {
+		if link.Err == nil && !link.File.Path.IsHidden() && !v.deferRead(ctx, &link.File) {
+			unrecorded = append(unrecorded, link)
 		}
 	}
 	if len(unrecorded) > 0 {
-		paths = batching.Map(unrecorded, func(outcome *StatOutcome) core.Path { return outcome.File.Path })
+		paths := batching.Map(unrecorded, func(link resolution) core.Path { return link.File.Path })
 		for rank, err := range v.sendReads(ctx, paths) {
 			unrecorded[rank].Err = err
 		}
 	}
 }
 
-// uncommittedLink is a link whose acquisition is still queued.
-type uncommittedLink struct {
-	*StatOutcome
-	acquisition *namespace.Acquisition
-}
-
 // completeCommits lists the blobs of links that have overtaken their Commit, or whose coordinator died
 // before that. Whoever sees such a link can then find the content by its hash. It sets Err after a failure.
-func (v *Volume) completeCommits(ctx context.Context, links []uncommittedLink) {
-	links = slices.DeleteFunc(links, func(link uncommittedLink) bool { return len(link.acquisition.Content.Replicas) == 0 })
-	fingerprints := batching.Map(links, func(link uncommittedLink) core.Fingerprint { return link.File.Fingerprint })
-	var unlisted []uncommittedLink
+func (v *Volume) completeCommits(ctx context.Context, resolved []resolution) {
+	var links []resolution
+	for _, link := range resolved {
+		if link.Err == nil && link.acquisition != nil && len(link.acquisition.Content.Replicas) > 0 {
+			links = append(links, link)
+		}
+	}
+	if len(links) == 0 {
+		return
+	}
+	fingerprints := batching.Map(links, func(link resolution) core.Fingerprint { return link.File.Fingerprint })
+	var unlisted []resolution
 	for position, found := range v.findEntries(ctx, fingerprints) {
 		switch link := links[position]; {
 		case found.Err != nil && !errors.Is(found.Err, core.ErrContentMissing):
@@ -86,7 +94,7 @@ func (v *Volume) completeCommits(ctx context.Context, links []uncommittedLink) {
 			unlisted = append(unlisted, link)
 		}
 	}
-	acquisitions := batching.Map(unlisted, func(link uncommittedLink) index.Acquisition {
+	acquisitions := batching.Map(unlisted, func(link resolution) index.Acquisition {
 		ref := index.Ref{Fingerprint: link.File.Fingerprint, ID: link.File.Ref, Epoch: link.acquisition.Epoch}
 		return index.Acquisition{Ref: ref, Sealed: link.acquisition.Content}
 	})

@@ -49,8 +49,10 @@ type Volume struct {
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	// queuedReads holds the paths whose reads are not recorded yet.
 	queuedReads chan core.Path
-	// queue holds the saves that wait for their next step.
-	queue batching.Queue[lane, *save]
+	// These queues hold the operations that wait for their next call.
+	saves       *batching.Queue[lane, *save]
+	resolutions pathQueue[resolution]
+	unlinks     pathQueue[unlink]
 }
 
 // New returns a coordinator.
@@ -61,7 +63,9 @@ func New(config Config) *Volume {
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
 		queuedReads: make(chan core.Path, maxQueuedReads),
 	}
-	v.initializeQueue()
+	v.saves = newJobQueue(v.performStep)
+	v.resolutions = newPathQueue(config.Router.Map(), v.sendResolutions)
+	v.unlinks = newPathQueue(config.Router.Map(), v.sendUnlinks)
 	return v
 }
 

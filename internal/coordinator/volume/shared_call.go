@@ -1,0 +1,115 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	// maxRunningBatches lets a second batch of a lane start while the first waits for its fsync.
+	maxRunningBatches = 2
+	// maxBatchLength keeps a call far below rpc.MaxFrameSize, and a log entry at a few milliseconds of work.
+	maxBatchLength = 512
+	// stallTimeout is the longest that items wait for the running batches of their lane.
+	stallTimeout = 20 * time.Millisecond
+)
+
+// job is what the items of one request share.
+type job struct {
+	ctx     context.Context
+	running sync.WaitGroup
+}
+
+// jobItem is an operation that may share a call with those of other requests.
+type jobItem interface{ getJob() *job }
+
+func (j *job) getJob() *job { return j }
+
+// newJobQueue returns a queue whose batches run in a context that ends with the last of their requests.
+func newJobQueue[Lane comparable, Item jobItem](process func(context.Context, Lane, []Item)) *batching.Queue[Lane, Item] {
+	processBatch := func(lane Lane, items []Item) {
+		jobs := slices.Compact(batching.Map(items, Item.getJob))
+		if len(jobs) == 1 {
+			process(jobs[0].ctx, lane, items)
+			return
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		defer cancelAfterJobs(jobs, cancel)()
+		process(ctx, lane, items)
+	}
+	return &batching.Queue[Lane, Item]{
+		Process: processBatch, MaxRunningCount: maxRunningBatches, MaxLength: maxBatchLength,
+		GetStallTimeout: func(Lane) time.Duration { return stallTimeout },
+	}
+}
+
+// cancelAfterJobs calls cancel once the requests of all jobs have ended. It watches one of them at a time.
+func cancelAfterJobs(jobs []*job, cancel context.CancelFunc) (stop func() bool) {
+	return context.AfterFunc(jobs[0].ctx, func() {
+		if len(jobs) == 1 {
+			cancel()
+		} else {
+			cancelAfterJobs(jobs[1:], cancel)
+		}
+	})
+}
+
+// pathCall is an operation that needs one call to the namespace shard of path.
+type pathCall[State any] struct {
+	*job
+	path  core.Path
+	state State
+}
+
+// pathQueue lets the concurrent requests of a node share their calls to each namespace shard. A call starts after all
+// its operations were queued, so it is linearizable for each of them.
+type pathQueue[State any] struct {
+	shards *shard.Map
+	queue  *batching.Queue[shard.ID, *pathCall[State]]
+}
+
+// newPathQueue takes the function that makes the call, and stores the result in the state of each operation.
+func newPathQueue[State any](shards *shard.Map, send func(context.Context, []*pathCall[State])) pathQueue[State] {
+	return pathQueue[State]{shards, newJobQueue(func(ctx context.Context, _ shard.ID, calls []*pathCall[State]) {
+		send(ctx, calls)
+		for _, call := range calls {
+			call.running.Done()
+		}
+	})}
+}
+
+// runCalls returns once all of calls were sent and have ended. A call that other requests share may outlast ctx.
+func (q pathQueue[State]) runCalls(ctx context.Context, calls []*pathCall[State]) {
+	current, callsByShard := &job{ctx: ctx}, map[shard.ID][]*pathCall[State]{}
+	current.running.Add(len(calls))
+	for _, call := range calls {
+		call.job = current
+		id := q.shards.FindID(shard.Namespace, shard.Key(call.path))
+		callsByShard[id] = append(callsByShard[id], call)
+	}
+	for id, shardCalls := range callsByShard {
+		q.queue.Add(id, shardCalls...)
+	}
+	current.running.Wait()
+}
+
+// callerCheck is core.CheckCaller with one system call for consecutive items of a job. A write is dropped if its client
+// has gone, because that client may have retried elsewhere, and changed the path since.
+type callerCheck struct {
+	checked *job
+	err     error
+}
+
+func (c *callerCheck) checkItem(item jobItem) error {
+	if current := item.getJob(); current != c.checked {
+		c.checked, c.err = current, core.CheckCaller(current.ctx)
+	}
+	return c.err
+}
