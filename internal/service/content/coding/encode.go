@@ -102,7 +102,7 @@ func (c *Coder) readLocalReplica(ctx context.Context, key blob.Key, consume bloc
 	scratch := buffer.New(reader.Layout().GetDataSize(0))
 	defer scratch.Release()
 	for index := range reader.Layout().CountBlocks() {
-		if err := reader.PrefetchBlock(ctx, index, disk.Background); err != nil {
+		if err := reader.PrefetchRun(ctx, index, disk.Background); err != nil {
 			return err
 		}
 		encoded, err := reader.ReadUnverifiedBlock(index, scratch.Data)

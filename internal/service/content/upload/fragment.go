@@ -164,7 +164,7 @@ func (r *receiver) verifyFragment(
 				return err
 			}
 		}
-		if err := reader.PrefetchBlock(ctx, index, disk.Background); err != nil {
+		if err := reader.PrefetchRun(ctx, index, disk.Background); err != nil {
 			return err
 		}
 		if _, err := reader.ReadBlock(index, scratch.Data); err != nil {
