@@ -1,15 +1,12 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/redundancy"
-	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -18,34 +15,56 @@ const retryInterval = 3 * time.Second
 
 // RepairAll repairs each of fingerprints in the background, in order, and reports which are done.
 // If evacuated is nonzero, it also moves their blobs off that node.
-func (r *Repairer) RepairAll(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID) (isDone []bool) {
+func (r *Repairer) RepairAll(
+	ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID,
+) (isDone []bool) {
 	queued := &contribution{total: &r.Progress.QueuedCount}
 	defer queued.setValue(0)
-	return r.runPass(ctx, fingerprints, evacuated, queued, func() bool { return false })
+	var batches []batch
+	for _, fingerprint := range fingerprints {
+		batches = append(batches, batch{candidates: []candidate{{fingerprint: fingerprint}}})
+	}
+	return r.runPass(ctx, batches, evacuated, queued, func() bool { return false })
 }
 
 // runPass is RepairAll for a task that retries: failed repairs stay in queued until its next pass.
 // It starts no further repair once isObsolete returns true.
-func (r *Repairer) runPass(ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID, queued *contribution, isObsolete func() bool) (isDone []bool) {
-	isDone = make([]bool, len(fingerprints))
+func (r *Repairer) runPass(
+	ctx context.Context, batches []batch, evacuated core.NodeID, queued *contribution, isObsolete func() bool,
+) (isDone []bool) {
+	isDone = make([]bool, countCandidates(batches))
+	queued.setValue(len(isDone))
 	var running sync.WaitGroup
+	defer running.Wait()
 	var logOnce sync.Once
-	queued.setValue(len(fingerprints))
-	for position, fingerprint := range fingerprints {
-		if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
-			break
+	runRepair := func(target goal, position int) {
+		defer r.backgroundSlots.Release(1)
+		_, err := r.repairContent(ctx, target)
+		r.isPassFailing.Store(err != nil)
+		if isDone[position] = err == nil; err == nil {
+			queued.decrementValue()
+		} else if r.countFailure(ctx, err) {
+			logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(isDone), "first_error", err) })
 		}
-		running.Go(func() {
-			defer r.backgroundSlots.Release(1)
-			_, err := r.repairContent(ctx, goal{fingerprint: fingerprint, evacuated: evacuated})
-			if isDone[position] = err == nil; err == nil {
-				queued.decrementValue()
-			} else if r.countFailure(ctx, err) {
-				logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(fingerprints), "first_error", err) })
-			}
-		})
 	}
-	running.Wait()
+	startedCount := 0
+	for index, current := range batches {
+		if index == 0 {
+			r.prefetchBatch(ctx, current)
+		}
+		if index+1 < len(batches) {
+			running.Go(func() { r.prefetchBatch(ctx, batches[index+1]) })
+		}
+		for _, content := range current.candidates {
+			if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
+				return isDone
+			}
+			target := goal{fingerprint: content.fingerprint, evacuated: evacuated, sourceSeed: current.sourceSeed}
+			position := startedCount
+			running.Go(func() { runRepair(target, position) })
+			startedCount++
+		}
+	}
 	return isDone
 }
 
@@ -59,32 +78,6 @@ func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
 		}
 	}
 	return lost, draining
-}
-
-// listContentOnNodes returns the content of the leader's shard that has a blob on one of nodes: first that
-// with the least redundancy left, and of that the most referenced.
-func (r *Repairer) listContentOnNodes(leader *shard.Leader, nodes []core.NodeID) ([]core.Fingerprint, error) {
-	type candidate struct {
-		fingerprint core.Fingerprint
-		tolerance   int
-		refCount    int64
-	}
-	var candidates []candidate
-	topology := r.GetTopology()
-	err := leader.Read(func(reader *shard.Reader) {
-		for fingerprint, entry := range index.ScanEntriesOnNodes(reader, nodes) {
-			tolerance := redundancy.PredictProbe(topology, entry.ToContent(fingerprint)).CountToleratedFailures(topology)
-			candidates = append(candidates, candidate{fingerprint, tolerance, entry.RefCount})
-		}
-	})
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.tolerance, b.tolerance), cmp.Compare(b.refCount, a.refCount))
-	})
-	fingerprints := make([]core.Fingerprint, len(candidates))
-	for position := range candidates {
-		fingerprints[position] = candidates[position].fingerprint
-	}
-	return fingerprints, err
 }
 
 // evacuateNodes is the task that replaces the blobs on dead, draining and removed nodes. A
@@ -101,8 +94,8 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 			// A late commit can still put content on such a node.
 			shardChanged = leader.Changed()
 		}
-		degraded, lostErr := r.listContentOnNodes(leader, lost)
-		moving, drainingErr := r.listContentOnNodes(leader, draining)
+		degraded, lostErr := r.listContentOnNodes(ctx, leader, lost)
+		moving, drainingErr := r.listContentOnNodes(ctx, leader, draining)
 		degradedShards.setValue(min(len(degraded), 1))
 		// A pass can take hours, and the content of a node that dies meanwhile must not wait for it.
 		isDone := r.runPass(ctx, slices.Concat(degraded, moving), 0, queued, func() bool {
@@ -110,7 +103,7 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 			currentLost, _ := listDepartingNodes(currentMembers)
 			return !slices.Equal(currentLost, lost)
 		})
-		if !slices.Contains(isDone[:len(degraded)], false) {
+		if !slices.Contains(isDone[:countCandidates(degraded)], false) {
 			degradedShards.setValue(0)
 		}
 		if lostErr == nil && drainingErr == nil && !slices.Contains(isDone, false) {

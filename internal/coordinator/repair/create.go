@@ -36,7 +36,7 @@ func (r *Repairer) copyReplica(
 
 // createFragments returns an encoding that has the fragments of plan.Keep, and new ones beside them.
 func (r *Repairer) createFragments(
-	ctx context.Context, stored core.Content, plan redundancy.Plan,
+	ctx context.Context, stored core.Content, plan redundancy.Plan, sourceSeed uint64,
 ) (core.Encoding, core.Epoch, error) {
 	var keptNodes []core.NodeID
 	for _, location := range plan.Keep {
@@ -55,13 +55,13 @@ func (r *Repairer) createFragments(
 			targetsByIndex[fragmentIndex] = targets[len(targetsByIndex)]
 		}
 	}
-	return r.rebuildFragments(ctx, stored, targetsByIndex)
+	return r.rebuildFragments(ctx, stored, targetsByIndex, sourceSeed)
 }
 
 func (r *Repairer) rebuildFragments(
-	ctx context.Context, stored core.Content, targets map[int]core.NodeID,
+	ctx context.Context, stored core.Content, targets map[int]core.NodeID, sourceSeed uint64,
 ) (core.Encoding, core.Epoch, error) {
-	rebuilt, epoch, err := r.config.Content.Rebuild(ctx, stored, targets)
+	rebuilt, epoch, err := r.config.Content.Rebuild(ctx, stored, targets, sourceSeed)
 	if err != nil {
 		return core.Encoding{}, 0, err
 	}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -54,6 +55,9 @@ type Repairer struct {
 	// active has the core.Fingerprint of each background repair in progress.
 	active             sync.Map
 	conversionFailures *conversionFailures
+	// isPassFailing holds from a failed repair of runPass until a successful one. Each retry would otherwise
+	// prefetch all sources again.
+	isPassFailing atomic.Bool
 	// measurements maps the *shard.Leader of each led index shard to its last measurement.
 	measurements sync.Map
 	// urgentJobs passes on-demand repairs to a leader's task, which owns their goroutines.

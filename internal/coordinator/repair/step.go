@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
@@ -30,6 +31,8 @@ type goal struct {
 	isConcurrent bool
 	// evacuated, if nonzero, is a node that should give up its blob.
 	evacuated core.NodeID
+	// sourceSeed, if nonzero, is that of the content's batch.
+	sourceSeed uint64
 }
 
 // repairContent returns the blobs that the entry lists once it meets the goal.
@@ -157,7 +160,7 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 }
 
 func (s *step) addFragments(ctx context.Context, source core.Content, plan redundancy.Plan) (isDone bool, _ error) {
-	encoding, epoch, err := s.createFragments(ctx, source, plan)
+	encoding, epoch, err := s.createFragments(ctx, source, plan, cmp.Or(s.sourceSeed, rand.Uint64()))
 	if err != nil {
 		return false, err
 	}

@@ -56,7 +56,7 @@ func TestTakenOverRebuildListsNoSecondFragmentOnAHost(t *testing.T) {
 		defer cancel()
 		for _, spare := range spareNodes {
 			staleTargets := map[int]core.NodeID{0: spare, 1: fragments[2].Node}
-			go func() { _, _, _ = repairer.GetContentService().Rebuild(ctx, stored, staleTargets) }()
+			go func() { _, _, _ = repairer.GetContentService().Rebuild(ctx, stored, staleTargets, 0) }()
 		}
 		<-ctx.Done()
 		require.ErrorContains(t, repairer.ExecutePlan(t.Context(), stored, plan), "distinct hosts did not confirm")

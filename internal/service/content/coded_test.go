@@ -278,7 +278,7 @@ func TestRebuild(t *testing.T) {
 			runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
 				injectFault(c, content, 1)
 				injectFault(c, content, 6)
-				rebuilt, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{1: 9, 6: 10})
+				rebuilt, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{1: 9, 6: 10}, 0)
 				require.NoError(t, err)
 				content.Encoding.Fragments[1], content.Encoding.Fragments[6] = rebuilt[1], rebuilt[6]
 				for _, fragment := range []int{0, 2, 3} {
@@ -287,7 +287,7 @@ func TestRebuild(t *testing.T) {
 				require.NoError(t, c.nodes[0].verifyRead(content))
 				time.Sleep(time.Second) // A late attempt of the read would keep the deleted fragment open.
 				c.deleteFragment(content, 4)
-				_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 1})
+				_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 1}, 0)
 				require.ErrorIs(t, err, core.ErrContentMissing)
 			})
 		})
@@ -304,7 +304,7 @@ func TestRebuildRunsOnASourceIfItsTargetIsBusy(t *testing.T) {
 		})
 		rebuildFragment := func(index int) (location core.Location, duration time.Duration) {
 			start := time.Now()
-			rebuilt, _, err := director.Rebuild(t.Context(), content, map[int]core.NodeID{index: target.Self})
+			rebuilt, _, err := director.Rebuild(t.Context(), content, map[int]core.NodeID{index: target.Self}, 0)
 			assert.NoError(t, err)
 			return rebuilt[index], time.Since(start)
 		}
@@ -335,7 +335,7 @@ func TestRebuildCopiesAReadableFragment(t *testing.T) {
 	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
 		content := c.encodeContent(c.saveData(c.generateData(largeSize)), testScheme)
 		c.countSentBytes()
-		_, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: 9})
+		_, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: 9}, 0)
 		require.NoError(t, err)
 		require.InEpsilon(t, largeSize/testScheme.DataCount, c.countSentBytes(), 0.1)
 	})
@@ -344,14 +344,14 @@ func TestRebuildCopiesAReadableFragment(t *testing.T) {
 func TestNodeWithTwoFragmentsServesBoth(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
 		fragments := content.Encoding.Fragments
-		moved, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: fragments[1].Node})
+		moved, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: fragments[1].Node}, 0)
 		require.NoError(t, err)
 		fragments[5] = moved[5]
 		for _, fragment := range []int{0, 2, 4} {
 			c.deleteFragment(content, fragment)
 		}
 		require.NoError(t, c.nodes[0].verifyRead(content))
-		_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: 9})
+		_, _, err = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{5: 9}, 0)
 		require.NoError(t, err)
 	})
 }

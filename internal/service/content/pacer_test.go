@@ -31,7 +31,7 @@ func TestJobsTransferOneCellAtATime(t *testing.T) {
 			runningCount.Add(1)
 			jobs.Go(func() {
 				defer runningCount.Add(-1)
-				_, _, errs[index] = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{index: target})
+				_, _, errs[index] = c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{index: target}, 0)
 			})
 		}
 		takeSentBytes := func() (sentBytes int64) {

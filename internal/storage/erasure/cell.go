@@ -56,7 +56,7 @@ func (l Layout) CheckCell(stripe int64, fragment int, cell []byte) error {
 func (l Layout) getPayloads(cells [][]byte) [][]byte {
 	payloads := make([][]byte, len(cells))
 	for fragment, cell := range cells {
-		if cell != nil {
+		if len(cell) > 0 {
 			payloads[fragment] = cell[l.GetHeaderSize():]
 		}
 	}

@@ -40,14 +40,15 @@ func (c *Code) Reconstruct(parts [][]byte, fragments []int) error {
 	return c.codec.ReconstructSome(parts, isRequired)
 }
 
-// RebuildCells sets cells[fragment] for each of fragments. cells holds at least DataCount checked cells of
-// stripe, and nil for the others. Each result matches the checksum that the Encoder recorded.
+// RebuildCells sets cells[fragment] for each of fragments, in its spare capacity if that suffices. cells holds at
+// least DataCount checked cells of stripe, and is empty for the others. Each result matches the checksum that the
+// Encoder recorded.
 func (c *Code) RebuildCells(stripe int64, cells [][]byte, fragments []int) error {
 	headerSize, payloads := c.GetHeaderSize(), c.getPayloads(cells)
-	source := cells[slices.IndexFunc(cells, func(cell []byte) bool { return cell != nil })]
+	source := cells[slices.IndexFunc(cells, func(cell []byte) bool { return len(cell) > 0 })]
 	for _, fragment := range fragments {
-		if cells[fragment] == nil {
-			cells[fragment] = make([]byte, len(source))
+		if len(cells[fragment]) == 0 {
+			cells[fragment] = slices.Grow(cells[fragment], len(source))[:len(source)]
 			c.writeHeader(stripe, fragment, source[identitySize:headerSize], cells[fragment])
 			payloads[fragment] = cells[fragment][headerSize:headerSize]
 		}

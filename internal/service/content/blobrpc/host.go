@@ -54,6 +54,8 @@ func NewHost(
 	h.Pacers = pacing.NewPacers(congestion, store.BlockSize(), store.HasDisks())
 	deleteMethod.Handle(endpoint, core.GuardHandler(h.Group, h.serveDelete))
 	storedSizeMethod.Handle(endpoint, core.GuardHandler(h.Group, h.serveStoredSize))
+	positionsMethod.Handle(endpoint, core.GuardHandler(h.Group, h.servePositions))
+	prefetchMethod.Handle(endpoint, core.GuardHandler(h.Group, h.servePrefetch))
 	return h
 }
 

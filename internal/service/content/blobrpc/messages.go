@@ -3,12 +3,20 @@ package blobrpc
 import "github.com/wutong-build/dedupvol/internal/storage/blob"
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple KeysRequest storedSizeResponse PinResponse
+//msgp:vartuple KeysRequest storedSizeResponse PinResponse positionsResponse position
 
 // KeysRequest names blobs of its receiver.
 type KeysRequest struct{ Keys []blob.Key }
 
 type storedSizeResponse struct{ StoredSize int64 }
+
+type positionsResponse struct{ Positions []position }
+
+// position is a blob.Position.
+type position struct {
+	Disk, Extent uint64
+	Offset       int64
+}
 
 // PinResponse describes a pinned blob.
 type PinResponse struct {

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Content.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Content")
@@ -30,6 +30,7 @@ func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.SourceSeed)
 	return
 }
 
@@ -79,6 +80,14 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SourceSeed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceSeed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -97,6 +106,7 @@ func (z *Job) Msgsize() (s int) {
 	for za0001 := range z.Targets {
 		s += z.Targets[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

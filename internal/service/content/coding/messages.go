@@ -11,6 +11,8 @@ type Job struct {
 	Scheme  core.Scheme
 	// Targets has the node for each fragment index, or zero for a fragment that is not needed.
 	Targets []core.NodeID
+	// SourceSeed is that of Coder.Rebuild.
+	SourceSeed uint64
 }
 
 type jobResult struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,16 +21,16 @@ import (
 var rebuildMethod = rpc.NewStreamMethod[Job]("content.Rebuild")
 
 // Rebuild creates a verified, durable, pending blob on each node of targets, for that fragment index of
-// content.Encoding, and returns them with their lowest epoch. It copies the
-// listed fragments while they are readable, and otherwise decodes the others. The error is
-// core.ErrContentMissing only if too many fragments are definitely lost.
+// content.Encoding, and returns them with their lowest epoch. It copies the listed fragments while they are
+// readable, and otherwise decodes others, whose hosts sourceSeed selects. The error is core.ErrContentMissing only
+// if too many fragments are definitely lost.
 func (c *Coder) Rebuild(
-	ctx context.Context, content core.Content, targets map[int]core.NodeID,
+	ctx context.Context, content core.Content, targets map[int]core.NodeID, sourceSeed uint64,
 ) (map[int]core.Location, core.Epoch, error) {
 	if content.Encoding == nil || len(targets) == 0 {
 		return nil, 0, fmt.Errorf("%w: content %s has no fragment to rebuild", core.ErrInvalid, content.Fingerprint)
 	}
-	job := &Job{Content: content, Scheme: content.Encoding.Scheme}
+	job := &Job{Content: content, Scheme: content.Encoding.Scheme, SourceSeed: sourceSeed}
 	for fragment := range content.Encoding.Fragments {
 		job.Targets = append(job.Targets, targets[fragment])
 	}
@@ -110,8 +109,8 @@ func (c *Coder) rebuildFragments(ctx context.Context, job *Job) (*jobResult, err
 			r.required = append(r.required, index)
 		}
 	}
-	r.sources = rand.Perm(len(job.Targets))
-	r.isCopying = !slices.ContainsFunc(r.required, r.fragments.IsAvoided)
+	r.sources = rankSources(r.fragments, job.SourceSeed)
+	r.isCopying = canCopy(r.fragments, r.required)
 	r.isCritical = !r.isCopying && len(r.required) > 1
 	for stripe := range layout.CountStripes() {
 		if err := r.writeStripe(ctx, stripe, writer); err != nil {
@@ -129,8 +128,7 @@ type rebuild struct {
 	// isCritical is the value of pacing.Batch.IsCritical.
 	isCritical bool
 	required   []int
-	// sources is in random order, so that the hosts of parity share the reads of a repair.
-	sources []int
+	sources    []int
 	// isCopying holds until a required fragment turns out to be unreadable.
 	isCopying bool
 }
@@ -145,6 +143,12 @@ func (r *rebuild) writeStripe(ctx context.Context, stripe int64, writer *upload.
 		return err
 	}
 	cells := buffer.ListData(buffers)
+	for _, fragment := range r.required {
+		if cells[fragment] == nil {
+			buffers[fragment] = buffer.New(r.fragments.Layout.GetCellSize(stripe))
+			cells[fragment] = buffers[fragment].Data[:0]
+		}
+	}
 	if err := code.RebuildCells(stripe, cells, r.required); err != nil {
 		return blobrpc.NewUnavailableError(err) // its sources were verified, so the content is not lost
 	}

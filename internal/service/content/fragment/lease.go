@@ -29,7 +29,7 @@ func (s *Set) PinFragments(ctx context.Context, count int) (blobrpc.Pin, error) 
 		Candidates:    s.ListFragments(),
 		HedgeDelay:    s.getLeaseHedgeDelay(),
 		Attempt: func(ctx context.Context, fragment int) (*blobrpc.PinResponse, error) {
-			node, request := s.Locations[fragment].Node, &lease{Key: s.getKey(fragment), ID: core.NewShortID[uint64]()}
+			node, request := s.Locations[fragment].Node, &lease{Key: s.GetKey(fragment), ID: core.NewShortID[uint64]()}
 			response, err := leaseMethod.Call(ctx, s.Endpoint, node, request)
 			if err == nil {
 				go s.holdLease(leaseCtx, node, request)

@@ -43,7 +43,8 @@ func (c *Client) NewSet(content core.Content, encoding *core.Encoding) *Set {
 	}
 }
 
-func (s *Set) getKey(fragment int) blob.Key {
+// GetKey returns the key of the blob of fragment.
+func (s *Set) GetKey(fragment int) blob.Key {
 	return blob.Key{Fingerprint: s.Fingerprint, ID: s.Locations[fragment].Blob}
 }
 
@@ -57,6 +58,12 @@ func (s *Set) countPenalties(fragment int) int {
 		penalty += peerhealth.Down
 	}
 	return int(penalty)
+}
+
+// SortByHealth returns a copy of fragments in which the avoided ones come last.
+func (s *Set) SortByHealth(fragments []int) []int {
+	comparePenalties := func(a, b int) int { return s.countPenalties(a) - s.countPenalties(b) }
+	return slices.SortedStableFunc(slices.Values(fragments), comparePenalties)
 }
 
 // ListFragments returns all fragment indexes, those of the data first.
@@ -125,8 +132,7 @@ func (o Operation[Result]) RunOnFragments(ctx context.Context, s *Set) ([]Result
 		fragment int
 		value    Result
 	}
-	comparePenalties := func(a, b int) int { return s.countPenalties(a) - s.countPenalties(b) }
-	candidates := slices.SortedStableFunc(slices.Values(o.Candidates), comparePenalties)
+	candidates := s.SortByHealth(o.Candidates)
 	var nodes []core.NodeID
 	for _, fragment := range candidates {
 		nodes = append(nodes, s.Locations[fragment].Node)

@@ -31,7 +31,7 @@ type Loan chan []byte
 func (s *Set) requestCell(
 	ctx context.Context, fragment int, request *cellRequest, loan Loan,
 ) (*buffer.Buffer, error) {
-	request.Key, request.IsBackground, request.IsSequential = s.getKey(fragment), s.IsBackground, s.IsSequential
+	request.Key, request.IsBackground, request.IsSequential = s.GetKey(fragment), s.IsBackground, s.IsSequential
 	node := s.Locations[fragment].Node
 	if node == s.Self {
 		return s.readLocalCell(ctx, request)

@@ -1,0 +1,172 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	// A batch has at most maxBatchLength contents, and maxBatchBlockCount blocks on each source.
+	maxBatchLength     = 256
+	maxBatchBlockCount = 32
+	// A fragment of more than maxShortBlockCount blocks takes longer to read than to find, and joins no batch.
+	maxShortBlockCount = 8
+)
+
+// candidate is content that needs a repair.
+type candidate struct {
+	fingerprint core.Fingerprint
+	tolerance   int
+	refCount    int64
+	// anchor is zero unless the content has short fragments on disks. All hosts append fragments in about the order
+	// of their encodings, so the position of this one stands for those of the others.
+	anchor       core.Location
+	position     blob.Position
+	fragmentSize int64
+}
+
+// batch holds contents that are repaired in order. If there are several, their fragments are neighbors on the
+// disks, and are loaded together.
+type batch struct {
+	candidates []candidate
+	// sourceSeed is that of content.Service.Rebuild.
+	sourceSeed uint64
+}
+
+func countCandidates(batches []batch) (count int) {
+	for _, current := range batches {
+		count += len(current.candidates)
+	}
+	return count
+}
+
+// listContentOnNodes returns the content of the leader's shard that has a blob on one of nodes.
+func (r *Repairer) listContentOnNodes(ctx context.Context, leader *shard.Leader, nodes []core.NodeID) ([]batch, error) {
+	var candidates []candidate
+	topology, blockSize := r.GetTopology(), int64(r.config.BlockSize)
+	err := leader.Read(func(reader *shard.Reader) {
+		for fingerprint, entry := range index.ScanEntriesOnNodes(reader, nodes) {
+			stored := entry.ToContent(fingerprint)
+			added := candidate{fingerprint: fingerprint, refCount: entry.RefCount}
+			added.tolerance = redundancy.PredictProbe(topology, stored).CountToleratedFailures(topology)
+			if encoding := stored.Encoding; encoding != nil && r.config.Content.IsOnDisks(stored.Size) {
+				added.fragmentSize = encoding.StoredSize / int64(encoding.Scheme.DataCount)
+				if added.fragmentSize <= maxShortBlockCount*blockSize {
+					added.anchor = r.chooseAnchor(encoding.Fragments, nodes)
+				}
+			}
+			candidates = append(candidates, added)
+		}
+	})
+	r.fetchPositions(ctx, candidates)
+	return groupIntoBatches(candidates, maxBatchBlockCount*blockSize), err
+}
+
+// chooseAnchor prefers a fragment that will be copied. Otherwise the lowest node makes the choice the same for
+// most contents.
+func (r *Repairer) chooseAnchor(fragments []core.Location, departing []core.NodeID) (anchor core.Location) {
+	for _, fragment := range fragments {
+		switch {
+		case !r.config.Content.Peers.GetStatus(fragment.Node).IsResponsive():
+		case slices.Contains(departing, fragment.Node):
+			return fragment
+		case anchor.Node == 0 || fragment.Node < anchor.Node:
+			anchor = fragment
+		}
+	}
+	return anchor
+}
+
+// fetchPositions leaves those that it cannot get zero, which costs only seeks.
+func (r *Repairer) fetchPositions(ctx context.Context, candidates []candidate) {
+	byNode := map[core.NodeID][]*candidate{}
+	for index := range candidates {
+		if node := candidates[index].anchor.Node; node != 0 {
+			byNode[node] = append(byNode[node], &candidates[index])
+		}
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, node := range slices.Sorted(maps.Keys(byNode)) {
+		calls.Go(func() {
+			var keys []blob.Key
+			for _, current := range byNode[node] {
+				keys = append(keys, blob.Key{Fingerprint: current.fingerprint, ID: current.anchor.Blob})
+			}
+			for index, position := range r.config.Content.FetchPositions(ctx, node, keys) {
+				byNode[node][index].position = position
+			}
+		})
+	}
+}
+
+// groupIntoBatches puts neighbors in one extent into batches of at most maxBytes on each source. It returns first
+// the batches with the least redundancy left, and of those the ones with the most referenced content. The others
+// are in random order, which spreads the reads over all hosts and disks.
+func groupIntoBatches(candidates []candidate, maxBytes int64) []batch {
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(a.tolerance-b.tolerance, cmp.Compare(a.anchor.Node, b.anchor.Node), a.position.Compare(b.position))
+	})
+	var batches []batch
+	for len(candidates) > 0 {
+		length, size := 1, candidates[0].fragmentSize
+		for ; length < min(len(candidates), maxBatchLength) && candidates[0].canJoin(candidates[length]); length++ {
+			if size += candidates[length].fragmentSize; size > maxBytes {
+				break
+			}
+		}
+		batches = append(batches, batch{candidates: candidates[:length], sourceSeed: rand.Uint64()})
+		candidates = candidates[length:]
+	}
+	slices.SortFunc(batches, func(a, b batch) int {
+		return cmp.Or(
+			a.candidates[0].tolerance-b.candidates[0].tolerance,
+			cmp.Compare(b.getMaxRefCount(), a.getMaxRefCount()),
+			cmp.Compare(a.sourceSeed, b.sourceSeed),
+		)
+	})
+	return batches
+}
+
+func (c candidate) canJoin(other candidate) bool {
+	other.position.Offset = c.position.Offset
+	isInSameExtent := c.position.Extent != 0 && c.anchor.Node == other.anchor.Node && c.position == other.position
+	return isInSameExtent && c.tolerance == other.tolerance
+}
+
+func (b batch) getMaxRefCount() (refCount int64) {
+	for index := range b.candidates {
+		refCount = max(refCount, b.candidates[index].refCount)
+	}
+	return refCount
+}
+
+// prefetchBatch has the hosts load the fragments that the repairs of upcoming will read.
+func (r *Repairer) prefetchBatch(ctx context.Context, upcoming batch) {
+	if len(upcoming.candidates) == 1 || r.isPassFailing.Load() {
+		return
+	}
+	var fingerprints []core.Fingerprint
+	for _, current := range upcoming.candidates {
+		fingerprints = append(fingerprints, current.fingerprint)
+	}
+	var contents []core.Content
+	for position, answer := range r.index.LookupEach(ctx, fingerprints) {
+		if answer.Err == nil && answer.Entry.Encoding != nil {
+			contents = append(contents, answer.Entry.ToContent(fingerprints[position]))
+		}
+	}
+	members, _ := r.config.Members.ListMembers()
+	lost, draining := listDepartingNodes(members)
+	r.config.Content.PrefetchSources(ctx, contents, slices.Concat(lost, draining), upcoming.sourceSeed)
+}
