@@ -71,7 +71,11 @@ func (c *Client) openCell(ctx context.Context, request *cellRequest) (*blob.Read
 	if err != nil {
 		return nil, err
 	}
-	if err := reader.PrefetchBlock(ctx, request.Stripe, blobrpc.GetDiskPriority(request.IsBackground)); err != nil {
+	prefetch := reader.PrefetchBlock
+	if request.IsSequential {
+		prefetch = reader.PrefetchRun
+	}
+	if err := prefetch(ctx, request.Stripe, blobrpc.GetDiskPriority(request.IsBackground)); err != nil {
 		reader.Close()
 		return nil, err
 	}
@@ -149,10 +153,14 @@ func (c *Client) sendChunks(ctx context.Context, request *cellRequest, stream bl
 		return err
 	}
 	defer reader.Close()
-	scratch := buffer.New(min(request.Length, chunkSize))
+	step := min(request.Length, chunkSize)
+	if reader.IsOnDisk() { // Each read of a disk takes a goroutine, which costs more than the misses of the cache.
+		step = request.Length
+	}
+	scratch := buffer.New(step)
 	defer scratch.Release()
-	for offset := 0; offset < request.Length; offset += chunkSize {
-		chunk := scratch.Data[:min(request.Length-offset, chunkSize)]
+	for offset := 0; offset < request.Length; offset += step {
+		chunk := scratch.Data[:min(request.Length-offset, step)]
 		if err := reader.ReadFragmentAt(chunk, c.getFragmentOffset(request)+int64(offset)); err != nil {
 			return err
 		}
