@@ -18,10 +18,12 @@ type Policy struct {
 	// congested node too.
 	AgedRate   float64
 	AgingDelay time.Duration
+	// floorRate, unless it is zero, is the lowest rate from the start.
+	floorRate float64
 }
 
-// No congestion keeps a lasting repair below these rates, on which the loss model of docs/sizing.md relies. The
-// hard disks of a node hold weeks of writes, and small saves do not use them. See journal/repair-floor.md.
+// No congestion keeps a lasting repair below these rates, on which the loss model of docs/sizing.md relies. A repair
+// of hard disks takes days, so it starts at its floor. See journal/repair-floor.md.
 const (
 	RepairFloor     = 125e6
 	DiskRepairFloor = 250e6
@@ -47,11 +49,19 @@ func (p Policy) GetMaxAge() time.Duration { return 4 * p.AgingDelay }
 
 // raiseLevel returns the higher of level and the one to which a backlog of backlogAge is entitled.
 func (p Policy) raiseLevel(level float64, backlogAge time.Duration) float64 {
-	if backlogAge <= p.AgingDelay || p.AgedRate <= p.MinRate {
+	level = max(level, p.computeLevel(p.floorRate))
+	if backlogAge <= p.AgingDelay {
 		return level
 	}
-	agedLevel := math.Log(p.AgedRate/p.MinRate) / math.Log(p.FullRate/p.MinRate)
-	return max(level, agedLevel*float64(backlogAge-p.AgingDelay)/float64(p.GetMaxAge()-p.AgingDelay))
+	return max(level, p.computeLevel(p.AgedRate)*float64(backlogAge-p.AgingDelay)/float64(p.GetMaxAge()-p.AgingDelay))
+}
+
+// computeLevel is the inverse of computeRate.
+func (p Policy) computeLevel(rate float64) float64 {
+	if rate <= p.MinRate {
+		return 0
+	}
+	return math.Log(rate/p.MinRate) / math.Log(p.FullRate/p.MinRate)
 }
 
 // computeRate interpolates geometrically, so that a step of level changes the rate by a constant factor.
@@ -98,7 +108,7 @@ type Pacers struct {
 func NewPacers(congestion *CongestionControl, blockSize int, hasDisks bool) Pacers {
 	repairPolicy := RepairPolicy
 	if hasDisks {
-		repairPolicy.criticalRate, repairPolicy.AgedRate = DiskRepairFloor, DiskRepairFloor
+		repairPolicy.floorRate = DiskRepairFloor
 	}
 	newPacer := func(policy Policy) *Pacer {
 		return &Pacer{

@@ -61,8 +61,12 @@ func TestLastingRepairKeepsItsFloorUnderAnyCongestion(t *testing.T) {
 				}
 				return rate
 			}
-			require.InEpsilon(t, RepairPolicy.MinRate, measureRate(RepairPolicy.AgingDelay), 0.05)
-			require.Less(t, repairs.GetLevel(), 0.05)
+			if initialRate := measureRate(RepairPolicy.AgingDelay); hasDisks {
+				require.InEpsilon(t, floor, initialRate, 0.01)
+			} else {
+				require.InEpsilon(t, RepairPolicy.MinRate, initialRate, 0.05)
+				require.Less(t, repairs.GetLevel(), 0.05)
+			}
 			measureRate(RepairPolicy.GetMaxAge() - RepairPolicy.AgingDelay)
 			require.InEpsilon(t, floor, measureRate(time.Minute), 0.01)
 			require.Greater(t, repairs.GetLevel(), 0.5)
