@@ -150,7 +150,7 @@ func (a *application) commitEntries() (err error) {
 		function()
 	}
 	if a.created != nil {
-		r.backlog.rowCount.Store(0)
+		r.backlog.resetRows()
 		return r.startRightHalf(a.created)
 	}
 	r.backlog.addRows(a.outboxDelta)

@@ -195,6 +195,8 @@ type response struct {
 	Descriptors []Descriptor
 	// Term, if not nil, means that Results are linearizable only if witnesses confirm it.
 	Term *termReport
+	// LeaderTerm is the term in which the replica knows Leader.
+	LeaderTerm uint64
 }
 
 // termReport is a voter's current term (witness.go).

@@ -78,29 +78,31 @@ func (r *Router) removeWatch(leader watchedLeader, watch *leaderWatch) {
 	}
 }
 
-// pollFollowers returns when the route no longer presumes leader, or when ctx ends.
+// pollFollowers returns when a replica names a successor of leader, or when ctx ends. Each return repeats all
+// waiting requests, so a mere change of the route's presumption must not cause one.
 func (r *Router) pollFollowers(ctx context.Context, leader watchedLeader) {
 	isLeader := func(member Replica) bool { return member.Node == leader.node }
 	followers := slices.DeleteFunc(slices.Clone(leader.route.descriptor.Replicas), isLeader)
 	for ctx.Err() == nil {
 		start := time.Now()
-		if len(followers) > 0 {
-			r.probeFollower(ctx, leader, followers[rand.IntN(len(followers))].Node)
-		}
-		if leader.route.getLeader() != leader.node {
+		if len(followers) > 0 && r.probeFollower(ctx, leader, followers[rand.IntN(len(followers))].Node) {
 			return
 		}
 		core.Sleep(ctx, successorTimeout-time.Since(start))
 	}
 }
 
-func (r *Router) probeFollower(ctx context.Context, leader watchedLeader, follower core.NodeID) {
+// probeFollower reports whether follower names a successor of leader, which the route then presumes. It ignores an
+// answer from an earlier term: an overloaded replica can name itself long after it was deposed.
+func (r *Router) probeFollower(ctx context.Context, leader watchedLeader, follower core.NodeID) bool {
 	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
 	defer cancel()
 	descriptor := &leader.route.descriptor
 	probe := &request{Kind: descriptor.Kind, Shard: descriptor.ID, Suspect: leader.node}
 	received, err := executeMethod.Call(ctx, r.endpoint, follower, probe)
-	if err == nil && received.Leader != leader.node {
-		r.followRedirect(leader.route, received)
+	if err != nil || received.Leader == 0 || !leader.route.recordLeaderTerm(received.LeaderTerm) {
+		return false
 	}
+	r.followRedirect(leader.route, received)
+	return received.Leader != leader.node
 }

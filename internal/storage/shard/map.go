@@ -30,11 +30,22 @@ type segment struct {
 type route struct {
 	descriptor Descriptor
 	leader     atomic.Uint64
+	// leaderTerm is the highest term for which a replica has named a leader.
+	leaderTerm atomic.Uint64
 	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
 	readIndexEnd atomic.Pointer[time.Time]
 }
 
 func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }
+
+// recordLeaderTerm reports whether term is at least as high as all that were recorded.
+func (r *route) recordLeaderTerm(term uint64) bool {
+	for {
+		if known := r.leaderTerm.Load(); term <= known || r.leaderTerm.CompareAndSwap(known, term) {
+			return term >= known
+		}
+	}
+}
 
 // rotateLeader presumes that the replica after failed leads, unless the presumption has changed.
 func (r *route) rotateLeader(failed core.NodeID) {

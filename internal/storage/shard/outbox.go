@@ -6,12 +6,8 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
-
-// maxOutboxWait keeps commands available while the receivers of an outbox are slow.
-const maxOutboxWait = attemptTimeout / 2
 
 // OutboxTable is the table of a machine's first Outbox.
 const OutboxTable = 48 | WithID
@@ -61,10 +57,13 @@ func (o Outbox[Payload]) SelectRows(isReady func(*Reader, Row) bool) Outbox[Payl
 // NewTask returns the Task that passes the rows to deliver, and removes those that are done.
 func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 	return func(ctx context.Context, leader *Leader) {
+		backlog := &leader.replica.backlog
+		// The commands that wait on a deposed leader must go to its successor.
+		context.AfterFunc(ctx, backlog.releaseWaiters)
 		var undeliveredCount atomic.Int64
 		var stalledCount int64
 		setStalledCount := func(count int64) {
-			leader.replica.backlog.stalledCount.Add(count - stalledCount)
+			backlog.addStalledRows(count - stalledCount)
 			stalledCount = count
 		}
 		defer setStalledCount(0)
@@ -122,25 +121,4 @@ func applyAcknowledge(tx *Transaction, key Key, acknowledgement *outboxAcknowled
 // faster than they are delivered. Call it after Handle.
 func (c Command[Request, Response]) WaitForOutbox(machine *Machine) {
 	machine.handlers[c.code].waitsForOutbox = true
-}
-
-// outboxBacklog counts the rows of a replica's outboxes.
-type outboxBacklog struct {
-	// rowCount omits the rows from before the replica's start or its last split.
-	rowCount atomic.Int64
-	// stalledCount is the number of rows that the last passes could not deliver. They cause no
-	// backpressure, or one unavailable receiver would delay the commands for all others.
-	stalledCount atomic.Int64
-}
-
-func (b *outboxBacklog) addRows(delta int64) { b.rowCount.Store(max(b.rowCount.Load()+delta, 0)) }
-
-func (r *replica) waitForOutboxCapacity(ctx context.Context) {
-	const pollInterval = maxOutboxWait / 100
-	for range maxOutboxWait / pollInterval {
-		isFull := r.backlog.rowCount.Load()-r.backlog.stalledCount.Load() > r.store.config.MaxOutboxRows
-		if !isFull || !core.Sleep(ctx, pollInterval) {
-			return
-		}
-	}
 }

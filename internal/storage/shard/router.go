@@ -158,6 +158,8 @@ func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *ro
 	r.endpoint.Silence().RecordCallLatency(time.Since(start))
 	if received.Leader == 0 {
 		target.rotateLeader(leader)
+	} else {
+		target.recordLeaderTerm(received.LeaderTerm)
 	}
 	r.followRedirect(target, received)
 	if received.Term != nil && !r.confirmTerm(round, received.Term) {

@@ -30,7 +30,8 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 				return nil, err
 			}
 		}
-		reply.Leader = r.view.Load().leader
+		latest := r.view.Load()
+		reply.Leader, reply.LeaderTerm = latest.leader, latest.term
 	}
 	for index := range received.Operations {
 		if reply.Results != nil && !reply.Results[index].IsMisrouted {
@@ -60,7 +61,7 @@ func (r *replica) executeOperations(ctx context.Context, operations []operation,
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.apply != nil || first.changesDescriptor():
 		if registered.waitsForOutbox {
-			r.waitForOutboxCapacity(ctx)
+			r.backlog.waitForCapacity(ctx, r.store.config.MaxOutboxRows)
 		}
 		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
 			r.machine.checkSuccesses(operations, submitted.results)
