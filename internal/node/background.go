@@ -12,7 +12,7 @@ func (n *Node) listLeaderTasks() []shard.Task {
 	tasks := []shard.Task{
 		balance.NewTask(n.Mirror, n.Control, n.config.Balance),
 		retention.NewTask(n.Mirror, n.Volume),
-		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance.WaitForAudit),
+		n.Fsck.NewTask(n.Mirror, n.Control, n.Maintenance),
 	}
 	if n.config.NewFrontEndTask != nil {
 		tasks = append(tasks, n.config.NewFrontEndTask(n))

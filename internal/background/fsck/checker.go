@@ -3,7 +3,7 @@
 // grow with the data.
 //
 // The only write of a run is the one that a failed read also makes: it marks a damaged blob as corrupt,
-// which causes its repair. The leader of each shard also runs two of the checks by itself (task.go).
+// which causes its repair. Shard leaders also audit the metadata by themselves (task.go).
 package fsck
 
 import (
@@ -89,7 +89,7 @@ func (a *audit) checkLinks(ctx context.Context) error {
 				a.report.LogicalBytes += record.Value.GetLogicalSize()
 			}
 		}
-		dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, records)
+		dangling, err := maintenance.FindDanglingRefs(ctx, a.config.Router, maintenance.ListLinkedRefs(records))
 		if err != nil {
 			return err
 		}

@@ -23,14 +23,12 @@ const (
 	confirmationCount = 5
 )
 
-// NewTask returns the Task that looks for the damage that nothing repairs, DanglingLinks and
-// WrongRefCounts, whenever waitForAudit returns true. It keeps the first damaged key of its shard in
-// the control state, where the status finds it.
-func (c *Checker) NewTask(
-	mirror *control.Mirror, service *control.Service, waitForAudit func(context.Context) bool,
-) shard.Task {
+// NewTask returns the Task that audits the metadata whenever upkeep.WaitForAudit returns true. It looks for the
+// damage that nothing repairs, DanglingLinks and WrongRefCounts, and keeps the first damaged key of each shard in
+// the control state, where the status finds it. It also releases OrphanedRefs.
+func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upkeep *maintenance.Service) shard.Task {
 	return func(ctx context.Context, leader *shard.Leader) {
-		t := &task{Checker: c, mirror: mirror, control: service, leader: leader}
+		t := &task{Checker: c, mirror: mirror, control: service, maintenance: upkeep, leader: leader}
 		if t.kind = leader.GetStatus().Descriptor.Kind; t.kind == shard.Control {
 			return
 		}
@@ -41,9 +39,16 @@ func (c *Checker) NewTask(
 				leader.LogFailure(ctx, "check damaged metadata", t.recheckDamage(ctx))
 			}
 		})
-		for waitForAudit(ctx) {
-			for err := t.auditShard(ctx); err != nil && core.Sleep(ctx, recheckInterval); err = t.auditShard(ctx) {
-				leader.LogFailure(ctx, "audit the metadata", err)
+		if t.kind == shard.Namespace && leader.GetStatus().Descriptor.Start != "" {
+			return // The leader of the first shard compares all links.
+		}
+		for upkeep.WaitForAudit(ctx) {
+			if t.kind == shard.Namespace {
+				t.compareRefs(ctx)
+				continue
+			}
+			for err := t.auditShard(ctx); err != nil && t.waitForRetry(ctx, err); {
+				err = t.auditShard(ctx)
 			}
 		}
 	}
@@ -52,10 +57,17 @@ func (c *Checker) NewTask(
 // task audits one shard for one leadership term.
 type task struct {
 	*Checker
-	mirror  *control.Mirror
-	control *control.Service
-	leader  *shard.Leader
-	kind    shard.Kind
+	mirror      *control.Mirror
+	control     *control.Service
+	maintenance *maintenance.Service
+	leader      *shard.Leader
+	kind        shard.Kind
+}
+
+// waitForRetry logs err, and returns false if ctx ends first.
+func (t *task) waitForRetry(ctx context.Context, err error) bool {
+	t.leader.LogFailure(ctx, "audit the metadata", err)
+	return core.Sleep(ctx, recheckInterval)
 }
 
 func (t *task) auditShard(ctx context.Context) error {
@@ -126,7 +138,7 @@ func (t *task) checkPage(ctx context.Context, first shard.Key) (damaged []shard.
 	if err != nil {
 		return nil, "", err
 	}
-	dangling, err := maintenance.FindDanglingRefs(ctx, t.config.Router, links)
+	dangling, err := maintenance.FindDanglingRefs(ctx, t.config.Router, maintenance.ListLinkedRefs(links))
 	for _, ref := range dangling {
 		damaged = append(damaged, shard.Key(ref.Path))
 	}

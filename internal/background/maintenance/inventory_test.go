@@ -1,6 +1,9 @@
 package maintenance_test
 
 import (
+	"bytes"
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
@@ -53,5 +58,46 @@ func TestRestoredDiskIsReportedUntilItsBlobsAreReplaced(t *testing.T) {
 		}
 		require.EqualValues(t, 2*fileCount, blobCount)
 		require.EqualValues(t, fileCount*fileSize, copiedBytes)
+	})
+}
+
+// callRecorder keeps the requests and responses of all calls.
+type callRecorder struct {
+	rpc.Transport
+	mu     sync.Mutex
+	frames []byte
+}
+
+func (r *callRecorder) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	response, err := r.Transport.Call(ctx, address, request)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.frames = append(append(r.frames, request...), response...)
+	return response, err
+}
+
+func TestRestartAsksTheIndexAboutRangesAndNotBlobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		fingerprints := putFilesInFirstShard(t, cluster.Nodes[1], 60)
+		time.Sleep(time.Minute)
+		cluster.StopNode(1)
+		recorder := &callRecorder{}
+		require.NoError(t, cluster.StartNode(1, func(config *node.Config) {
+			recorder.Transport, config.Transport = config.Transport, recorder
+		}))
+		require.True(t, cluster.Nodes[1].Maintenance.MayLackBlobs())
+		time.Sleep(time.Minute)
+		require.False(t, cluster.Nodes[1].Maintenance.MayLackBlobs())
+
+		recorder.mu.Lock()
+		defer recorder.mu.Unlock()
+		namedCount := 0
+		for _, fingerprint := range fingerprints {
+			if bytes.Contains(recorder.frames, fingerprint[:]) {
+				namedCount++
+			}
+		}
+		require.LessOrEqual(t, namedCount, 1, "only the end of the range is named")
 	})
 }

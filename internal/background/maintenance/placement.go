@@ -102,6 +102,10 @@ func (s *Service) watchPlacement(ctx context.Context) {
 // auditPlacement returns nil once no local blob belongs to a misplaced entry. It requests all repairs
 // before it waits for any, so that the index leaders work in parallel.
 func (s *Service) auditPlacement(ctx context.Context) error {
+	if !s.canHaveMisplacedBlobs() {
+		s.placement.hasFindings.Store(false)
+		return nil
+	}
 	err := s.inspectAllBlobs(ctx, false)
 	if err == nil && s.placement.hasFindings.Load() {
 		s.config.Logger.Warn("replicas share a host or a zone, and are being moved apart")
@@ -111,6 +115,16 @@ func (s *Service) auditPlacement(ctx context.Context) error {
 		s.placement.hasFindings.Store(false)
 	}
 	return err
+}
+
+// canHaveMisplacedBlobs is false in one zone, unless another member has this node's host.
+func (s *Service) canHaveMisplacedBlobs() bool {
+	members, _ := s.config.Members.ListMembers()
+	host := s.getFailureDomain().host
+	sharesHost := func(member core.Member) bool {
+		return member.Host == host && member.ID != s.self && member.Role != core.Removed
+	}
+	return s.config.Repairer.GetTopology().HasSeveralZones() || slices.ContainsFunc(members, sharesHost)
 }
 
 // inspectAllBlobs repeats each batch until the index has answered and, with waitsForRepairs, until

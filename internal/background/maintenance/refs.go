@@ -12,23 +12,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// resolveRefs releases the refs that no link names or can come to name, and returns the linked ones.
-func (s *Service) resolveRefs(ctx context.Context, refs []index.Ref) []index.Ref {
+// ResolveRefs releases the refs that no link names or can come to name, and returns the linked ones.
+func (s *Service) ResolveRefs(ctx context.Context, refs []index.Ref) []index.Ref {
 	outcomes := namespace.RefResolver.Resolve(ctx, s.config.Router, index.ListRefItems(refs))
 	if !s.config.IsReclaimSuspended() {
 		s.index.ReleaseRefs(ctx, fence.Select(refs, outcomes, fence.Absent))
 	}
 	return fence.Select(refs, outcomes, fence.Present)
-}
-
-// auditRefs is the task that resolves all refs. It finds something only if metadata is damaged.
-func (s *Service) auditRefs(ctx context.Context, leader *shard.Leader) {
-	for s.WaitForAudit(ctx) {
-		index.VisitRefs(ctx, leader, func(ctx context.Context, refs []index.Ref) {
-			s.resolveRefs(ctx, refs)
-			core.Sleep(ctx, auditPause)
-		})
-	}
 }
 
 // ReconcileRefs gives the index the ref of every link, and no other. A forced recovery can lose links and refs,
@@ -51,7 +41,7 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		missing, err := FindDanglingRefs(ctx, s.config.Router, links)
+		missing, err := FindDanglingRefs(ctx, s.config.Router, ListLinkedRefs(links))
 		if err != nil {
 			return err
 		}
@@ -78,14 +68,18 @@ func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
 	return nil
 }
 
-// FindDanglingRefs returns the refs of links that the index lacks, and that no outbox will deliver.
-func FindDanglingRefs(ctx context.Context, router *shard.Router, links []shard.Record[core.File]) ([]index.Ref, error) {
-	var refs []index.Ref
+// ListLinkedRefs returns the refs that links name.
+func ListLinkedRefs(links []shard.Record[core.File]) (refs []index.Ref) {
 	for _, link := range links {
 		if file := &link.Value; file.Size > 0 {
 			refs = append(refs, index.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(link.Key)})
 		}
 	}
+	return refs
+}
+
+// FindDanglingRefs returns those of refs that a link names, that the index lacks, and that no outbox will deliver.
+func FindDanglingRefs(ctx context.Context, router *shard.Router, refs []index.Ref) ([]index.Ref, error) {
 	// An acquisition may be delivered during the first round. The second finds its ref.
 	for range 2 {
 		missing, err := index.NewClient(router).FindMissingRefs(ctx, refs)

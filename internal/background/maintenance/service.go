@@ -69,10 +69,12 @@ type Service struct {
 	// resolution covers the passes over the pending blobs, and erasure the garbage of the blob store.
 	resolution, erasure failureTimer
 	mayLackBlobs        atomic.Bool
-	foundMissingBlobs   chan struct{}
-	hasStrayFiles       atomic.Bool
-	reclaimableBytes    atomic.Int64
-	placement           placementAudit
+	// mayHaveUnlistedBlobs holds from a comparison that found such candidates until their removal begins.
+	mayHaveUnlistedBlobs atomic.Bool
+	foundMissingBlobs    chan struct{}
+	hasStrayFiles        atomic.Bool
+	reclaimableBytes     atomic.Int64
+	placement            placementAudit
 }
 
 // New returns a Service. Its deliveries and tasks run on shard leaders, and Run maintains the local disk.
@@ -92,9 +94,8 @@ func New(config Config) *Service {
 func (s *Service) ListIndexTasks() []shard.Task {
 	return []shard.Task{
 		index.Deletions.NewTask(s.deliverDeletions),
-		index.NewPendingRefTask(s.resolveRefs),
+		index.NewPendingRefTask(s.ResolveRefs),
 		index.NewReclaimTask(s.config.Watermark, s.getReclaimEpoch),
-		s.auditRefs,
 		s.measureReclaimableBytes,
 	}
 }

@@ -31,39 +31,28 @@ type Scan struct {
 	newestTime time.Time
 }
 
-// FindExpired yields the files page by page. It covers the paths above after and, unless last is empty, up to
-// and including last. An error is the last item.
-func (s *Scan) FindExpired(ctx context.Context, after, last core.Path) iter.Seq2[[]core.File, error] {
+// FindExpired yields the files page by page. It covers the paths from start onward and, unless end is empty, below
+// end. An error is the last item.
+func (s *Scan) FindExpired(ctx context.Context, start, end core.Path) iter.Seq2[[]core.File, error] {
 	s.nextExpiry = s.Rule.ComputeExpiry(&core.File{Modified: s.Now})
-	isInRange := func(path core.Path) bool { return path.HasPrefix(s.Rule.Prefix) && (last == "" || path <= last) }
 	return func(yield func([]core.File, error) bool) {
-		request := core.ListRequest{Prefix: s.Rule.Prefix, After: after}
-		for !s.Rule.IsUntaggedOnly && isInRange(max(request.After, request.Prefix)) {
-			listing, err := s.Namespace.List(ctx, request)
-			files := slices.DeleteFunc(listing.Files, func(file core.File) bool {
-				return !isInRange(file.Path) || !s.checkExpiry(&file)
-			})
+		for next := start; !s.Rule.IsUntaggedOnly; {
+			page, err := s.Namespace.ListAged(ctx, s.Rule, s.Now, next, end)
+			s.nextExpiry = min(s.nextExpiry, page.NextExpiry)
+			files := slices.DeleteFunc(page.Files, s.isExempt)
 			if len(files) > 0 && s.Rule.KeepLastCount > 0 {
 				files, err = s.omitNewest(ctx, files)
 			}
-			if !yield(files, err) || err != nil || listing.Next == "" {
+			if next = page.Next; !yield(files, err) || err != nil || next == "" {
 				return
 			}
-			request.After = listing.Next
 		}
 	}
 }
 
-// checkExpiry reports whether the rule applies to file and finds it too old. It lowers nextExpiry.
-func (s *Scan) checkExpiry(file *core.File) bool {
-	if s.isNested(s.Policies.FindRetention(file.Path)) || s.Policies.FindProtection(file.Path).ImmutablePolicy != nil {
-		return false
-	}
-	expiry := s.Rule.ComputeExpiry(file)
-	if expiry > s.Now {
-		s.nextExpiry = min(s.nextExpiry, expiry)
-	}
-	return expiry <= s.Now
+// isExempt reports whether another policy takes precedence over Rule for file.
+func (s *Scan) isExempt(file core.File) bool {
+	return s.isNested(s.Policies.FindRetention(file.Path)) || s.Policies.FindProtection(file.Path).ImmutablePolicy != nil
 }
 
 // isNested reports whether other is a rule that takes some paths away from Rule.

@@ -78,8 +78,7 @@ func (t *task) applyDueRules(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// applyRule deletes the files that have expired by now, and returns when the next scan is due. A
-// listing excludes its starting point, so the path at a shard boundary belongs to the left shard.
+// applyRule deletes the files that have expired by now, and returns when the next scan is due.
 func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule core.Policy, now core.Timestamp) (core.Timestamp, error) {
 	scan := &Scan{Namespace: namespace.NewClient(t.leader.Router()), Policies: t.rules, Rule: rule, Now: now}
 	for expired, err := range scan.FindExpired(ctx, core.Path(descriptor.Start), core.Path(descriptor.End)) {

@@ -51,6 +51,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	finishRepairCommand.Handle(machine, applyFinishRepair)
 	recordMD5Command.Handle(machine, applyRecordMD5)
 	fenceCommand.Handle(machine, applyFence)
+	compareQuery.Handle(machine, serveCompare)
 	floorQuery.Handle(machine, serveFloor)
 	lookupQuery.Handle(machine, serveLookup)
 	refQuery.Handle(machine, serveRef)
@@ -60,6 +61,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	repairQuery.Handle(machine, func(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
 		return config.PollRepair(ctx, DecodeKey(key))
 	})
+	RefScanner.Handle(machine, scanRefs)
 	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
 		return slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool { return location.Blob == id })

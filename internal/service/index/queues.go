@@ -12,11 +12,6 @@ import (
 // The functions in this file give a shard's leader its background work. Package maintenance
 // supplies the policy.
 
-// VisitRefs passes all refs of the leader's shard to visit, in batches.
-func VisitRefs(ctx context.Context, leader *shard.Leader, visit func(context.Context, []Ref)) {
-	shard.Queue[Ref]{Table: refTable, Decode: decodeRef, Process: visit, IsSerial: true}.RunPass(ctx, leader)
-}
-
 type repairCall = shard.Call[core.CommandID, codec.Empty]
 
 // RepairRequest is a queued check of the replicas of one entry.
@@ -43,7 +38,11 @@ func (c *Client) FinishRepair(ctx context.Context, request RepairRequest) {
 }
 
 func scanNodeRows(reader *shard.Reader, node core.NodeID) iter.Seq2[shard.Row, []byte] {
-	first := shard.Row{Table: nodeTable, Partition: uint64(node)}
+	return scanNodeRowsFrom(reader, node, "")
+}
+
+func scanNodeRowsFrom(reader *shard.Reader, node core.NodeID, start shard.Key) iter.Seq2[shard.Row, []byte] {
+	first := shard.Row{Table: nodeTable, Partition: uint64(node), Key: start}
 	return reader.ScanUntil(first, shard.Row{Table: nodeTable, Partition: first.Partition + 1})
 }
 

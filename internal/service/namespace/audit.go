@@ -8,11 +8,15 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/refsum"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // Everything in this file counts trashed links as links. It reads the trash second, so it cannot miss a link
 // that moves there meanwhile.
+
+// RefScanner reads the refs that links name.
+var RefScanner = refsum.NewScanner(shard.Namespace, 70)
 
 // ScanLinks yields all links, hidden and trashed ones too. A record's Key is the path.
 func (c Client) ScanLinks(ctx context.Context) iter.Seq2[[]shard.Record[core.File], error] {
@@ -40,6 +44,7 @@ func IsTrashed(row shard.Row) bool { return row.Table == trashTable }
 // ReadLinks returns the links of about limit paths of one shard, in order from the path first onward, and
 // the key at which to continue, or "" at the shard's end.
 func ReadLinks(reader *shard.Reader, first shard.Key, limit int) (links []shard.Record[core.File], next shard.Key) {
+	links = make([]shard.Record[core.File], 0, limit)
 	for row, value := range reader.Scan(shard.Row{Table: linkTable, Key: first}) {
 		if len(links) == limit {
 			next = row.Key
@@ -60,6 +65,24 @@ func ReadLinks(reader *shard.Reader, first shard.Key, limit int) (links []shard.
 	}
 	slices.SortFunc(links, func(a, b shard.Record[core.File]) int { return cmp.Compare(a.Key, b.Key) })
 	return links, next
+}
+
+// scanRefs is the refsum.Source of RefScanner. The versions of a path share a position.
+func scanRefs(reader *shard.Reader, first refsum.Position) iter.Seq2[refsum.Position, refsum.Ref] {
+	const pageSize = 256
+	return func(yield func(refsum.Position, refsum.Ref) bool) {
+		for key, hasNext := first.Key, true; hasNext; hasNext = key != "" {
+			var links []shard.Record[core.File]
+			links, key = ReadLinks(reader, key, pageSize)
+			for index := range links {
+				path, file := links[index].Key, &links[index].Value
+				ref := refsum.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(path)}
+				if file.Size > 0 && !yield(refsum.Position{Key: path}, ref) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // ResolveRefs returns the link that has each of refs at the corresponding path, or the zero value.

@@ -45,6 +45,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	statQuery.Handle(machine, serveStat)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, hasRef)
+	RefScanner.Handle(machine, scanRefs)
 	resolveRefQuery.Handle(machine, serveResolveRef)
 
 	protectCommand.Handle(machine, applyProtect)
@@ -58,6 +59,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	childrenQuery.Handle(machine, usage.serveChildren)
 	newestQuery.Handle(machine, usage.serveNewest)
 	oldestQuery.Handle(machine, usage.serveOldest)
+	agedQuery.Handle(machine, usage.serveAged)
 	return machine
 }
 

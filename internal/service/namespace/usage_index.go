@@ -15,8 +15,8 @@ import (
 // The leader of a shard divides its links into blocks, and keeps their sums in memory. The usage of any prefix
 // is the sum of the blocks inside it, plus a scan of the two at its ends. A command updates one block.
 //
-// Nothing is stored, so nothing can drift: a new leader, and one whose range has changed, reads its links once.
-// Until then it answers by scanning.
+// Nothing is stored, so nothing can drift: a new leader, and one whose range has changed, reads its links once,
+// after the first query. Until then it answers by scanning.
 
 const resizeInterval = time.Second
 
@@ -24,6 +24,9 @@ const resizeInterval = time.Second
 type usageIndexes struct{ byShard sync.Map }
 
 type usageIndex struct {
+	// requested receives a value when a query finds no current blocks.
+	requested chan struct{}
+
 	mu sync.Mutex
 	// blocks cover the range of the descriptor that has generation. They are nil before the first scan.
 	blocks      []block
@@ -69,7 +72,9 @@ func (u *usageIndexes) getBlocks(reader *shard.Reader, keys keyRange) []block {
 	u.withIndex(reader, func(index *usageIndex) {
 		blocks := index.blocks
 		first := sort.Search(len(blocks), func(position int) bool { return blocks[position].start >= keys.start })
-		if end := index.findBlock(keys.end); index.isCurrent(reader.Descriptor()) && first < end {
+		if !index.isCurrent(reader.Descriptor()) {
+			core.Notify(index.requested)
+		} else if end := index.findBlock(keys.end); first < end {
 			inner = slices.Clone(blocks[first:end])
 		}
 	})
@@ -83,30 +88,29 @@ func (u *usageIndexes) getBlocks(reader *shard.Reader, keys keyRange) []block {
 
 // maintainIndex is the task that builds the shard's index and keeps its blocks small.
 func (u *usageIndexes) maintainIndex(ctx context.Context, leader *shard.Leader) {
-	// The delay leaves the CPU to the requests that have waited for this leader.
-	if !core.Sleep(ctx, resizeInterval) {
-		return
-	}
-	id, index := leader.GetStatus().Descriptor.ID, &usageIndex{}
+	id, index := leader.GetStatus().Descriptor.ID, &usageIndex{requested: make(chan struct{}, 1)}
 	u.byShard.Store(id, index)
 	defer u.byShard.CompareAndDelete(id, index)
-	for isLeading := true; isLeading; isLeading = core.Sleep(ctx, resizeInterval) {
+	// The first delay leaves the CPU to the requests that have waited for this leader.
+	for core.Sleep(ctx, resizeInterval) {
 		changed := leader.Changed()
-		if index.needsUpdate(new(leader.GetStatus().Descriptor)) {
-			leader.LogFailure(ctx, "update the usage index", index.updateBlocks(ctx, leader))
-			continue
+		if !index.isResizeDue(new(leader.GetStatus().Descriptor)) {
+			select {
+			case <-index.requested:
+			case <-changed:
+				continue
+			case <-ctx.Done():
+				return
+			}
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		leader.LogFailure(ctx, "update the usage index", index.updateBlocks(ctx, leader))
 	}
 }
 
-func (x *usageIndex) needsUpdate(descriptor *shard.Descriptor) bool {
+func (x *usageIndex) isResizeDue(descriptor *shard.Descriptor) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.needsResize || !x.isCurrent(descriptor)
+	return x.needsResize && x.isCurrent(descriptor)
 }
 
 // updateBlocks scans without the lock, so that it delays no command.

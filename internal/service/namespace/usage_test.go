@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -112,6 +113,33 @@ func (m usageModel) requireNewest(t *testing.T, client namespace.Client, prefix 
 	}
 }
 
+func (m usageModel) requireAged(t *testing.T, client namespace.Client, prefix core.Path, now core.Timestamp) {
+	rule := core.Policy{Prefix: prefix, MaxAge: time.Millisecond}
+	var expected, actual []core.Path
+	expectedExpiry, nextExpiry := core.Timestamp(math.MaxInt64), core.Timestamp(math.MaxInt64)
+	for path, file := range m {
+		switch expiry := rule.ComputeExpiry(&file); {
+		case path.IsHidden() || !path.HasPrefix(prefix):
+		case expiry <= now:
+			expected = append(expected, path)
+		default:
+			expectedExpiry = min(expectedExpiry, expiry)
+		}
+	}
+	for next, hasNext := core.Path(""), true; hasNext; hasNext = next != "" {
+		page, err := client.ListAged(t.Context(), rule, now, next, "")
+		require.NoError(t, err)
+		for _, file := range page.Files {
+			actual = append(actual, file.Path)
+		}
+		next, nextExpiry = page.Next, min(nextExpiry, page.NextExpiry)
+	}
+	slices.Sort(expected)
+	require.Equal(t, expected, actual, "prefix %q, time %d", prefix, now)
+	require.LessOrEqual(t, nextExpiry, expectedExpiry)
+	require.Greater(t, nextExpiry, now)
+}
+
 // generateLinks draws from a flat directory, a few large ones, over a page of small ones, and repositories whose
 // keys do not sort as their names do.
 func generateLinks(random *rand.Rand, count int) (links []core.File) {
@@ -150,6 +178,7 @@ func TestUsageMatchesModelThroughSplitsRestartsAndMerges(t *testing.T) {
 			for _, prefix := range []core.Path{"", "a", "a/", "a/1", "b/", "b/1/", "c/", "c/7", "c/7/", "d"} {
 				model.requireUsage(t, client, prefix)
 				model.requireNewest(t, client, prefix, 1+random.IntN(4))
+				model.requireAged(t, client, prefix, []core.Timestamp{5, 30, 5000}[random.IntN(3)])
 			}
 		}
 		for range 8 {

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	storage "github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -28,6 +29,11 @@ const (
 func (s *simulation) monitorInvariants(ctx context.Context) {
 	for core.Sleep(ctx, monitorInterval) {
 		s.startCheck(func(ctx context.Context, n *node.Node) error { return s.checkLink(ctx, n, choose(s.paths...)) })
+		// A leader keeps the sums that checkPrefixes verifies only after a query.
+		s.startCheck(func(ctx context.Context, n *node.Node) error {
+			_, err := namespace.NewClient(n.Router).PollUsage(ctx, core.Policies{{}})
+			return err
+		})
 	}
 }
 
@@ -52,9 +58,8 @@ func (s *simulation) checkLink(ctx context.Context, n *node.Node, path core.Path
 	if errors.Is(err, core.ErrContentMissing) && isStillLinked(ctx, n, file) {
 		s.reportLoss("a link has no entry: path %s, write %s", path, toValue(file))
 	}
-	dangling, _ := maintenance.FindDanglingRefs(ctx, n.Router, []shard.Record[core.File]{
-		{Row: shard.Row{Key: shard.Key(path)}, Value: file},
-	})
+	refs := maintenance.ListLinkedRefs([]shard.Record[core.File]{{Row: shard.Row{Key: shard.Key(path)}, Value: file}})
+	dangling, _ := maintenance.FindDanglingRefs(ctx, n.Router, refs)
 	if len(dangling) > 0 {
 		s.reportLoss("a link has neither a ref nor a queued acquisition: path %s, write %s", path, toValue(file))
 	}

@@ -1,0 +1,70 @@
+package fsck
+
+import (
+	"context"
+	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/background/maintenance"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/service/refsum"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+// compareRefs audits the links and the refs of all shards. Their sums only select the rows to check.
+func (t *task) compareRefs(ctx context.Context) {
+	router := t.config.Router
+	mayRetry := func(err error) bool { return t.waitForRetry(ctx, err) }
+	bucketCount := refsum.CountBuckets(router.Map())
+	// Each write during the two passes selects a bucket, so they run at the same time.
+	var passes sync.WaitGroup
+	var linkSums, refSums refsum.Sums
+	passes.Go(func() { linkSums = namespace.RefScanner.ComputeSums(ctx, router, bucketCount, mayRetry) })
+	passes.Go(func() { refSums = index.RefScanner.ComputeSums(ctx, router, bucketCount, mayRetry) })
+	passes.Wait()
+	selection := linkSums.SelectDifferences(refSums)
+	if selection == nil {
+		return
+	}
+	coverage.Mark("sums of links and refs differed")
+	isRecorded := map[shard.ID]bool{}
+	namespace.RefScanner.VisitSelection(ctx, router, selection, mayRetry, func(candidates []refsum.Ref) error {
+		return t.recordDanglingLinks(ctx, convertRefs(candidates), isRecorded)
+	})
+	index.RefScanner.VisitSelection(ctx, router, selection, mayRetry, func(candidates []refsum.Ref) error {
+		t.maintenance.ResolveRefs(ctx, convertRefs(candidates))
+		core.Sleep(ctx, pageDelay)
+		return nil
+	})
+}
+
+// recordDanglingLinks records the first damaged path of each shard that is not in isRecorded yet.
+func (t *task) recordDanglingLinks(ctx context.Context, refs []index.Ref, isRecorded map[shard.ID]bool) (err error) {
+	for readCount := 0; readCount < confirmationCount && len(refs) > 0; readCount++ {
+		if refs, err = maintenance.FindDanglingRefs(ctx, t.config.Router, refs); err != nil {
+			return err
+		}
+		core.Sleep(ctx, pageDelay)
+	}
+	for _, ref := range refs {
+		owner, _ := t.config.Router.Map().Lookup(shard.Namespace, shard.Key(ref.Path))
+		if isRecorded[owner.ID] {
+			continue
+		}
+		if err := t.control.SetDamage(ctx, shard.Namespace, shard.Key(ref.Path), true); err != nil {
+			return err
+		}
+		isRecorded[owner.ID] = true
+	}
+	return nil
+}
+
+func convertRefs(candidates []refsum.Ref) []index.Ref {
+	refs := make([]index.Ref, len(candidates))
+	for position, candidate := range candidates {
+		refs[position] = index.Ref(candidate)
+	}
+	return refs
+}

@@ -1,0 +1,78 @@
+package namespace
+
+import (
+	"context"
+	"math"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+//go:generate go tool msgp -file aged.go -o aged_gen.go -io=false -tests=false -unexported
+//msgp:vartuple agedRequest AgedPage
+
+// maxAgedPageRows bounds the links that one query reads.
+const maxAgedPageRows = 32 << 10
+
+var agedQuery = shard.NewQuery[agedRequest, AgedPage](shard.Namespace, 71)
+
+type agedRequest struct {
+	Rule core.Policy
+	Now  core.Timestamp
+	End  shard.Key
+}
+
+// AgedPage is the result of ListAged.
+type AgedPage struct {
+	Files []core.File
+	// NextExpiry is at most the earliest expiry of the files that the page covers and omits.
+	NextExpiry core.Timestamp
+	// Next is the first path that the page does not cover, or empty after the last page.
+	Next core.Path
+}
+
+// ListAged returns files under rule.Prefix for which rule.ComputeExpiry is at most now, in order. It covers the
+// paths from start onward and, unless end is empty, below end. It reads only the blocks that have an old enough link.
+func (c Client) ListAged(ctx context.Context, rule core.Policy, now core.Timestamp, start, end core.Path) (AgedPage, error) {
+	keys := makePrefixRange(rule.Prefix)
+	if keys.start = max(keys.start, shard.Key(start)); end != "" {
+		keys.end = min(keys.end, shard.Key(end))
+	}
+	if keys.start >= keys.end {
+		return AgedPage{NextExpiry: math.MaxInt64}, nil
+	}
+	return agedQuery.Call(ctx, c.router, shard.Header{Key: keys.start}, &agedRequest{Rule: rule, Now: now, End: keys.end})
+}
+
+func (u *usageIndexes) serveAged(
+	_ context.Context, reader *shard.Reader, start shard.Key, request *agedRequest,
+) (AgedPage, error) {
+	page := AgedPage{NextExpiry: math.MaxInt64}
+	checkExpiry := func(file *core.File) bool {
+		expiry := request.Rule.ComputeExpiry(file)
+		if expiry > request.Now {
+			page.NextExpiry = min(page.NextExpiry, expiry)
+		}
+		return expiry <= request.Now
+	}
+	rowCount, responseSize := 0, 0
+	for _, next := range u.getBlocks(reader, keyRange{start, request.End}) {
+		// A read only postpones an expiry. A block of trashed links has the highest minModified, which would overflow.
+		if !checkExpiry(&core.File{Modified: min(next.minModified, request.Now+1)}) {
+			continue
+		}
+		for file := range scanRange(reader, next.keyRange) {
+			if rowCount++; rowCount > maxAgedPageRows || responseSize >= maxListResponseSize {
+				page.Next = file.Path
+				return page, nil
+			}
+			if checkExpiry(file) {
+				page.Files, responseSize = append(page.Files, *file), responseSize+file.Msgsize()
+			}
+		}
+	}
+	if end := getShardEnd(reader); end < request.End {
+		page.Next = core.Path(end)
+	}
+	return page, nil
+}

@@ -1,0 +1,172 @@
+// Package refsum finds the refs on which the namespace and the index may disagree, with sequential reads only.
+//
+// The two order their rows differently, so no key range of one matches a key range of the other. Both therefore
+// send a hash of each ref, and the caller sums them in buckets. A second pass selects the refs of the buckets whose
+// sums differ. These are only candidates: most share a bucket with a save or a delete that ran during the first pass.
+package refsum
+
+import (
+	"context"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple Ref Position request response
+//msgp:ignore Scanner Sums Source
+
+const (
+	// A page ends after maxPageRows rows, or after maxPageRefs selected ones.
+	maxPageRows = 32 << 10
+	maxPageRefs = 256
+	// A full shard has about 128 refs for each bucket, until the cluster reaches maxBucketCount.
+	bucketsPerShard = 8 << 10
+	maxBucketCount  = 1 << 20
+)
+
+// Ref has the fields of index.Ref. A link has no Epoch.
+type Ref struct {
+	Fingerprint core.Fingerprint
+	ID          core.RefID
+	Path        core.Path
+	Epoch       core.Epoch
+}
+
+func (r *Ref) computeHash() uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	_, _ = digest.Write(r.Fingerprint[:]) // A Digest never fails.
+	_, _ = digest.Write(r.ID[:])
+	_, _ = digest.WriteString(string(r.Path))
+	return digest.Sum64()
+}
+
+// Position is a point at which a scan can continue. Several refs can have the same one.
+type Position struct {
+	Key shard.Key
+	ID  core.RefID
+}
+
+// Source yields the refs of a shard from first onward, in the order of their positions.
+type Source func(reader *shard.Reader, first Position) iter.Seq2[Position, Ref]
+
+// Selection has one bit for each bucket.
+type Selection []byte
+
+func (s Selection) contains(hash uint64) bool {
+	bucket := hash % uint64(8*len(s))
+	return s[bucket/8]&(1<<(bucket%8)) != 0
+}
+
+// request asks for the refs of Selection or, if that is empty, for the hashes of all.
+type request struct {
+	FirstID   core.RefID
+	Selection Selection
+}
+
+type response struct {
+	Hashes []uint64
+	Refs   []Ref
+	// Next has the empty key after the last shard.
+	Next Position
+}
+
+// Sums holds the sum of the hashes in each bucket.
+type Sums []uint64
+
+// CountBuckets returns a length for Sums that suits the size of the cluster.
+func CountBuckets(shards *shard.Map) int {
+	return min(max(shards.EstimateCount(shard.Namespace), 1)*bucketsPerShard, maxBucketCount)
+}
+
+// SelectDifferences returns the buckets in which s and other differ, or nil if there is none.
+func (s Sums) SelectDifferences(other Sums) (selection Selection) {
+	for bucket := range s {
+		if s[bucket] == other[bucket] {
+			continue
+		}
+		if selection == nil {
+			selection = make(Selection, len(s)/8)
+		}
+		selection[bucket/8] |= 1 << (bucket % 8)
+	}
+	return selection
+}
+
+// Scanner reads the refs that one kind of shard knows. Its methods pass each error to mayRetry, and repeat the
+// page unless that returns false.
+type Scanner struct {
+	query shard.Query[request, response]
+}
+
+// NewScanner declares a scanner with one of the machine's operation codes.
+func NewScanner(kind shard.Kind, code uint8) Scanner {
+	return Scanner{shard.NewQuery[request, response](kind, code)}
+}
+
+// Handle registers the scanner.
+func (s Scanner) Handle(machine *shard.Machine, source Source) {
+	s.query.Handle(machine, func(_ context.Context, reader *shard.Reader, key shard.Key, asked *request) (response, error) {
+		page := response{Next: Position{Key: reader.Descriptor().End}}
+		rowCount, previous := 0, Position{}
+		for position, ref := range source(reader, Position{key, asked.FirstID}) {
+			if (rowCount >= maxPageRows || len(page.Refs) >= maxPageRefs) && position != previous {
+				page.Next = position
+				break
+			}
+			rowCount, previous = rowCount+1, position
+			if hash := ref.computeHash(); len(asked.Selection) == 0 {
+				page.Hashes = append(page.Hashes, hash)
+			} else if asked.Selection.contains(hash) {
+				page.Refs = append(page.Refs, ref)
+			}
+		}
+		return page, nil
+	})
+}
+
+// ComputeSums reads all refs. bucketCount must be a multiple of 8.
+func (s Scanner) ComputeSums(ctx context.Context, router *shard.Router, bucketCount int, mayRetry func(error) bool) Sums {
+	sums := make(Sums, bucketCount)
+	s.visitPages(ctx, router, nil, mayRetry, func(page *response) error {
+		for _, hash := range page.Hashes {
+			sums[hash%uint64(bucketCount)] += hash
+		}
+		return nil
+	})
+	return sums
+}
+
+// VisitSelection passes the refs of selection, which must not be empty, to visit in order and in batches.
+func (s Scanner) VisitSelection(
+	ctx context.Context, router *shard.Router, selection Selection, mayRetry func(error) bool, visit func([]Ref) error,
+) {
+	s.visitPages(ctx, router, selection, mayRetry, func(page *response) error {
+		if len(page.Refs) == 0 {
+			return nil
+		}
+		return visit(page.Refs)
+	})
+}
+
+// visitPages has one call in progress at a time, so it occupies at most one core of the cluster.
+func (s Scanner) visitPages(
+	ctx context.Context, router *shard.Router, selection Selection, mayRetry func(error) bool, visit func(*response) error,
+) {
+	for next := (Position{}); ; {
+		page, err := s.query.Call(ctx, router, shard.Header{Key: next.Key}, &request{FirstID: next.ID, Selection: selection})
+		if err == nil {
+			err = visit(&page)
+		}
+		if err == nil {
+			next = page.Next
+		}
+		if err == nil && next.Key == "" || err != nil && !mayRetry(err) {
+			return
+		}
+	}
+}
