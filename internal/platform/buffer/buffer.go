@@ -6,8 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// SpareCapacity lets a block with its proof, or a frame with its header, stay in the size class of its content.
-const SpareCapacity = 72
+const (
+	// SpareCapacity lets a block with its proof, or a frame with its header, stay in the size class of its content.
+	SpareCapacity = 72
+	// From MinAlignedSize on, the runtime starts a buffer at a page, so that it suits direct I/O.
+	MinAlignedSize = 32 << 10
+)
 
 // Buffer is a reference-counted byte slice. One that is never released is garbage collected.
 type Buffer struct {

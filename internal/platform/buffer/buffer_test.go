@@ -7,6 +7,8 @@ import (
 	"weak"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/platform/directio"
 )
 
 func TestBuffersHaveSpareCapacity(t *testing.T) {
@@ -16,6 +18,12 @@ func TestBuffersHaveSpareCapacity(t *testing.T) {
 		require.GreaterOrEqual(t, cap(b.Data), size+SpareCapacity)
 		require.EqualValues(t, cap(b.Data), GetCost(size))
 		b.Release()
+	}
+}
+
+func TestLargeBuffersSuitDirectIO(t *testing.T) {
+	for range 10 {
+		require.True(t, directio.IsAligned(New(MinAlignedSize).Data, 0))
 	}
 }
 

@@ -2,11 +2,10 @@ package blob
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
-	"github.com/wutong-build/dedupvol/internal/platform/directio"
 )
 
 // StoredBlock is a block in the form that a blob holds. It may differ between replicas.
@@ -21,10 +20,10 @@ type StoredBlock struct {
 // NewRawBlock returns a block whose compression was not attempted.
 func NewRawBlock(data []byte) StoredBlock { return StoredBlock{Data: data, RawSize: len(data)} }
 
-// CompressBlock returns the final form of data. A frame is in buffer if its capacity suffices.
-func CompressBlock(data, buffer []byte) StoredBlock {
+// CompressBlock returns the final form of data. A frame is in destination if its capacity suffices.
+func CompressBlock(data, destination []byte) StoredBlock {
 	block := StoredBlock{Data: data, RawSize: len(data), IsFinal: true}
-	if frame := compression.CompressBlock(data, buffer); frame != nil {
+	if frame := compression.CompressBlock(data, destination); frame != nil {
 		block.Data = frame
 	}
 	return block
@@ -59,13 +58,13 @@ func (l Layout) IsCompressed(index int64, encoded []byte) bool {
 }
 
 // DecodeBlock returns the content bytes of an encoded block, or core.ErrCorrupt unless they are block
-// index of the content. A raw block is returned in place. A compressed one is returned in buffer, whose
+// index of the content. A raw block is returned in place. A compressed one is returned in destination, whose
 // capacity must be at least GetDataSize.
-func (l Layout) DecodeBlock(index int64, encoded, buffer []byte) (data []byte, err error) {
+func (l Layout) DecodeBlock(index int64, encoded, destination []byte) (data []byte, err error) {
 	storedSize := max(len(encoded)-l.GetProofSize(index), 0)
 	data, proof := encoded[:storedSize], encoded[storedSize:]
 	if l.IsCompressed(index, encoded) {
-		if data, err = compression.DecompressBlock(data, buffer); err != nil {
+		if data, err = compression.DecompressBlock(data, destination); err != nil {
 			// Callers must not mistake the result for io.ErrUnexpectedEOF, so it holds only the text of err.
 			return nil, fmt.Errorf("%w: block %d of content %s: %s", core.ErrCorrupt, index, l.Fingerprint, err.Error())
 		}
@@ -78,20 +77,8 @@ func (l Layout) DecodeBlock(index int64, encoded, buffer []byte) (data []byte, e
 
 // VerifyBlock is DecodeBlock for a caller that does not need the content bytes.
 func (l Layout) VerifyBlock(index int64, encoded []byte) error {
-	scratch := getScratchBuffer(int(l.BlockSize))
-	defer scratchPool.Put(scratch)
-	_, err := l.DecodeBlock(index, encoded, *scratch)
+	scratch := buffer.New(int(l.BlockSize))
+	defer scratch.Release()
+	_, err := l.DecodeBlock(index, encoded, scratch.Data)
 	return err
-}
-
-var scratchPool sync.Pool
-
-// getScratchBuffer returns an aligned buffer that exceeds blockSize by directio.Alignment. The caller
-// puts it into scratchPool afterwards.
-func getScratchBuffer(blockSize int) *[]byte {
-	size := blockSize + directio.Alignment
-	if buffer, ok := scratchPool.Get().(*[]byte); ok && len(*buffer) == size {
-		return buffer
-	}
-	return new(directio.MakeBuffer(size))
 }

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	entrySize = sha256.Size + crc32.Size
 	// MaxProofSize bounds the checkpoint entries that follow the data in an encoded block.
 	MaxProofSize = 2 * entrySize
+	// This overflows unless the spare capacity of a pooled block holds its proof.
+	_ = uint(buffer.SpareCapacity - MaxProofSize)
 
 	// crypto/sha256 marshals its state as this magic, the eight words, one input block and the
 	// input length. Package hash promises that later versions accept it.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/compression"
 )
 
@@ -48,9 +49,9 @@ func (h header) verifyRecord(data []byte, blockSize int) (rawSize int64, isIntac
 	data = data[:h.size]
 	var err error
 	if h.flags.has(flagCompressed) {
-		scratch := getScratchBuffer(blockSize)
-		defer scratchPool.Put(scratch)
-		if data, err = compression.DecompressBlock(data, *scratch); err != nil || int64(len(data)) <= h.size {
+		scratch := buffer.New(blockSize)
+		defer scratch.Release()
+		if data, err = compression.DecompressBlock(data, scratch.Data); err != nil || int64(len(data)) <= h.size {
 			return 0, false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -167,9 +168,9 @@ func (r *Reader) predictShorterFile(ctx context.Context) (bool, error) {
 func (r *Reader) visitFinalBlocks(
 	ctx context.Context, visit func(block StoredBlock, end Checkpoint, savedBytes int) (shouldContinue bool, err error),
 ) error {
-	input, output := getScratchBuffer(int(r.layout.BlockSize)), getScratchBuffer(int(r.layout.BlockSize))
-	defer scratchPool.Put(input)
-	defer scratchPool.Put(output)
+	input, output := buffer.New(int(r.layout.BlockSize)), buffer.New(int(r.layout.BlockSize))
+	defer input.Release()
+	defer output.Release()
 	for index := range r.layout.CountBlocks() {
 		start := time.Now()
 		if err := r.checkNotLeaving(); err != nil {
@@ -178,14 +179,14 @@ func (r *Reader) visitFinalBlocks(
 		if err := r.PrefetchBlock(ctx, index, disk.Background); err != nil {
 			return err
 		}
-		encoded, err := r.ReadBlock(index, *input)
+		encoded, err := r.ReadBlock(index, input.Data)
 		if err != nil {
 			return err
 		}
 		block, end := r.layout.SplitBlock(index, encoded)
 		storedSize := len(block.Data)
 		if !block.IsFinal {
-			block = CompressBlock(block.Data, *output)
+			block = CompressBlock(block.Data, output.Data)
 		}
 		if shouldContinue, err := visit(block, end, storedSize-len(block.Data)); err != nil || !shouldContinue {
 			return err

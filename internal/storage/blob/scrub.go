@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
@@ -132,13 +133,13 @@ func (m *mount) verifyBlocks(ctx context.Context, b storedBlob, afterRead func(s
 		return err
 	}
 	defer reader.Close()
-	buffer := getScratchBuffer(m.config.BlockSize)
-	defer scratchPool.Put(buffer)
+	scratch := buffer.New(m.config.BlockSize)
+	defer scratch.Release()
 	for index := range reader.layout.CountBlocks() {
 		if err := reader.prefetchBlock(ctx, index, reader.describeScan()); err != nil {
 			return err
 		}
-		encoded, err := reader.ReadBlock(index, *buffer)
+		encoded, err := reader.ReadBlock(index, scratch.Data)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 )
 
 // The output of a compaction is small if it is below SegmentSize/smallOutputDivisor.
@@ -109,9 +110,9 @@ func (s *segmentSet) finalizeRecord(key Key, row record, encoded []byte) (record
 	if !isIntact || h.key != key || rawSize != row.StoredSize {
 		return row, encoded
 	}
-	scratch := getScratchBuffer(s.config.BlockSize)
-	defer scratchPool.Put(scratch)
-	block := CompressBlock(encoded[headerSize:], *scratch)
+	scratch := buffer.New(s.config.BlockSize)
+	defer scratch.Release()
+	block := CompressBlock(encoded[headerSize:], scratch.Data)
 	h.size, h.flags = int64(len(block.Data)), newEncodingFlags(block.IsCompressed(), true)
 	return row.copyStoredForm(h.describeRecord(0, 0, rawSize)), append(h.appendTo(encoded[:0]), block.Data...)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/directio"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
@@ -69,12 +70,12 @@ func (f *uploadFile) writeBackRange(offset, size int64) error {
 // fillPrefix writes the first size bytes of the file, of which readBlock supplies one block at a time.
 func (f *uploadFile) fillPrefix(size int64, readBlock func(block []byte, offset int64) error) error {
 	blockSize := int64(f.mount.config.BlockSize)
-	scratch := getScratchBuffer(int(blockSize))
-	defer scratchPool.Put(scratch)
+	scratch := buffer.New(int(blockSize))
+	defer scratch.Release()
 	suffixEnd := f.writebackSize
 	f.writebackSize = 0
 	for offset := int64(0); offset < size; offset += blockSize {
-		block := (*scratch)[:min(blockSize, size-offset)]
+		block := scratch.Data[:min(blockSize, size-offset)]
 		if err := readBlock(block, offset); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/directio"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
@@ -97,9 +98,9 @@ func (w *Writer) BypassPageCache() { w.isDirect = true }
 func (w *Writer) writeBlock(data []byte) error {
 	offset := w.getFileSize()
 	if len(w.tail) > 0 || !directio.IsAligned(data, offset) {
-		scratch := getScratchBuffer(w.mounts.config.BlockSize)
-		defer scratchPool.Put(scratch)
-		data = append(append((*scratch)[:0], w.tail...), data...)
+		scratch := buffer.New(max(len(w.tail)+len(data), buffer.MinAlignedSize))
+		defer scratch.Release()
+		data = append(append(scratch.Data[:0], w.tail...), data...)
 	}
 	alignedSize := len(data) - len(data)%directio.Alignment
 	w.tail = append(w.tail[:0], data[alignedSize:]...)

@@ -3,10 +3,11 @@ package disk
 import (
 	"errors"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 )
 
 // FS is the part of vfs.FS that a Disk implements.
@@ -118,34 +119,25 @@ func (d *Disk) wrapFile(path string, raw vfs.File, err error) (vfs.File, error) 
 	return &File{disk: d, path: path, raw: raw}, nil
 }
 
-// bouncePool holds the buffers of requests. An abandoned read would otherwise overwrite a buffer that
-// its caller has reused for verified content.
-var bouncePool = sync.Pool{New: func() any { return new([]byte) }}
-
-func getBounceBuffer(size int) *[]byte {
-	buffer := bouncePool.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	return buffer
-}
-
-// ReadAt implements io.ReaderAt.
+// ReadAt implements io.ReaderAt. The request has its own buffer, because an abandoned read would otherwise overwrite
+// one that its caller has reused for verified content.
 func (f *File) ReadAt(destination []byte, offset int64) (int, error) {
-	buffer := getBounceBuffer(len(destination))
-	count, err := runRead(f.disk, func() (int, error) { return f.raw.ReadAt(*buffer, offset) })
+	bounce := buffer.New(len(destination))
+	count, err := runRead(f.disk, func() (int, error) { return f.raw.ReadAt(bounce.Data, offset) })
 	if !errors.Is(err, ErrOffline) {
-		copy(destination, (*buffer)[:count])
-		bouncePool.Put(buffer)
+		copy(destination, bounce.Data[:count])
+		bounce.Release()
 	}
 	return count, err
 }
 
 // WriteAt implements io.WriterAt.
 func (f *File) WriteAt(data []byte, offset int64) (int, error) {
-	buffer := getBounceBuffer(len(data))
-	copy(*buffer, data)
-	count, err := runWrite(f.disk, func() (int, error) { return f.raw.WriteAt(*buffer, offset) })
+	bounce := buffer.New(len(data))
+	copy(bounce.Data, data)
+	count, err := runWrite(f.disk, func() (int, error) { return f.raw.WriteAt(bounce.Data, offset) })
 	if !errors.Is(err, ErrOffline) {
-		bouncePool.Put(buffer)
+		bounce.Release()
 	}
 	return count, err
 }
