@@ -8,6 +8,7 @@
 # SYSTEMS    "native" and "s3" (dedupvol's two APIs) and the names of peers.sh. After an API,
 #            "-https" selects TLS, and "@PATH" another server binary under the same load generator.
 # NODES      the number of dedupvol's nodes; the default is 4
+# LOAD_CPUS  the cores of the load generator, such as 24-31; start the script under taskset with the others
 # ROUNDS     runs per system, each on an empty store; round N uses seed N
 # COSTS      a pattern for the workloads whose CPU time and writes are measured, which takes up to 20 s each
 # DATA_ROOT  a directory on the disk to measure
@@ -125,7 +126,7 @@ for round in $(seq "${ROUNDS:-3}"); do
       echo "round $round: $system: $arguments" >&2
       read -ra words <<<"$arguments"
       [[ ! $arguments =~ ${COSTS:-.} ]] || words+=("${server_pids[@]/#/--server-pids=}")
-      report=$("$dedupvol" bench "${options[@]}" "${words[@]}") || exit_status=1
+      report=$(${LOAD_CPUS:+taskset --cpu-list "$LOAD_CPUS"} "$dedupvol" bench "${options[@]}" "${words[@]}") || exit_status=1
       [[ -n $report ]] || report='{"rows": [{"class": "ABORTED", "failures": 1}]}'
       jq --compact-output --arg system "$system" --arg arguments "$arguments" \
         '{$system, $arguments} + .' <<<"$report" >>"$results"
