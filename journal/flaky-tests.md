@@ -14,6 +14,7 @@ tests in a loop, and ten more the process tests. At least 6 of 93 unit runs fail
 | `TestFullNodeMovesBlobsAway` | Its fake disk ignored compression, so a node moved a whole batch. The first guess, a bias of the random placement, was wrong. | Incompressible files |
 | `TestForcedRecoveryRepeatsAFailedRound` | While an old leader appended, each survivor left the shard to the other. | In the product |
 | `TestContentSurvivesTwoPairsOfLostHosts` | The status read a new leader before it had measured its content. | In the product |
+| The same test, in 1 of 960 later runs | The status reported the safe placeholder of a new leader: one queued content and, with two hosts dead, no tolerance. The test probably reads it at the instant of an election because `fsck` has waited for that. | It reads again 10 ms after a placeholder. |
 | `TestFrontEndsShareOneBudget` | The order of simultaneous timeouts decided whether the budget filled. | The queue drains first. |
 | `TestLastDeleteRacesNewLink` | On a busy machine, a reclaim took longer than the largest delay tried. | More races |
 | `TestControlShardElectsLeaderWithVoterThatMirrorsHaveMissed` | Its filter also dropped pings. | They pass. |

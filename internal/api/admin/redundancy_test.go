@@ -155,7 +155,13 @@ func TestContentSurvivesTwoPairsOfLostHosts(t *testing.T) {
 		stopTwoHolders()
 		f.waitForConvergence()
 		f.waitForProblems("node_dead")
-		require.Equal(t, 2, f.fetchRedundancy().ToleratedHostFailures)
+		// fsck can end at the instant of a handover, and a new leader counts as queued until it has measured its shard.
+		reported := f.fetchRedundancy()
+		if reported.EncodingQueuedCount > 0 {
+			time.Sleep(10 * time.Millisecond)
+			reported = f.fetchRedundancy()
+		}
+		require.Equal(t, 2, reported.ToleratedHostFailures)
 		stopTwoHolders()
 	})
 }
