@@ -35,6 +35,14 @@ Thousands of clients with single requests would still have met them.
 | Cancel a request on the leader when its caller leaves | Not built. It needs a new kind of frame, and a command that is already in the log still costs its apply. |
 | **Answers carry their term,** and only one from the highest known term makes the router repeat its requests | Chosen. It adds one integer to a response. |
 
+To separate the fixes from batching, they were applied to 704c5f7 and run in the same loop.
+
+| Build | Runs | Failed | Seconds for the deletes |
+|---|---|---|---|
+| 704c5f7 | 15 | 6 | 5 to 78 |
+| With blocking waiters | 23 | 2 | 4 to 81 |
+| With both fixes | 23 | 0 | 5 to 10 |
+
 ## Checks
 
 `TestSlowLeaderGetsNoRepeatsBecauseOfItsStalledPredecessor` fails on the old router with the error of the clients.
