@@ -59,7 +59,7 @@ func runBuildClient(t *testing.T, files *volume.Volume, prefix string, end time.
 	for build := keptBuildCount; time.Now().Before(end) && !t.Failed(); build++ {
 		puts, deletes := make([]volume.BufferedPut, fileCount), make([]volume.DeleteRequest, fileCount)
 		for file := range fileCount {
-			puts[file] = volume.BufferedPut{Target: volume.Target{Path: formatPath(build, file)}, Data: []byte{byte(file)}}
+			puts[file].Path, puts[file].Data = formatPath(build, file), []byte{byte(file)}
 			deletes[file].Path = formatPath(build-keptBuildCount, file)
 		}
 		start := time.Now()

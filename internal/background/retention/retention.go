@@ -52,7 +52,8 @@ func (s *Scan) FindExpired(ctx context.Context, start, end core.Path) iter.Seq2[
 
 // isExempt reports whether another policy takes precedence over Rule for file.
 func (s *Scan) isExempt(file core.File) bool {
-	return s.isNested(s.Policies.FindRetention(file.Path)) || s.Policies.FindProtection(file.Path).ImmutablePolicy != nil
+	return s.isNested(s.Policies.FindRetention(file.Path)) ||
+		s.Policies.FindProtection(file.Path).ImmutablePolicy != nil
 }
 
 // isNested reports whether other is a rule that takes some paths away from Rule.

@@ -33,7 +33,9 @@ type AgedPage struct {
 
 // ListAged returns files under rule.Prefix for which rule.ComputeExpiry is at most now, in order. It covers the
 // paths from start onward and, unless end is empty, below end. It reads only the blocks that have an old enough link.
-func (c Client) ListAged(ctx context.Context, rule core.Policy, now core.Timestamp, start, end core.Path) (AgedPage, error) {
+func (c Client) ListAged(
+	ctx context.Context, rule core.Policy, now core.Timestamp, start, end core.Path,
+) (AgedPage, error) {
 	keys := makePrefixRange(rule.Prefix)
 	if keys.start = max(keys.start, shard.Key(start)); end != "" {
 		keys.end = min(keys.end, shard.Key(end))
@@ -41,7 +43,8 @@ func (c Client) ListAged(ctx context.Context, rule core.Policy, now core.Timesta
 	if keys.start >= keys.end {
 		return AgedPage{NextExpiry: math.MaxInt64}, nil
 	}
-	return agedQuery.Call(ctx, c.router, shard.Header{Key: keys.start}, &agedRequest{Rule: rule, Now: now, End: keys.end})
+	request := &agedRequest{Rule: rule, Now: now, End: keys.end}
+	return agedQuery.Call(ctx, c.router, shard.Header{Key: keys.start}, request)
 }
 
 func (u *usageIndexes) serveAged(

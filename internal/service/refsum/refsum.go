@@ -110,7 +110,9 @@ func NewScanner(kind shard.Kind, code uint8) Scanner {
 
 // Handle registers the scanner.
 func (s Scanner) Handle(machine *shard.Machine, source Source) {
-	s.query.Handle(machine, func(_ context.Context, reader *shard.Reader, key shard.Key, asked *request) (response, error) {
+	s.query.Handle(machine, func(
+		_ context.Context, reader *shard.Reader, key shard.Key, asked *request,
+	) (response, error) {
 		page := response{Next: Position{Key: reader.Descriptor().End}}
 		rowCount, previous := 0, Position{}
 		for position, ref := range source(reader, Position{key, asked.FirstID}) {
@@ -130,7 +132,9 @@ func (s Scanner) Handle(machine *shard.Machine, source Source) {
 }
 
 // ComputeSums reads all refs. bucketCount must be a multiple of 8.
-func (s Scanner) ComputeSums(ctx context.Context, router *shard.Router, bucketCount int, mayRetry func(error) bool) Sums {
+func (s Scanner) ComputeSums(
+	ctx context.Context, router *shard.Router, bucketCount int, mayRetry func(error) bool,
+) Sums {
 	sums := make(Sums, bucketCount)
 	s.visitPages(ctx, router, nil, mayRetry, func(page *response) error {
 		for _, hash := range page.Hashes {
@@ -155,10 +159,12 @@ func (s Scanner) VisitSelection(
 
 // visitPages has one call in progress at a time, so it occupies at most one core of the cluster.
 func (s Scanner) visitPages(
-	ctx context.Context, router *shard.Router, selection Selection, mayRetry func(error) bool, visit func(*response) error,
+	ctx context.Context, router *shard.Router, selection Selection, mayRetry func(error) bool,
+	visit func(*response) error,
 ) {
 	for next := (Position{}); ; {
-		page, err := s.query.Call(ctx, router, shard.Header{Key: next.Key}, &request{FirstID: next.ID, Selection: selection})
+		asked := &request{FirstID: next.ID, Selection: selection}
+		page, err := s.query.Call(ctx, router, shard.Header{Key: next.Key}, asked)
 		if err == nil {
 			err = visit(&page)
 		}

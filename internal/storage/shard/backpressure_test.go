@@ -74,7 +74,7 @@ func TestSlowLeaderGetsNoRepeatsBecauseOfItsStalledPredecessor(t *testing.T) {
 			return false
 		})
 		time.Sleep(time.Second)
-		require.True(c, c.stores[1].listReplicas()[0].view.Load().isLeader, "the predecessor still answers that it leads")
+		require.True(c, c.stores[1].listReplicas()[0].view.Load().isLeader, "the predecessor still names itself")
 		successor.backlog.addRows(2 * c.stores[1].config.MaxOutboxRows)
 		leader := &Leader{successor}
 		countBefore := leader.GetLoad().OperationCount
