@@ -55,11 +55,7 @@ func (c *Client) Commit(ctx context.Context, acquisition Acquisition) (CommitOut
 // CommitAll lists the blobs of each acquisition in their entry, which it creates if necessary, and adds no ref.
 // The blobs are listed once, however often CommitAll and AcquireRefs are called for them.
 func (c *Client) CommitAll(ctx context.Context, acquisitions []Acquisition) []CommitResult {
-	calls := make([]shard.Call[commitRequest, commitResult], len(acquisitions))
-	for index, acquisition := range acquisitions {
-		calls[index].Header = shard.Header{Key: acquisition.GetKey(), ID: deriveCommitID(acquisition.ID), Epoch: acquisition.Epoch}
-		calls[index].Request = newCommitRequest(acquisition.Sealed)
-	}
+	calls := listCommitCalls(acquisitions)
 	commitCommand.CallBatch(ctx, c.router, calls)
 	results := make([]CommitResult, len(calls))
 	for index := range calls {
@@ -77,21 +73,36 @@ func (c *Client) CommitAll(ctx context.Context, acquisitions []Acquisition) []Co
 	return results
 }
 
+func listCommitCalls(acquisitions []Acquisition) []shard.Call[commitRequest, commitResult] {
+	calls := make([]shard.Call[commitRequest, commitResult], len(acquisitions))
+	for index, acquisition := range acquisitions {
+		ref := acquisition.Ref
+		calls[index].Header = shard.Header{Key: ref.GetKey(), ID: deriveCommitID(ref.ID), Epoch: ref.Epoch}
+		calls[index].Request = newCommitRequest(acquisition.Sealed)
+	}
+	return calls
+}
+
 // AcquireRefs commits each acquisition and adds its ref, exactly once, and reports which are done. A
 // refusal counts as done. Unless a forced recovery has lost entries, it means that an earlier call
 // succeeded, because the floor cannot pass an acquisition that is still queued.
 func (c *Client) AcquireRefs(ctx context.Context, acquisitions []Acquisition) (isDone []bool) {
-	calls := make([]shard.Call[acquireRequest, codec.Empty], len(acquisitions))
-	for index, acquisition := range acquisitions {
-		ref := acquisition.Ref
-		calls[index].Header = shard.Header{Key: EncodeKey(ref.Fingerprint), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
-		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path, Commit: newCommitRequest(acquisition.Sealed)}
-	}
+	calls := listAcquireCalls(acquisitions)
 	acquireCommand.CallBatch(ctx, c.router, calls)
 	for index := range calls {
 		isDone = append(isDone, calls[index].IsAnswered)
 	}
 	return isDone
+}
+
+func listAcquireCalls(acquisitions []Acquisition) []shard.Call[acquireRequest, codec.Empty] {
+	calls := make([]shard.Call[acquireRequest, codec.Empty], len(acquisitions))
+	for index, acquisition := range acquisitions {
+		ref := acquisition.Ref
+		calls[index].Header = shard.Header{Key: ref.GetKey(), ID: core.CommandID(ref.ID), Epoch: ref.Epoch}
+		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path, Commit: newCommitRequest(acquisition.Sealed)}
+	}
+	return calls
 }
 
 // applyCommit lists the blobs also if the entry exists. Their link may be acknowledged, and nothing

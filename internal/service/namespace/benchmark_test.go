@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/scripttest"
 )
 
 // generateArtifact returns a file of a build with 256 files, in one of 100 pipelines.
@@ -19,6 +21,39 @@ func generateArtifact(number int) core.File {
 	build := number / 256
 	path := fmt.Sprintf("team/pipeline-%02d/build-%07d/artifacts/%016x.tar.gz", build%100, build, rand.Uint64())
 	return core.File{Path: core.Path(path), Ref: core.NewID[core.RefID]()}
+}
+
+// BenchmarkApply saves b.N files with idempotency keys, and deletes them. Use -benchtime 200000x.
+func BenchmarkApply(b *testing.B) {
+	const buildLength = 256
+	follower := scripttest.NewFollower(b, NewMachine(MachineConfig{}))
+	var saveEntries, deleteEntries [][]byte
+	for first := 0; first < b.N; first += buildLength {
+		var links []shard.Call[linkRequest, linkResult]
+		var unlinks []UnlinkCall
+		var acquisitions []shard.Record[Acquisition]
+		var releases []shard.Record[core.Fingerprint]
+		for number := first; number < min(first+buildLength, b.N); number++ {
+			file := generateArtifact(number)
+			header := shard.Header{Key: shard.Key(file.Path), ID: core.NewID[core.CommandID](), Epoch: 1, Expires: 1}
+			request := linkRequest{
+				File:       core.File{Ref: file.Ref, Size: 16 << 10, Fingerprint: sha256.Sum256(file.Ref[:])},
+				Confirmers: []core.NodeID{1, 2},
+			}
+			links = append(links, shard.Call[linkRequest, linkResult]{Header: header, Request: request})
+			header.ID = core.NewID[core.CommandID]()
+			unlinks = append(unlinks, UnlinkCall{Header: header})
+			row := shard.Row{Key: header.Key, ID: file.Ref}
+			acquisitions = append(acquisitions, shard.Record[Acquisition]{Row: row})
+			releases = append(releases, shard.Record[core.Fingerprint]{Row: row})
+		}
+		saveEntries = append(saveEntries, linkCommand.EncodeEntry(follower.Standalone, links),
+			Acquisitions.EncodeAcknowledgements(follower.Standalone, acquisitions))
+		deleteEntries = append(deleteEntries, unlinkCommand.EncodeEntry(follower.Standalone, unlinks),
+			Releases.EncodeAcknowledgements(follower.Standalone, releases))
+	}
+	follower.MeasureEntries("save", b.N, saveEntries)
+	follower.MeasureEntries("delete", b.N, deleteEntries)
 }
 
 // BenchmarkUsage measures a shard of the size at which it splits.
