@@ -1,83 +1,200 @@
 package volume_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"runtime/metrics"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
-// workRate is shard.Work for one file, over all nodes.
-type workRate struct{ stateWrites, logWrites, pointReads, proposals float64 }
+// The counters of workCounts.
+const (
+	stateWrites = iota
+	logWrites
+	pointReads
+	proposals
+	peerFrames
+	// The remaining counters cover the whole process, with the network and the disks in memory.
+	goroutines
+	allocations
+	counterCount
+)
 
-// measureWork returns the work that run causes for each of fileCount files, with the delivery of the outboxes.
-func (c testCluster) measureWork(fileCount int, run func()) (rate workRate) {
-	addCounts := func(weight float64) {
-		for _, member := range c.Nodes {
-			work := member.Shards.CountWork()
-			rate.stateWrites += weight * float64(work.StateWrites)
-			rate.logWrites += weight * float64(work.LogWrites)
-			rate.pointReads += weight * float64(work.PointReads)
-			rate.proposals += weight * float64(work.Proposals)
+var counterNames = [counterCount]string{
+	"state writes", "log writes", "point reads", "proposals", "peer frames", "goroutines", "allocations",
+}
+
+// workCounts are sums over all nodes.
+type workCounts [counterCount]float64
+
+// frameCounter counts messages, requests and responses.
+type frameCounter struct {
+	rpc.Transport
+	count *atomic.Int64
+}
+
+func (c frameCounter) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	c.count.Add(2)
+	return c.Transport.Call(ctx, address, request)
+}
+
+func (c frameCounter) Send(address string, message []byte) {
+	c.count.Add(1)
+	c.Transport.Send(address, message)
+}
+
+// workMeter is a cluster of four nodes, with three voters for each shard.
+type workMeter struct {
+	testCluster
+	frameCount *atomic.Int64
+	// idleWork is the work of one measurement without requests.
+	idleWork workCounts
+}
+
+func startWorkMeter(t *testing.T) *workMeter {
+	m := &workMeter{frameCount: new(atomic.Int64)}
+	m.testCluster = testCluster{t, nodetest.Start(t, 4, func(config *node.Config) {
+		config.Transport = frameCounter{config.Transport, m.frameCount}
+	})}
+	time.Sleep(2 * time.Minute) // The balancer adds the voters.
+	m.idleWork = m.measureWork(func() {})
+	return m
+}
+
+func (m *workMeter) readCounts() (counts workCounts) {
+	for _, member := range m.Nodes {
+		work := member.Shards.CountWork()
+		counts[stateWrites] += float64(work.StateWrites)
+		counts[logWrites] += float64(work.LogWrites)
+		counts[pointReads] += float64(work.PointReads)
+		counts[proposals] += float64(work.Proposals)
+	}
+	counts[peerFrames] = float64(m.frameCount.Load())
+	samples := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}, {Name: "/gc/heap/allocs:objects"}}
+	metrics.Read(samples)
+	counts[goroutines], counts[allocations] = float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
+	return counts
+}
+
+// measureWork includes the delivery of the outboxes, and the last checkpoints.
+func (m *workMeter) measureWork(run func()) workCounts {
+	// An idle follower may wait 30 s for its next tick.
+	end, before := time.After(40*time.Second), m.readCounts()
+	run()
+	<-end
+	counts := m.readCounts()
+	for counter := range counts {
+		counts[counter] -= before[counter] + m.idleWork[counter]
+	}
+	return counts
+}
+
+// requireWork compares the work that run causes for each of fileCount files. The shards' counts must also not fall
+// below expected, so that it stays current. The tolerances cover the background tasks, whose timing varies.
+func (m *workMeter) requireWork(name string, expected workCounts, fileCount int, run func()) {
+	actual := m.measureWork(run)
+	for counter, counterName := range counterNames {
+		actual[counter] /= float64(fileCount)
+		if counter < peerFrames {
+			assert.InDelta(m, expected[counter], actual[counter], 0.1+0.05*expected[counter], "%s: %s", name, counterName)
+		} else {
+			assert.LessOrEqual(m, actual[counter], 0.5+1.25*expected[counter], "%s: %s", name, counterName)
 		}
 	}
-	addCounts(-1 / float64(fileCount))
-	run()
-	time.Sleep(35 * time.Second) // An idle follower may wait 30 s for its next tick.
-	addCounts(1 / float64(fileCount))
-	return rate
+	m.Logf("%s: %.2f", name, actual)
 }
 
-// requireWork also fails after a gain, so that expected stays current. The tolerance covers the background tasks,
-// whose timing varies.
-func (c testCluster) requireWork(name string, expected, actual workRate) {
-	c.Logf("%s: %.2f", name, actual)
-	compare := func(counter string, expected, actual float64) {
-		assert.InDelta(c, expected, actual, 0.1+0.05*expected, "%s: %s", name, counter)
-	}
-	compare("state writes", expected.stateWrites, actual.stateWrites)
-	compare("log writes", expected.logWrites, actual.logWrites)
-	compare("point reads", expected.pointReads, actual.pointReads)
-	compare("proposals", expected.proposals, actual.proposals)
+func formatWorkPath(directory string, index int) core.Path {
+	return core.Path(fmt.Sprintf("%s/%04d", directory, index))
 }
 
-// TestWorkForEachFile runs one client at 200 requests a second, on three voters.
-func TestWorkForEachFile(t *testing.T) {
+func formatWorkContent(index int) []byte { return fmt.Appendf(nil, "content %d", index) }
+
+// TestWorkOfSingleRequests runs one client at 200 requests a second.
+func TestWorkOfSingleRequests(t *testing.T) {
 	const fileCount = 400
-	formatPath := func(directory string, index int) core.Path {
-		return core.Path(fmt.Sprintf("%s/%03d", directory, index))
-	}
-	formatContent := func(index int) []byte { return fmt.Appendf(nil, "content %d", index) }
 	synctest.Test(t, func(t *testing.T) {
-		c := testCluster{t, nodetest.Start(t, 4)}
-		time.Sleep(2 * time.Minute) // The balancer adds the voters.
-		measureRequests := func(send func(index int)) workRate {
-			return c.measureWork(fileCount, func() {
+		m := startWorkMeter(t)
+		requireWork := func(name string, expected workCounts, send func(index int)) {
+			m.requireWork(name, expected, fileCount, func() {
 				for index := range fileCount {
 					send(index)
 					time.Sleep(5 * time.Millisecond)
 				}
 			})
 		}
-		c.requireWork("new", workRate{27.1, 12.6, 9.1, 2.1}, measureRequests(func(index int) {
-			c.putFile(index, formatPath("new", index), formatContent(index))
-		}))
-		c.requireWork("duplicate", workRate{15.1, 6.7, 7, 1.1}, measureRequests(func(index int) {
-			c.putFile(index, formatPath("duplicate", index), formatContent(index))
-		}))
-		c.requireWork("duplicate of a popular file", workRate{12.3, 6.3, 3.1, 1}, measureRequests(func(index int) {
-			c.putFile(index, formatPath("popular", index), formatContent(0))
-		}))
-		c.requireWork("read", workRate{0, 0, 2, 0}, measureRequests(func(index int) {
-			c.requireContent(index, formatPath("duplicate", index), formatContent(index))
-		}))
-		c.requireWork("delete", workRate{12.6, 6.8, 13, 1.1}, measureRequests(func(index int) {
-			c.deleteFile(formatPath("duplicate", index))
-		}))
+		requireWork("new", workCounts{21, 12.6, 9, 2.1, 18, 26, 1050}, func(index int) {
+			m.putFile(index, formatWorkPath("new", index), formatWorkContent(index))
+		})
+		requireWork("duplicate", workCounts{12.2, 6.6, 7, 1.1, 10.6, 18, 550}, func(index int) {
+			m.putFile(index, formatWorkPath("duplicate", index), formatWorkContent(index))
+		})
+		// The duplicates have the popularity of the workload small-duplicate.
+		popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, fileCount/20)
+		requireWork("70% duplicates", workCounts{12.9, 8.4, 5.1, 1.4, 13.7, 20.5, 720}, func(index int) {
+			contentIndex := fileCount + index
+			if index%10 < 7 {
+				contentIndex = int(popularity.Uint64())
+			}
+			m.putFile(index, formatWorkPath("mixed", index), formatWorkContent(contentIndex))
+		})
+		requireWork("read", workCounts{0, 0, 2, 0, 3.4, 5.7, 175}, func(index int) {
+			m.requireContent(index, formatWorkPath("duplicate", index), formatWorkContent(index))
+		})
+		requireWork("delete", workCounts{15.1, 6.7, 10, 1.1, 7.8, 8.6, 430}, func(index int) {
+			m.deleteFile(formatWorkPath("duplicate", index))
+		})
+	})
+}
+
+// TestWorkOfBatches sends batches of 128 files, five a second.
+func TestWorkOfBatches(t *testing.T) {
+	const fileCount, batchLength = 2048, 128
+	synctest.Test(t, func(t *testing.T) {
+		m := startWorkMeter(t)
+		coordinator := m.getVolume(3)
+		requireWork := func(name, directory string, expected workCounts, send func([]volume.BufferedPut)) {
+			puts := make([]volume.BufferedPut, fileCount)
+			for index := range puts {
+				puts[index].Path, puts[index].Data = formatWorkPath(directory, index), formatWorkContent(index)
+			}
+			m.requireWork(name, expected, fileCount, func() {
+				for batch := range slices.Chunk(puts, batchLength) {
+					send(batch)
+					time.Sleep(200 * time.Millisecond)
+				}
+			})
+		}
+		requireWork("new", "new", workCounts{21, 0.4, 9, 0.06, 0.9, 1.2, 330}, func(batch []volume.BufferedPut) {
+			m.requireSaved(coordinator.PutAll(t.Context(), batch))
+		})
+		requireWork("duplicate", "duplicate", workCounts{12.3, 0.16, 7.2, 0.03, 0.4, 0.6, 155}, func(batch []volume.BufferedPut) {
+			m.requireSaved(coordinator.LinkAll(t.Context(), listLinks(batch)))
+		})
+		requireWork("read", "duplicate", workCounts{0, 0, 2, 0, 0.02, 0.05, 60}, func(batch []volume.BufferedPut) {
+			m.requireTree(3, batch, false)
+		})
+		requireWork("delete", "duplicate", workCounts{15, 0.08, 10, 0.01, 0.15, 0.2, 110}, func(batch []volume.BufferedPut) {
+			requests := make([]volume.DeleteRequest, len(batch))
+			for index := range batch {
+				requests[index].Path = batch[index].Path
+			}
+			require.NoError(t, errors.Join(coordinator.DeleteAll(t.Context(), requests)...))
+		})
 	})
 }

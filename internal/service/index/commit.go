@@ -36,6 +36,16 @@ func deriveCommitID(ref core.RefID) core.CommandID {
 	return core.CommandID(ref)
 }
 
+// findCommitResult derives the result from the Acquire of the same ref, which has listed the blobs unless a Commit
+// had. A node that was retired since then counts too, which only makes the save wait for a repair.
+func findCommitResult(reader *shard.Reader, header shard.Header, request *commitRequest) *commitResult {
+	header.ID[len(header.ID)-1]-- // undoes deriveCommitID
+	if findAcquireResult(reader, header, nil) == nil && !reader.HasResult(header) {
+		return nil
+	}
+	return &commitResult{HasRetiredBlob: len(omitRetiredNodes(reader, request.Replicas)) < len(request.Replicas)}
+}
+
 func newCommitRequest(sealed core.Content) commitRequest {
 	return commitRequest{Size: sealed.Size, Replicas: sealed.Replicas, MD5: sealed.MD5}
 }
@@ -108,7 +118,7 @@ func listAcquireCalls(acquisitions []Acquisition) []shard.Call[acquireRequest, c
 // applyCommit lists the blobs also if the entry exists. Their link may be acknowledged, and nothing
 // here shows that the other blobs are intact. Repair verifies them all, and trims the surplus.
 func (c *claimTable) applyCommit(tx *shard.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
-	added := omitRetiredNodes(tx, request.Replicas)
+	added := omitRetiredNodes(&tx.Reader, request.Replicas)
 	entry, exists := getEntry(&tx.Reader, key)
 	if exists {
 		coverage.Mark("upload joined an existing entry")

@@ -36,7 +36,10 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	}
 	claims := &claimTable{silence: config.Silence, claims: map[shard.Key]*claim{}}
 	commitCommand.Handle(machine, claims.applyCommit)
+	commitCommand.FindResult(machine, findCommitResult)
 	acquireCommand.Handle(machine, applyAcquire)
+	acquireCommand.FindResult(machine, findAcquireResult)
+	acquireCommand.ImplySuccess(machine)
 	restoreRefCommand.Handle(machine, applyRestoreRef)
 	renewEntryCommand.Handle(machine, applyRenewEntry)
 	addRefCommand.Handle(machine, applyAddRef)

@@ -55,6 +55,16 @@ func applyAcquire(tx *shard.Transaction, key shard.Key, request *acquireRequest)
 	return codec.Empty{}, nil
 }
 
+// findAcquireResult finds a success in the ref that it has added. The release of that ref records the success.
+func findAcquireResult(reader *shard.Reader, header shard.Header, _ *acquireRequest) *codec.Empty {
+	var value refValue
+	if reader.Get(shard.Row{Table: refTable, Key: header.Key, ID: header.ID}, &value) && value.Epoch == header.Epoch {
+		coverage.Mark("repeated command found its ref")
+		return &codec.Empty{}
+	}
+	return nil
+}
+
 // applyRestoreRef is applyAcquire for a ref that the index may have already.
 func applyRestoreRef(tx *shard.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
 	if tx.Has(shard.Row{Table: refTable, Key: key, ID: request.Ref}) {
@@ -71,7 +81,7 @@ func insertRef(tx *shard.Transaction, key shard.Key, entry *Entry, id core.RefID
 			coverage.Mark("unreferenced entry linked again")
 		}
 	}
-	tx.Set(shard.Row{Table: refTable, Key: key, ID: id}, &refValue{Path: path, Epoch: tx.Epoch()})
+	tx.Insert(shard.Row{Table: refTable, Key: key, ID: id}, &refValue{Path: path, Epoch: tx.Epoch()})
 	tx.Counters().Rows++
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
 	entry.RefCount++
@@ -87,7 +97,8 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 		return codec.Empty{}, nil
 	}
 	tx.Delete(row)
-	if pending := makePendingRow(key, *id, value.Epoch); tx.Has(pending) {
+	tx.RecordSuccess(shard.Header{Key: key, ID: core.CommandID(*id), Epoch: value.Epoch})
+	if pending := makePendingRow(key, *id, value.Epoch); tx.MayHaveRows(pendingTable) && tx.Has(pending) {
 		tx.Delete(pending)
 	}
 	tx.Counters().Rows--

@@ -61,7 +61,7 @@ func applyRelist(tx *shard.Transaction, key shard.Key, request *relistRequest) (
 	entry.StoredSize = cmp.Or(request.StoredSize, entry.StoredSize)
 	after := entry.ListLocations()
 	added := core.SubtractLocations(after, before)
-	if len(omitRetiredNodes(tx, added)) < len(added) {
+	if len(omitRetiredNodes(&tx.Reader, added)) < len(added) {
 		return codec.Empty{}, fmt.Errorf("%w: the removal of the node of a new blob has begun", core.ErrFenced)
 	}
 	relistBlobs(tx, key, before, after)

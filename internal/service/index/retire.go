@@ -43,9 +43,9 @@ func applyRetire(tx *shard.Transaction, _ shard.Key, added *retiredNodes) (shard
 }
 
 // omitRetiredNodes returns those of locations that may be listed.
-func omitRetiredNodes(tx *shard.Transaction, locations []core.Location) []core.Location {
+func omitRetiredNodes(reader *shard.Reader, locations []core.Location) []core.Location {
 	var retired retiredNodes
-	tx.GetSetting(&retired)
+	reader.GetSetting(&retired)
 	isRetired := func(location core.Location) bool { return slices.Contains(retired.Nodes, location.Node) }
 	return slices.DeleteFunc(slices.Clone(locations), isRetired)
 }

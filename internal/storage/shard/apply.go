@@ -157,5 +157,8 @@ func (a *application) commitEntries() (err error) {
 	return a.err
 }
 
-// clearCaches frees their memory. It must follow an import of rows.
-func (r *replica) clearCaches() { r.results, r.setting = resultFilter{}, settingCache{} }
+// clearCaches frees their memory. It must follow the loading of a state, and an import of rows with their logged epoch.
+func (r *replica) clearCaches() {
+	r.results = resultFilter{forgottenEpoch: r.state.LoggedEpoch}
+	r.setting, r.hasRows = settingCache{}, map[Table]bool{}
+}

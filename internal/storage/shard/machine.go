@@ -37,6 +37,10 @@ type handler struct {
 	waitsForOutbox bool
 	// checkSuccess, if not nil, can replace the leader's answer to a command that has succeeded.
 	checkSuccess func(payload []byte) error
+	// findImplied, if not nil, derives the result of a repeated command from the rows (implied_result.go).
+	findImplied func(reader *Reader, command *operation) (result, bool)
+	// impliesSuccess means that only a failure is recorded.
+	impliesSuccess bool
 }
 
 // The codes of the operations that every shard has. A machine's own codes are lower.

@@ -133,11 +133,11 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 		}
 	}
 	a.importRows(absorb.Rows)
-	r.clearCaches()
 	a.absorbSetting(r.machine, right.Descriptor.Start)
 	left.Descriptor, left.Next = merged, right.Next
 	right.logEpoch(left.LoggedEpoch)
 	left.logEpoch(right.LoggedEpoch)
+	r.clearCaches()
 	left.Floor = max(left.Floor, right.Floor)
 	left.ResultFloor = max(left.ResultFloor, right.ResultFloor)
 	left.ExpiryFloor = max(left.ExpiryFloor, right.ExpiryFloor)

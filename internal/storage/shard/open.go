@@ -27,6 +27,7 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 		state: loaded, last: loaded.Truncated, recovery: recovery, peers: map[ReplicaID]*peer{},
 	}
 	r.recovery.isProbing = false
+	r.clearCaches()
 	err := r.loadLog()
 	if err == nil {
 		r.raft, err = raft.NewRawNode(&raft.Config{

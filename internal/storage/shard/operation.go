@@ -144,12 +144,6 @@ func (c Command[Request, Response]) CheckSuccess(machine *Machine, check func(*R
 	}
 }
 
-// ApplyWithin applies the command as part of the one that tx runs, with the same epoch. It shares its
-// recorded result with the calls that have id and that epoch, so only the first of them applies.
-func (c Command[Request, Response]) ApplyWithin(tx *Transaction, key Key, id core.CommandID, request *Request) {
-	tx.application.applyOnce(&c.encodeCall(Header{Key: key, ID: id, Epoch: tx.epoch}, request).operation)
-}
-
 // Query is a typed read on a shard's leader.
 type Query[Request, Response any] struct{ caller[Request, Response] }
 

@@ -65,6 +65,8 @@ type replica struct {
 	results           resultFilter
 	checkpoint        checkpointProgress
 	setting           settingCache
+	// hasRows holds the answers of Transaction.MayHaveRows.
+	hasRows map[Table]bool
 	// peakRowCount is the highest row count since the last split or requested compaction.
 	peakRowCount int64
 	// eagerUntilTick is the last tick on which the replica campaigns without an election timeout.

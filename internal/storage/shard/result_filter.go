@@ -3,6 +3,8 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
@@ -12,11 +14,14 @@ const (
 	maxLoadedResults = 4096
 )
 
-// resultFilter proves from memory that a command has no recorded result, which is true of all but
+// resultFilter proves from memory that a command has no result, which is true of all but
 // repeats. It belongs to the replica's goroutine, and never changes the effect of a command.
 type resultFilter struct {
 	// partitions is in the order of first use.
 	partitions []filteredPartition
+	// forgottenEpoch is at least the epoch of every command that has applied, has no recorded result, and is missing
+	// from partitions.
+	forgottenEpoch core.Epoch
 }
 
 type filteredPartition struct {
@@ -46,6 +51,9 @@ func (f *resultFilter) findHashes(reader *Reader, row Row) map[uint32]struct{} {
 	}
 	added := filteredPartition{table: row.Table, partition: row.Partition, hashes: loadHashes(reader, row)}
 	if len(f.partitions) == maxFilteredPartitions {
+		if evicted := f.partitions[0]; evicted.table == resultTable {
+			f.forgottenEpoch = max(f.forgottenEpoch, core.Epoch(evicted.partition))
+		}
 		f.partitions = slices.Delete(f.partitions, 0, 1)
 	}
 	f.partitions = append(f.partitions, added)

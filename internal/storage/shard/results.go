@@ -15,22 +15,16 @@ import (
 // expiryPeriod is the width of a partition of expiringResultTable, in milliseconds.
 const expiryPeriod = 10_000
 
-// applyOnce implements safety rules 2, 3 and 11. A command either finds its recorded result, or is
-// refused for good, or runs and records its result.
+// applyOnce implements safety rules 2, 3 and 11. A command either finds its result, or is refused
+// permanently, or runs and records its result unless its rows imply that.
 func (a *application) applyOnce(command *operation) result {
-	row := Row{Table: resultTable, Partition: uint64(command.Epoch), Key: command.Key, ID: command.ID}
+	row := makeResultRow(command.Key, command.ID, command.Epoch)
 	prunedBelow := a.state.ResultFloor
 	if command.Expires != 0 {
 		row.Table, row.Partition = expiringResultTable, uint64(command.Expires/expiryPeriod)
 		prunedBelow = a.state.ExpiryFloor
 	}
-	var recorded result
-	isRecorded := a.replica.results.addRow(&a.Reader, row) && a.Get(row, &recorded)
-	if !isRecorded && command.AlternateExpires != 0 {
-		alternate := row
-		alternate.Partition = uint64(command.AlternateExpires / expiryPeriod)
-		isRecorded = a.Get(alternate, &recorded)
-	}
+	recorded, isRecorded := a.findResult(command, row)
 	switch {
 	case isRecorded && (command.IsSpeculative || !recorded.IsProvisional):
 		coverage.Mark("repeated command got its recorded result")
@@ -48,9 +42,39 @@ func (a *application) applyOnce(command *operation) result {
 			break // A fence is permanent without a record, and a keyed save repeats its ID with new evidence.
 		}
 		recorded.IsProvisional = command.IsSpeculative && recorded.Failure != core.Failure{}
-		a.Set(row, &recorded)
+		if isRecorded {
+			a.Set(row, new(recorded))
+		} else if recorded.Failure != (core.Failure{}) || !a.replica.machine.handlers[command.Code].impliesSuccess {
+			a.Insert(row, new(recorded))
+		}
 	}
 	return recorded
+}
+
+func makeResultRow(key Key, id core.CommandID, epoch core.Epoch) Row {
+	return Row{Table: resultTable, Partition: uint64(epoch), Key: key, ID: id}
+}
+
+// findResult returns the result of an earlier attempt of command, whose record would be row.
+func (a *application) findResult(command *operation, row Row) (result, bool) {
+	filter, findImplied := &a.replica.results, a.replica.machine.handlers[command.Code].findImplied
+	mayBeRepeated := filter.addRow(&a.Reader, row) || findImplied != nil && command.Epoch <= filter.forgottenEpoch
+	if !mayBeRepeated && command.AlternateExpires == 0 {
+		return result{}, false
+	}
+	var recorded result
+	if mayBeRepeated && a.Get(row, &recorded) {
+		return recorded, true
+	}
+	if command.AlternateExpires != 0 {
+		row.Partition = uint64(command.AlternateExpires / expiryPeriod)
+		isRecorded := a.Get(row, &recorded)
+		return recorded, isRecorded
+	}
+	if findImplied == nil {
+		return result{}, false
+	}
+	return findImplied(&a.Reader, command)
 }
 
 func newPruneCommand(kind Kind) Command[pruneRequest, codec.Empty] {

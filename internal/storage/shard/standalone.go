@@ -27,8 +27,13 @@ type Standalone struct {
 func NewStandalone(db *pebble.DB, machine *Machine) *Standalone {
 	machine.registerBuiltins()
 	initial := state{Descriptor: Descriptor{Kind: machine.Kind}}
-	return &Standalone{LeaderEpoch: 1, VerifiesInserts: true, db: db, replica: &replica{machine: machine, state: initial}}
+	s := &Standalone{LeaderEpoch: 1, VerifiesInserts: true, db: db, replica: &replica{machine: machine, state: initial}}
+	s.ClearCaches()
+	return s
 }
+
+// ClearCaches makes the shard forget what a restart would.
+func (s *Standalone) ClearCaches() { s.replica.clearCaches() }
 
 // NewReader returns a Reader of the current rows.
 func (s *Standalone) NewReader() *Reader {

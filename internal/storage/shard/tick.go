@@ -115,7 +115,8 @@ func (r *replica) handleTick() {
 		return
 	}
 	r.tickCount++
-	if r.isIdle.Load() {
+	// After a shorter pause, commands may still carry the logged epoch, and an empty filter would cost each a read.
+	if r.isIdle.Load() && r.store.endpoint.Epochs().Now() > r.state.LoggedEpoch+maxFilteredPartitions {
 		r.clearCaches()
 	}
 	r.startHandshake()

@@ -46,6 +46,23 @@ func (t *Transaction) Delete(row Row) {
 	t.staged = append(t.staged, rowChange{bytes.Clone(t.encodeKey(&row)), bufferedRow{isDeleted: true}})
 }
 
+// MayHaveRows returns false if table is empty, with one read for many commands. Only commands of format 1 may add rows
+// to table. Replicas can get different answers for an empty table, so the answer must not change the command's effect.
+func (t *Transaction) MayHaveRows(table Table) bool {
+	if t.IsFormat1() {
+		return true
+	}
+	known := t.application.replica.hasRows
+	if _, isKnown := known[table]; !isKnown {
+		known[table] = false
+		for range t.Scan(Row{Table: table}) {
+			known[table] = true
+			break
+		}
+	}
+	return known[table]
+}
+
 // AfterCommit runs function, which must not block, once queries can see the command's writes.
 func (t *Transaction) AfterCommit(function func()) { t.afterCommit = append(t.afterCommit, function) }
 

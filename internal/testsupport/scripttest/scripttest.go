@@ -6,6 +6,7 @@
 //
 //	clock epoch=N          the leader's epoch from now on; 0 logs entries of format 1
 //	prune floor=N [time=T] removes the recorded results below an epoch, or expired at a time
+//	restart                clears the caches in memory
 //	interleave             runs the lines of its input concurrently, and keeps none of the effects
 //
 // Each line of interleave is a sequence of commands, separated by semicolons. The output has each final
@@ -99,6 +100,8 @@ func (s *script) runLine(line string) (output string) {
 	switch command := parseCommand(s.t, line); command.Name {
 	case "clock":
 		s.shard.LeaderEpoch = command.GetEpoch("epoch")
+	case "restart":
+		s.shard.ClearCaches()
 	case "prune":
 		err = s.shard.PruneResults(command.GetEpoch("floor"), core.Timestamp(command.GetNumber("time")))
 	default:
