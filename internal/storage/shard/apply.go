@@ -78,10 +78,12 @@ func (a *application) applyProposal(data []byte) []result {
 	a.time = proposed.Time
 	a.state.logEpoch(proposed.Epoch)
 	results := make([]result, len(proposed.Operations))
-	for index := range proposed.Operations {
-		results[index] = a.applyOperation(&proposed.Operations[index])
-		a.publishChanges()
-	}
+	a.runBatch(func() {
+		for index := range proposed.Operations {
+			results[index] = a.applyOperation(&proposed.Operations[index])
+			a.publishChanges()
+		}
+	})
 	return results
 }
 

@@ -27,7 +27,7 @@ type loadSampler struct {
 	sampleCount int
 }
 
-// recordRequest counts a request of count operations, the first of which has key.
+// recordRequest counts a request of count operations, of which a random one has key.
 func (s *loadSampler) recordRequest(key Key, count int) {
 	if s.operationCount.Add(int64(count))%loadSampleInterval >= int64(count) {
 		return

@@ -18,7 +18,7 @@ func (r *replica) readRows(visit func(*Reader, *state)) error {
 		source: r.store.config.DB, table: &r.table, primaryTable: r.machine.PrimaryTable,
 		descriptor: &before.state.Descriptor, state: &before.state,
 	}
-	visit(reader, &before.state)
+	reader.runBatch(func() { visit(reader, &before.state) })
 	r.store.work.pointReads.Add(reader.pointReadCount)
 	if reader.tombstoneCount >= minTombstoneCount {
 		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)

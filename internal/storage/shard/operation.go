@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -65,15 +67,20 @@ func (c caller[Request, Response]) Call(ctx context.Context, router *Router, hea
 
 // CallBatch is Call for many operations, with one request for each shard. It is not atomic.
 func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router, calls []Call[Request, Response]) {
-	routed := make([]*routedCall, len(calls))
-	for index := range calls {
-		routed[index] = c.encodeCall(calls[index].Header, &calls[index].Request)
-	}
-	router.executeCalls(ctx, c.kind, routed)
+	routed := c.encodeCalls(calls)
+	router.executeCalls(ctx, c.kind, sortCalls(routed))
 	for index := range calls {
 		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
 		calls[index].IsAnswered = routed[index].isAnswered
 	}
+}
+
+// sortCalls returns calls in the order of their keys, in which each replica finds their rows faster. The calls for one
+// key keep their order.
+func sortCalls(calls []*routedCall) []*routedCall {
+	sorted := slices.Clone(calls)
+	slices.SortStableFunc(sorted, func(a, b *routedCall) int { return cmp.Compare(a.operation.Key, b.operation.Key) })
+	return sorted
 }
 
 // CallAllShards runs the operation on every shard, in parallel, and on some perhaps twice. getEnd
@@ -106,6 +113,14 @@ func (c caller[Request, Response]) CallAllShards(
 		answered = append(answered, calls...)
 	}
 	return answered, nil
+}
+
+func (c caller[Request, Response]) encodeCalls(calls []Call[Request, Response]) []*routedCall {
+	routed := make([]*routedCall, len(calls))
+	for index := range calls {
+		routed[index] = c.encodeCall(calls[index].Header, &calls[index].Request)
+	}
+	return routed
 }
 
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {

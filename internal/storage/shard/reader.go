@@ -25,6 +25,11 @@ type Reader struct {
 	setting *settingCache
 	buffer  []byte
 	err     error
+	// points reads Pebble as it was after pointsCheckpointCount checkpoints of table, or later. It stays open only
+	// while keepsPoints is set.
+	points                database.PointReader
+	pointsCheckpointCount uint64
+	keepsPoints           bool
 	// pointReadCount counts the calls of Get that reached Pebble.
 	pointReadCount int64
 	// tombstoneCount and tombstoneSpan describe the deleted rows that scans of primaryTable have met.
@@ -44,25 +49,47 @@ func (r *Reader) Descriptor() *Descriptor { return r.descriptor }
 // Get decodes row into value and reports whether the row exists.
 func (r *Reader) Get(row Row, value codec.Message) bool {
 	key := r.encodeKey(&row)
-	if buffered, isBuffered := r.findBufferedRow(key); isBuffered {
+	buffered, isBuffered := r.findStagedRow(key)
+	var checkpointCount uint64
+	if !isBuffered {
+		buffered, isBuffered, checkpointCount = r.table.findRow(key)
+	}
+	if isBuffered {
 		if !buffered.isDeleted {
 			r.Decode(buffered.value, value)
 		}
 		return !buffered.isDeleted
 	}
 	r.pointReadCount++
-	exists, err := database.Get(r.source, key, value)
+	if checkpointCount != r.pointsCheckpointCount { // The table no longer has the rows that points cannot see.
+		r.closePoints()
+		r.pointsCheckpointCount = checkpointCount
+	}
+	exists, err := r.points.Get(r.source, key, value)
 	r.recordError(err)
+	if !r.keepsPoints {
+		r.closePoints()
+	}
 	return exists
 }
 
-func (r *Reader) findBufferedRow(key []byte) (row bufferedRow, isBuffered bool) {
+// runBatch lets the calls of Get within read share one view of Pebble.
+func (r *Reader) runBatch(read func()) {
+	r.keepsPoints = true
+	read()
+	r.keepsPoints = false
+	r.closePoints()
+}
+
+func (r *Reader) closePoints() { r.recordError(r.points.Close()) }
+
+func (r *Reader) findStagedRow(key []byte) (row bufferedRow, isStaged bool) {
 	for _, change := range slices.Backward(r.staged) {
 		if bytes.Equal(change.key, key) {
 			return change.bufferedRow, true
 		}
 	}
-	return r.table.findRow(key)
+	return bufferedRow{}, false
 }
 
 // Has reports whether row exists.

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -49,7 +50,7 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 // hasWitnesses means that the router confirms the leadership for a query.
 func (r *replica) executeOperations(ctx context.Context, operations []operation, hasWitnesses bool) ([]result, error) {
 	first := &operations[0]
-	r.load.recordRequest(first.Key, len(operations))
+	r.load.recordRequest(operations[rand.IntN(len(operations))].Key, len(operations))
 	switch registered := &r.machine.handlers[first.Code]; {
 	case registered.query != nil:
 		// A new leader may not have applied what its predecessor acknowledged.

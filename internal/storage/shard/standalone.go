@@ -77,8 +77,8 @@ func (c caller[Request, Response]) CallStandalone(s *Standalone, header Header, 
 // EncodeEntry returns a log entry with the command for each of calls, for ApplyEntry.
 func (c Command[Request, Response]) EncodeEntry(s *Standalone, calls []Call[Request, Response]) []byte {
 	commands := make([]operation, len(calls))
-	for index := range calls {
-		commands[index] = c.encodeCall(calls[index].Header, &calls[index].Request).operation
+	for index, call := range sortCalls(c.encodeCalls(calls)) {
+		commands[index] = call.operation
 	}
 	return s.encodeEntry(commands)
 }

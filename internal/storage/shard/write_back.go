@@ -24,6 +24,8 @@ type writeBackTable struct {
 	mu sync.Mutex
 	// rows is nil while the table is empty. Keys and values are immutable.
 	rows *rowTree
+	// checkpointCount is the number of times that rows was emptied.
+	checkpointCount uint64
 
 	// The remaining fields belong to the replica's goroutine.
 
@@ -48,13 +50,13 @@ type rowChange struct {
 	bufferedRow
 }
 
-func (t *writeBackTable) findRow(key []byte) (row bufferedRow, isBuffered bool) {
+func (t *writeBackTable) findRow(key []byte) (row bufferedRow, isBuffered bool, checkpointCount uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.rows != nil {
 		_, row, isBuffered = t.rows.Get(key)
 	}
-	return row, isBuffered
+	return row, isBuffered, t.checkpointCount
 }
 
 // applyChanges makes the writes of one command visible together.
@@ -137,5 +139,6 @@ func (t *writeBackTable) commitCheckpoint(write *storeWrite) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.rows, t.byteCount, t.deletedSpans = nil, 0, nil
+	t.checkpointCount++
 	return nil
 }

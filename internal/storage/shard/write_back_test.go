@@ -156,6 +156,18 @@ func TestInsertOfAnExistingRowIsDetected(t *testing.T) {
 	require.ErrorContains(t, a.err, "exists")
 }
 
+func TestBatchOfReadsSeesLaterCheckpoints(t *testing.T) {
+	f, row := newTableFixture(t), Row{Table: counterTable, Key: "d"}
+	reader := f.newReader()
+	reader.runBatch(func() {
+		require.False(t, reader.Has(row))
+		f.runCommand(func(tx *Transaction) { tx.Insert(row, new(counter)) })
+		require.True(t, reader.Has(row))
+		f.writeCheckpoint()
+		require.True(t, reader.Has(row))
+	})
+}
+
 // Each command moves the only row to another key, and increments its value.
 func TestReadersSeeWholeCommandsInOrder(t *testing.T) {
 	f := newTableFixture(t)
