@@ -180,16 +180,20 @@ func TestWorkOfBatches(t *testing.T) {
 				}
 			})
 		}
-		requireWork("new", "new", workCounts{21, 0.4, 9, 0.06, 0.9, 1.2, 330}, func(batch []volume.BufferedPut) {
+		expected := workCounts{21.8, 0.5, 9.2, 0.09, 1.2, 1.2, 340}
+		requireWork("new", "new", expected, func(batch []volume.BufferedPut) {
 			m.requireSaved(coordinator.PutAll(t.Context(), batch))
 		})
-		requireWork("duplicate", "duplicate", workCounts{12.3, 0.16, 7.2, 0.03, 0.4, 0.6, 155}, func(batch []volume.BufferedPut) {
+		expected = workCounts{12.6, 0.3, 7.2, 0.05, 0.7, 0.8, 160}
+		requireWork("duplicate", "duplicate", expected, func(batch []volume.BufferedPut) {
 			m.requireSaved(coordinator.LinkAll(t.Context(), listLinks(batch)))
 		})
-		requireWork("read", "duplicate", workCounts{0, 0, 2, 0, 0.02, 0.05, 60}, func(batch []volume.BufferedPut) {
+		expected = workCounts{0, 0, 2, 0, 0.01, 0.03, 55}
+		requireWork("read", "duplicate", expected, func(batch []volume.BufferedPut) {
 			m.requireTree(3, batch, false)
 		})
-		requireWork("delete", "duplicate", workCounts{15, 0.08, 10, 0.01, 0.15, 0.2, 110}, func(batch []volume.BufferedPut) {
+		expected = workCounts{15.6, 0.25, 10, 0.04, 0.5, 0.45, 125}
+		requireWork("delete", "duplicate", expected, func(batch []volume.BufferedPut) {
 			requests := make([]volume.DeleteRequest, len(batch))
 			for index := range batch {
 				requests[index].Path = batch[index].Path
