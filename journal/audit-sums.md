@@ -47,5 +47,7 @@ Four nodes, 16-byte files, 70% duplicates and a warm page cache. All nodes stop 
 |---|---|---|---|---|
 | 32-core VM, alternately | 8.4 million | f5a212d, the commit before | 76.6, 78.0, 85.7 | 205, 169, 207 |
 | | | 32d1e99 | 2.9, 4.0, 3.0 | 18, 13, 12 |
+| 8-core VM, in turn | 12 million | 704c5f7, one run | 105.0 | 263 |
+| | | With sums, on the upgraded data | 2.8, 2.8, 3.0 | 15, 11, 12 |
 
-The fill of that run was cut at its time limit. A node with 20 million blobs is not measured.
+The fill on the 32-core VM was cut at its time limit. A node with 20 million blobs is not measured.
