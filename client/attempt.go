@@ -60,6 +60,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	maps.Copy(message.Header, call.header)
 	message.Header["Authorization"] = c.authorization
 	setLastReadHeader(ctx, message.Header)
+	setRequestIDHeader(ctx, message.Header)
 	if call.section != nil {
 		message.Body, message.GetBody, message.ContentLength = &a.upload, nil, call.section.Size()
 		message.Header.Set("Expect", "100-continue") // A refusal or a duplicate then costs no upload.

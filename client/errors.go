@@ -29,6 +29,8 @@ var (
 	ErrCorrupt = errors.New("content is corrupt")
 	// ErrFailedDependency means that a write of a batch did not run, because one that had to precede it failed.
 	ErrFailedDependency = errors.New("failed dependency")
+	// ErrNoProgress means that Config.RetryTimeout has expired.
+	ErrNoProgress = errors.New("no progress")
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
@@ -74,7 +76,7 @@ func decodeError(response *http.Response, body []byte) *Error {
 		}
 	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	failure.Status, failure.RequestID = response.StatusCode, response.Header.Get("X-Request-Id")
+	failure.Status, failure.RequestID = response.StatusCode, response.Header.Get(requestIDHeader)
 	failure.retryAfter = time.Duration(seconds) * time.Second
 	return failure
 }

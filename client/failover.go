@@ -97,7 +97,7 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			switch {
 			case e.collectProgress():
 			case time.Since(e.lastProgress) >= c.retryTimeout:
-				return nil, fmt.Errorf("no progress for %s: %w", c.retryTimeout, e.lastError)
+				return nil, fmt.Errorf("%w for %s: %w", ErrNoProgress, c.retryTimeout, e.lastError)
 			case call.isLong && e.getLastAttempt().isPending:
 				probe = c.probeEndpoint(e.getLastAttempt().endpoint)
 				continue

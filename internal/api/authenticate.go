@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
 // Connection is a client's connection, which the server protects once it has carried a valid token.
@@ -32,6 +33,7 @@ func GetConnection(ctx context.Context) Connection {
 // Admit waits until the request in ctx may use the share of token, which the caller has verified. A
 // front end calls it once, before it does any work. The error is usually core.ErrOverloaded.
 func Admit(ctx context.Context, token *auth.Token) error {
+	tracing.GetTrace(ctx).SetToken(token.ID, token.Name)
 	if connection := GetConnection(ctx); connection != nil {
 		connection.MarkAuthenticated()
 	}

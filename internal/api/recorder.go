@@ -2,7 +2,7 @@ package api
 
 import "net/http"
 
-// RequestIDHeader is set in the response before a front end runs. Its value appears in the log.
+// RequestIDHeader is set in the response before a front end runs, to the caller's value or a random one.
 const RequestIDHeader = "X-Request-Id"
 
 // Recorder is implemented by the gateway's http.ResponseWriter, for its metrics and its log.

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -34,7 +33,8 @@ type caller struct {
 func newCaller(t *testing.T, local *node.Node, token auth.Token, log slog.Handler) caller {
 	var tasks errgroup.Group
 	t.Cleanup(func() { require.NoError(t, tasks.Wait()) })
-	return caller{t, newHandler(t.Context(), &tasks, local, gateway.Limits{}, slog.New(log)), token}
+	config := &Config{Node: node.Config{Logger: slog.New(log)}}
+	return caller{t, newHandler(t.Context(), &tasks, config, local), token}
 }
 
 func (c caller) useToken(token auth.Token) caller {

@@ -5,7 +5,6 @@ package server
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"slices"
 
@@ -33,9 +32,8 @@ func isSweepingLeader(status shard.Status) bool {
 }
 
 // newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
-func newHandler(
-	ctx context.Context, tasks *errgroup.Group, local *node.Node, limits gateway.Limits, logger *slog.Logger,
-) http.Handler {
+func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node) http.Handler {
+	logger := config.Node.Logger
 	administration := admin.NewHandler(admin.Config{
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router,
 		Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
@@ -56,16 +54,19 @@ func newHandler(
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return gateway.New(gateway.Config{
-		Native:     native.NewHandler(local.Volume, local.Mirror),
-		OCI:        registry,
-		S3:         s3.NewHandler(s3Config),
-		Admin:      administration,
-		StatusPage: statuspage.NewHandler(local.Volume, local.Mirror),
-		Traffic:    &local.Control.Traffic,
-		CheckReady: local.CheckReady,
-		IsSlow:     local.Health.IsSlow,
-		Limits:     limits,
-		Registry:   metrics,
-		Logger:     logger,
+		Native:      native.NewHandler(local.Volume, local.Mirror),
+		OCI:         registry,
+		S3:          s3.NewHandler(s3Config),
+		Admin:       administration,
+		StatusPage:  statuspage.NewHandler(local.Volume, local.Mirror),
+		Traffic:     &local.Control.Traffic,
+		CheckReady:  local.CheckReady,
+		IsSlow:      local.Health.IsSlow,
+		Limits:      gateway.Limits{MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections},
+		Registry:    metrics,
+		Logger:      logger,
+		SlowRequest: config.SlowRequest,
+		AccessLog:   config.accessLog,
+		Members:     local.Mirror,
 	})
 }

@@ -25,8 +25,7 @@ func newHTTPServer(
 	ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node, tlsConfig *tls.Config,
 ) *http.Server {
 	logger := config.Node.Logger
-	limits := gateway.Limits{MaxRequests: config.MaxRequests, MaxConnections: config.MaxConnections}
-	handler := newHandler(ctx, tasks, local, limits, logger)
+	handler := newHandler(ctx, tasks, config, local)
 	connections := newConnectionTable(ctx, config.MaxConnections)
 	newConnContext := func(ctx context.Context, conn net.Conn) context.Context {
 		return connections.addConnection(attachCallerProbe(ctx, conn), conn)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
@@ -23,6 +24,7 @@ import (
 const (
 	// handoverTimeout is reached only if no other voter can lead, as when all nodes stop at once.
 	handoverTimeout = 2 * time.Second
+	logFlushTimeout = 2 * time.Second
 	headerTimeout   = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
 	maxHeaderBytes  = 64 << 10
@@ -49,6 +51,11 @@ type Config struct {
 	// ShutdownTimeout how long it then waits for those in progress.
 	ShutdownDelay   time.Duration
 	ShutdownTimeout time.Duration
+	// SlowRequest is the duration from which a request is in the node's log. AccessLogFile, if not empty, gets all.
+	SlowRequest   time.Duration
+	AccessLogFile string
+
+	accessLog *gateway.AccessLog
 }
 
 // Run serves until ctx ends, and then stops gracefully. A storage error exits the process.
@@ -58,6 +65,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	stopAccessLog, err := startAccessLog(&config)
+	if err != nil {
+		return err
+	}
+	defer stopAccessLog()
 	clientListener, peerListener, err := openListeners(&config)
 	if err != nil {
 		return err
@@ -98,6 +110,29 @@ func Run(ctx context.Context, config Config) (err error) {
 	<-stopping.Done()
 	logger.Info("stopping", "cause", context.Cause(stopping))
 	return errors.Join(stopGracefully(&config, local, httpServer), peers.Close(), tasks.Wait())
+}
+
+// startAccessLog sets config.accessLog. stop writes the last lines, unless the file stalls for logFlushTimeout.
+func startAccessLog(config *Config) (stop func(), err error) {
+	if config.AccessLogFile == "" {
+		return func() {}, nil
+	}
+	if config.accessLog, err = gateway.OpenAccessLog(config.AccessLogFile, config.Node.Logger); err != nil {
+		return nil, fmt.Errorf("--access-log: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	flushed := make(chan struct{})
+	go func() {
+		defer close(flushed)
+		config.accessLog.Run(ctx)
+	}()
+	return func() {
+		cancel()
+		select {
+		case <-flushed:
+		case <-time.After(logFlushTimeout):
+		}
+	}, nil
 }
 
 func stopGracefully(config *Config, local *node.Node, httpServer *http.Server) error {

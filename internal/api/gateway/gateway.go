@@ -1,15 +1,13 @@
 // Package gateway is the root handler of the client port. It routes each request to a front end by
 // its path, which it never normalizes, and adds request IDs, admission, write deadlines, metrics and
-// a log of failures.
+// the logs of requests.
 package gateway
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -42,7 +40,13 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Traffic, if not nil, counts the requests for files and images.
 	Traffic *traffic.Meter
-	Logger  *slog.Logger
+	// Logger gets the failed requests, and those that take SlowRequest or, if that is zero, DefaultSlowRequest.
+	Logger      *slog.Logger
+	SlowRequest time.Duration
+	// AccessLog, if not nil, gets all requests.
+	AccessLog *AccessLog
+	// Members names the hosts in both logs.
+	Members core.Membership
 }
 
 type gateway struct {
@@ -50,6 +54,7 @@ type gateway struct {
 	admission *admission.Controller
 	metrics   *requestMetrics
 	probes    map[string]http.Handler
+	classes   logClasses
 }
 
 // New returns the root handler.
@@ -61,7 +66,13 @@ func New(config Config) http.Handler {
 		"/-/ready":   reportBusy(controller, newProbe(config.CheckReady)),
 		"/-/metrics": promhttp.HandlerFor(config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}),
 	}
-	return &gateway{Config: config, admission: controller, metrics: newRequestMetrics(config.Registry), probes: probes}
+	if config.AccessLog != nil {
+		registerAccessLogMetrics(config.Registry, config.AccessLog)
+	}
+	return &gateway{
+		Config: config, admission: controller, metrics: newRequestMetrics(config.Registry), probes: probes,
+		classes: newLogClasses(),
+	}
 }
 
 func newProbe(check func(context.Context) error) http.HandlerFunc {
@@ -86,25 +97,23 @@ func reportBusy(controller *admission.Controller, probe http.HandlerFunc) http.H
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set(api.RequestIDHeader, strconv.FormatUint(rand.Uint64()|1<<63, 16))
+	w.Header().Set(api.RequestIDHeader, chooseRequestID(r))
 	if g.IsSlow != nil && g.IsSlow() {
 		w.Header().Set(wire.SlowHeader, "true")
 	}
 	frontEnd, handler := g.selectFrontEnd(r)
-	record, start, isAborted := newRecorder(w, r, g.admission), time.Now(), true
+	record, isAborted := newRecorder(w, r, g.admission), true
 	g.metrics.inFlight.Inc()
 	defer func() {
 		record.admitted.Finish()
 		g.metrics.inFlight.Dec()
-		duration := time.Since(start)
+		record.frontEnd, record.duration = frontEnd, time.Since(record.start)
 		if isAborted {
 			record.recordStatus(http.StatusInternalServerError)
 		}
-		g.metrics.observeRequest(frontEnd, record, duration)
-		g.observeTraffic(frontEnd, record, duration)
-		if record.err != nil {
-			g.logFailure(frontEnd, record, duration)
-		}
+		g.metrics.observeRequest(frontEnd, record, record.duration)
+		g.observeTraffic(frontEnd, record, record.duration)
+		g.logRequest(r.Context(), record)
 	}()
 	if handler == nil {
 		api.WriteError(record, fmt.Errorf("%w: route %.80q", core.ErrNotFound, r.URL.Path))
@@ -146,27 +155,4 @@ func (g *gateway) observeTraffic(frontEnd string, record *recorder, duration tim
 			ByteCount: record.body.byteCount.Load() + record.sentBytes, Latency: duration,
 		})
 	}
-}
-
-// logFailure omits the query, which holds the signature of a presigned URL.
-func (g *gateway) logFailure(frontEnd string, record *recorder, duration time.Duration) {
-	level, r := slog.LevelInfo, &record.request
-	switch status := record.status; {
-	case status >= http.StatusInternalServerError:
-		level = slog.LevelWarn
-	case status == http.StatusNotFound, status == http.StatusPreconditionFailed, status == http.StatusTooManyRequests,
-		status == statusClientClosed, status == http.StatusUnauthorized && r.Header["Authorization"] == nil:
-		level = slog.LevelDebug // Cache misses, backpressure, canceled hedges and login challenges are routine.
-	}
-	if !g.Logger.Enabled(r.Context(), level) {
-		return
-	}
-	path := r.URL.Path[:min(len(r.URL.Path), core.MaxHiddenPathLength)]
-	if isUnder(path, "/v1/tokens") {
-		path = "/v1/tokens" // An operator may have given a secret in place of a token ID.
-	}
-	g.Logger.Log(r.Context(), level, "request failed",
-		"request_id", record.Header().Get(api.RequestIDHeader), "front_end", frontEnd, "operation", record.operation,
-		"path", path, "status", record.status,
-		"client", r.RemoteAddr, "duration", duration, "error", record.err)
 }

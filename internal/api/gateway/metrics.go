@@ -54,6 +54,13 @@ func registerAdmissionMetrics(registry prometheus.Registerer, controller *admiss
 	addGauge("reserved_bytes", "Memory that requests hold.", func() int64 { return controller.GetUsage().ReservedBytes })
 }
 
+func registerAccessLogMetrics(registry prometheus.Registerer, log *AccessLog) {
+	options := prometheus.CounterOpts{
+		Name: "dedupvol_http_access_log_dropped_lines_total", Help: "Lines that the access log could not write.",
+	}
+	registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(log.addDroppedLines(0)) }))
+}
+
 func (m *requestMetrics) observeRequest(frontEnd string, record *recorder, duration time.Duration) {
 	key := seriesKey{frontEnd, record.operation, record.status}
 	cached, ok := m.cache.Load(key)

@@ -13,10 +13,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
 // statusClientClosed labels a request that failed after its client disconnected, as in nginx.
 const statusClientClosed = 499
+
+// expectedTimerCount is the number of steps and peers of a typical save.
+const expectedTimerCount = 12
 
 // writeTimeoutPerByte lets a client read as slowly as 5 kB/s.
 const writeTimeoutPerByte = 200 * time.Microsecond
@@ -42,6 +46,11 @@ type recorder struct {
 	status    int
 	sentBytes int64
 	err       error
+	start     time.Time
+	trace     *tracing.Trace
+	// frontEnd and duration are set when the request has ended.
+	frontEnd string
+	duration time.Duration
 
 	admitted                                 *admission.Request
 	isWriting, isReadAborted, isWriteAborted atomic.Bool
@@ -54,6 +63,8 @@ func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.C
 		r.Trailer = http.Header{} // net/http would otherwise give undeclared trailers to r, but not to its copy.
 	}
 	ctx, admitted := controller.StartRequest(r.Context(), record, estimateOverhead(r))
+	record.start = time.Now()
+	ctx, record.trace = tracing.StartTrace(ctx, expectedTimerCount)
 	if r.Header.Get(wire.KeepLastReadHeader) == "true" {
 		ctx = volume.KeepLastRead(ctx)
 	}
@@ -90,7 +101,9 @@ func (r *recorder) Write(data []byte) (int, error) {
 		return 0, errPreempted
 	}
 	r.admitted.BeginTransfer()
+	span := r.trace.StartSpan(tracing.Key{Step: "send"})
 	count, err := r.ResponseWriter.Write(data)
+	span.End()
 	r.admitted.EndTransfer()
 	r.sentBytes += int64(count)
 	if err != nil && r.isWriteAborted.Load() {
@@ -130,7 +143,9 @@ func (b *countingBody) Read(buffer []byte) (int, error) {
 		return 0, errPreempted
 	}
 	b.record.admitted.BeginTransfer()
+	span := b.record.trace.StartSpan(tracing.Key{Step: "receive"})
 	count, err := b.ReadCloser.Read(buffer)
+	span.End()
 	b.record.admitted.EndTransfer()
 	b.byteCount.Add(int64(count))
 	if err != nil && b.record.isReadAborted.Load() {

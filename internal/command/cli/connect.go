@@ -25,6 +25,7 @@ func newConnectionFlags() []cli.Flag {
 		&cli.StringFlag{Name: "ca-file", Usage: "trust only the PEM certificates in `FILE`", Sources: cli.EnvVars("DEDUPVOL_CA_FILE"), TakesFile: true},
 		&cli.StringFlag{Name: "prefer-zone", Usage: "discover the cluster's nodes and prefer those in `ZONE`", Sources: cli.EnvVars("DEDUPVOL_PREFER_ZONE")},
 		&cli.DurationFlag{Name: "retry-timeout", Value: time.Minute, Usage: "fail a request that makes no progress for `DURATION`", Sources: cli.EnvVars("DEDUPVOL_RETRY_TIMEOUT")},
+		newRequestIDFlag(),
 	}
 }
 
@@ -89,7 +90,7 @@ func withClient(action func(context.Context, *cli.Command, *client.Client) error
 			return err
 		}
 		defer remote.Close()
-		return action(ctx, command, remote)
+		return runWithRequestID(ctx, command, func(ctx context.Context) error { return action(ctx, command, remote) })
 	}
 }
 

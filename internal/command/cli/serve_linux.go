@@ -81,6 +81,9 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 			newCountSetting("large-cluster-hosts", balance.DefaultLargeClusterHosts, 5, &n.Balance.LargeClusterHosts, "hosts from which shards have 5 voters"),
 			newStringSetting("log-level", "info", nil, "`LEVEL`: debug, info, warn or error"),
 			newStringSetting("log-format", "text", nil, "`FORMAT`: text or json"),
+			newStringSetting("access-log", "", &config.AccessLogFile, "`FILE` that gets one JSON line for each request"),
+			newDurationSetting("slow-request", gateway.DefaultSlowRequest, time.Millisecond, &config.SlowRequest,
+				"duration from which a request is in the node's log, plus 1s for each 50MB that it transfers"),
 		},
 		Action: func(ctx context.Context, command *cli.Command) error {
 			if err := completeServerConfig(command, &config); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
 // Get opens the bytes of path that selectRange chooses.
@@ -91,6 +92,7 @@ func (v *Volume) openContent(ctx context.Context, fingerprint core.Fingerprint, 
 	if selected.Length == 0 {
 		return io.NopCloser(bytes.NewReader(nil)), nil
 	}
+	defer tracing.StartStep(ctx, "open").End()
 	found := v.findEntries(ctx, []core.Fingerprint{fingerprint})[0]
 	if found.Err != nil {
 		return nil, found.Err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
@@ -61,7 +62,9 @@ func (v *Volume) uploadClaimed(ctx context.Context, request *PutRequest, handle 
 	} else if v.newUploads.isExpected() {
 		stage = v.config.Content.StageDirect
 	}
+	span := tracing.StartStep(ctx, "stage")
 	upload, err := stage(ctx, request.Body, request.Size)
+	span.End()
 	if err != nil {
 		return SaveResult{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
@@ -56,6 +57,13 @@ const (
 	failed      // save.err says why
 )
 
+// stepNames appear in the logs of requests, and in docs/monitoring.md.
+var stepNames = [stepCount]string{
+	stepLookUp: "lookup", stepRefresh: "refresh", stepRenew: "renew", stepProbe: "probe", stepRecheck: "recheck",
+	stepSeal: "seal", stepLink: "link", stepCommit: "commit", stepAwaitClaim: "await_claim",
+	stepAwaitQuota: "await_quota", stepAwaitRepair: "await_repair", stepAwaitListing: "await_listing",
+}
+
 // byteSource says where a save gets the bytes if they are not stored.
 type byteSource uint8
 
@@ -84,6 +92,7 @@ type save struct {
 	hasMissed, acceptsStaleMiss bool
 
 	next      step
+	queuedAt  time.Time
 	runCounts [stepCount]uint8
 	// entry is the last answer of the index or, after stepSeal, the sealed blobs and their epoch.
 	entry       index.Entry

@@ -25,37 +25,43 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 	switch performed.step {
 	case stepLookUp:
 		claims := batching.Map(saves, func(s *save) index.Claim { return s.claim })
-		advanceSaves(v, saves, v.index.RequestClaims(ctx, claims), (*save).acceptLookup)
+		advanceSaves(ctx, v, saves, v.index.RequestClaims(ctx, claims), (*save).acceptLookup)
 	case stepRefresh:
 		accept := func(s *save, current index.Answer) step { return s.acceptEntry(current.Entry, current.Err) }
-		advanceSaves(v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), accept)
+		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), accept)
 	case stepRenew:
-		advanceSaves(v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRenewal)
+		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRenewal)
 	case stepProbe:
 		v.probeSaves(ctx, saves)
 	case stepRecheck:
-		advanceSaves(v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
+		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
 	case stepSeal:
 		uploads := batching.Map(saves, func(s *save) *content.Upload { return s.upload })
-		advanceSaves(v, saves, v.config.Content.SealAll(ctx, uploads), (*save).acceptSeal)
+		advanceSaves(ctx, v, saves, v.config.Content.SealAll(ctx, uploads), (*save).acceptSeal)
 	case stepLink:
 		v.sendLinks(ctx, saves)
-		v.joinCalls(saves)
+		v.joinCalls(ctx, performed.step, saves)
 	case stepCommit:
 		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {
 			saves[position].commit = result
 		}
-		v.joinCalls(saves)
+		v.joinCalls(ctx, performed.step, saves)
 	default:
 		batching.ProcessAll(saves, maxConcurrentWaits, func(s *save) {
 			s.enterStep(s.performWait(ctx))
+			recordStep(ctx, stepNames[performed.step], []*save{s})
 			v.scheduleSaves([]*save{s})
 		})
 	}
 }
 
 // advanceSaves passes each save its answer.
-func advanceSaves[Answer any](v *Volume, saves []*save, answers []Answer, accept func(*save, Answer) step) {
+func advanceSaves[Answer any](
+	ctx context.Context, v *Volume, saves []*save, answers []Answer, accept func(*save, Answer) step,
+) {
+	if len(saves) > 0 {
+		recordStep(ctx, stepNames[saves[0].next], saves)
+	}
 	for position, s := range saves {
 		s.enterStep(accept(s, answers[position]))
 	}
@@ -69,7 +75,7 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save) {
 	contents := batching.Map(saves, func(s *save) core.Content { return s.entry.ToContent(s.claim.Fingerprint) })
 	for positions, results := range v.config.Content.ProbeAll(ctx, contents, redundancy.MinReplicaCount) {
 		probed := batching.Map(positions, func(position int) *save { return saves[position] })
-		advanceSaves(v, probed, results, (*save).acceptProbe)
+		advanceSaves(ctx, v, probed, results, (*save).acceptProbe)
 	}
 }
 
@@ -92,7 +98,8 @@ func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
 }
 
 // joinCalls advances those of saves whose link and commit have both ended.
-func (v *Volume) joinCalls(saves []*save) {
+func (v *Volume) joinCalls(ctx context.Context, performed step, saves []*save) {
+	recordStep(ctx, stepNames[performed], saves)
 	joined := saves[:0]
 	for _, s := range saves {
 		if s.runningCallCount.Add(-1) == 0 {

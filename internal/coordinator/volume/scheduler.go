@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -38,9 +40,11 @@ type lane struct {
 
 func (s *save) getJob() *job { return &s.job.job }
 
+func (s *save) getQueueTime() time.Time { return s.queuedAt }
+
 // runSaves returns once all of saves have ended. A call that a save shares with other requests may outlast ctx.
 func (v *Volume) runSaves(ctx context.Context, saves ...*save) {
-	current := &saveJob{job: job{ctx: ctx}, isBatch: len(saves) > 1}
+	current := &saveJob{job: job{ctx: ctx, trace: tracing.GetTrace(ctx)}, isBatch: len(saves) > 1}
 	current.running.Add(len(saves))
 	for _, s := range saves {
 		s.job = current
@@ -51,11 +55,18 @@ func (v *Volume) runSaves(ctx context.Context, saves ...*save) {
 	if current.finishPriority != nil {
 		current.finishPriority()
 	}
+	var fileCount, byteCount int64
+	for _, s := range saves {
+		if s.next == linked {
+			fileCount, byteCount = fileCount+1, byteCount+s.size
+		}
+	}
+	current.trace.AddSaves(fileCount, byteCount)
 }
 
 // scheduleSaves queues each of saves for its next step, or ends it.
 func (v *Volume) scheduleSaves(saves []*save) {
-	savesByLane := map[lane][]*save{}
+	savesByLane, now := map[lane][]*save{}, time.Now()
 	addSave := func(s *save, next step) {
 		chosen := s.chooseLane(next)
 		savesByLane[chosen] = append(savesByLane[chosen], s)
@@ -68,6 +79,7 @@ func (v *Volume) scheduleSaves(saves []*save) {
 		if s.next != stepLookUp && s.next != stepAwaitClaim {
 			s.job.prioritize.Do(func() { s.job.finishPriority = v.config.Content.PrioritizeSave(s.upload) })
 		}
+		s.queuedAt = now
 		s.runningCallCount.Store(1)
 		addSave(s, s.next)
 		if s.next == stepCommit {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -18,35 +19,56 @@ const (
 	maxBatchLength = 512
 	// stallTimeout is the longest that items wait for the running batches of their lane.
 	stallTimeout = 20 * time.Millisecond
+	// batchPeerCount is the number of peers that a typical batch calls.
+	batchPeerCount = 2
 )
 
 // job is what the items of one request share.
 type job struct {
 	ctx     context.Context
+	trace   *tracing.Trace
 	running sync.WaitGroup
 }
 
 // jobItem is an operation that may share a call with those of other requests.
-type jobItem interface{ getJob() *job }
+type jobItem interface {
+	getJob() *job
+	// getQueueTime returns when the item was queued for its current call.
+	getQueueTime() time.Time
+}
 
 func (j *job) getJob() *job { return j }
 
-// newJobQueue returns a queue whose batches run in a context that ends with the last of their requests.
+// newJobQueue returns a queue whose batches run in a context that ends with the last of their requests. It has
+// a trace of its own, which process must pass on with recordStep.
 func newJobQueue[Lane comparable, Item jobItem](process func(context.Context, Lane, []Item)) *batching.Queue[Lane, Item] {
 	processBatch := func(lane Lane, items []Item) {
 		jobs := slices.Compact(batching.Map(items, Item.getJob))
-		if len(jobs) == 1 {
-			process(jobs[0].ctx, lane, items)
-			return
+		ctx := jobs[0].ctx
+		if len(jobs) > 1 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithCancel(context.Background())
+			defer cancel()
+			defer cancelAfterJobs(jobs, cancel)()
 		}
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		defer cancelAfterJobs(jobs, cancel)()
+		ctx, _ = tracing.StartTrace(ctx, batchPeerCount)
 		process(ctx, lane, items)
 	}
 	return &batching.Queue[Lane, Item]{
 		Process: processBatch, MaxRunningCount: maxRunningBatches, MaxLength: maxBatchLength,
 		GetStallTimeout: func(Lane) time.Duration { return stallTimeout },
+	}
+}
+
+// recordStep adds the time and the peers of the batch in ctx to the request of each of items, which it has served.
+func recordStep[Item jobItem](ctx context.Context, name string, items []Item) {
+	batch := tracing.GetTrace(ctx).CaptureBatch(name)
+	var previous *job
+	for _, item := range items {
+		if current := item.getJob(); current != previous {
+			current.trace.AddBatch(&batch, item.getQueueTime())
+			previous = current
+		}
 	}
 }
 
@@ -64,9 +86,12 @@ func cancelAfterJobs(jobs []*job, cancel context.CancelFunc) (stop func() bool) 
 // pathCall is an operation that needs one call to the namespace shard of path.
 type pathCall[State any] struct {
 	*job
-	path  core.Path
-	state State
+	path     core.Path
+	state    State
+	queuedAt time.Time
 }
+
+func (c *pathCall[State]) getQueueTime() time.Time { return c.queuedAt }
 
 // pathQueue lets the concurrent requests of a node share their calls to each namespace shard. A call starts after all
 // its operations were queued, so it is linearizable for each of them.
@@ -75,10 +100,14 @@ type pathQueue[State any] struct {
 	queue  *batching.Queue[shard.ID, *pathCall[State]]
 }
 
-// newPathQueue takes the function that makes the call, and stores the result in the state of each operation.
-func newPathQueue[State any](shards *shard.Map, send func(context.Context, []*pathCall[State])) pathQueue[State] {
+// newPathQueue takes the name of the step in traces, and the function that makes the call and stores the result in the
+// state of each operation.
+func newPathQueue[State any](
+	shards *shard.Map, name string, send func(context.Context, []*pathCall[State]),
+) pathQueue[State] {
 	return pathQueue[State]{shards, newJobQueue(func(ctx context.Context, _ shard.ID, calls []*pathCall[State]) {
 		send(ctx, calls)
+		recordStep(ctx, name, calls)
 		for _, call := range calls {
 			call.running.Done()
 		}
@@ -87,10 +116,11 @@ func newPathQueue[State any](shards *shard.Map, send func(context.Context, []*pa
 
 // runCalls returns once all of calls were sent and have ended. A call that other requests share may outlast ctx.
 func (q pathQueue[State]) runCalls(ctx context.Context, calls []*pathCall[State]) {
-	current, callsByShard := &job{ctx: ctx}, map[shard.ID][]*pathCall[State]{}
+	current, now := &job{ctx: ctx, trace: tracing.GetTrace(ctx)}, time.Now()
+	callsByShard := map[shard.ID][]*pathCall[State]{}
 	current.running.Add(len(calls))
 	for _, call := range calls {
-		call.job = current
+		call.job, call.queuedAt = current, now
 		id := q.shards.FindID(shard.Namespace, shard.Key(call.path))
 		callsByShard[id] = append(callsByShard[id], call)
 	}

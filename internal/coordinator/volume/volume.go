@@ -64,8 +64,8 @@ func New(config Config) *Volume {
 		queuedReads: make(chan core.Path, maxQueuedReads),
 	}
 	v.saves = newJobQueue(v.performStep)
-	v.resolutions = newPathQueue(config.Router.Map(), v.sendResolutions)
-	v.unlinks = newPathQueue(config.Router.Map(), v.sendUnlinks)
+	v.resolutions = newPathQueue(config.Router.Map(), "resolve", v.sendResolutions)
+	v.unlinks = newPathQueue(config.Router.Map(), "unlink", v.sendUnlinks)
 	return v
 }
 

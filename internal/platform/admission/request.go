@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
 // requestBytes is what every request is assumed to occupy. The slots bound it for admitted requests,
@@ -157,6 +158,7 @@ func (r *Request) acquire(ctx context.Context, kind resource, amount int64) erro
 		return err
 	}
 	defer r.endWait()
+	defer tracing.StartStep(ctx, "admission").End()
 	return queue.waitForGrant(ctx, r, amount)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
 // Method is a typed request and response. Its handler may run more than once for one call.
@@ -14,6 +15,9 @@ type Method[Request, Response any] struct{ name string }
 func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](name string) Method[Request, Response] {
 	return Method[Request, Response]{name: name}
 }
+
+// GetName returns the name that NewMethod was given.
+func (m Method[Request, Response]) GetName() string { return m.name }
 
 // Handle serves the method on endpoint. A call from the local node shares its request and response
 // with handler, so neither side may modify them afterwards.
@@ -34,6 +38,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, endpoint *Endpoint,
 	if node == endpoint.self {
 		registered, _ := endpoint.handlers.Load(m)
 		if handler, ok := registered.(func(context.Context, *Request) (*Response, error)); ok {
+			defer tracing.GetTrace(ctx).StartSpan(tracing.Key{Method: m.name, Node: node}).End()
 			return handler(ctx, request)
 		}
 	}
@@ -54,7 +59,9 @@ func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *En
 }
 
 func (m Method[Request, Response]) callRemote(ctx context.Context, endpoint *Endpoint, node core.NodeID, address string, request *Request) (*Response, error) {
+	span := tracing.GetTrace(ctx).StartSpan(tracing.Key{Method: m.name, Node: node})
 	frame, err := endpoint.transport.Call(ctx, address, endpoint.encodeRequest(node, m.name, codec.AsMessage(request)))
+	span.EndCall(err)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
 // The kinds of stream frame.
@@ -44,14 +45,17 @@ func (m StreamMethod[Request]) Open(ctx context.Context, endpoint *Endpoint, nod
 	if err != nil {
 		return nil, err
 	}
+	trace, key := tracing.GetTrace(ctx), tracing.Key{Method: m.name, Node: node}
+	span := trace.StartSpan(key)
 	frames, err := endpoint.transport.OpenStream(ctx, address)
+	span.EndCall(err)
 	if err != nil {
 		return nil, err
 	}
 	if err := frames.SendFrame(frameRequest, endpoint.encodeRequest(node, m.name, codec.AsMessage(request))); err != nil {
 		return nil, errors.Join(err, frames.Close())
 	}
-	return &Stream{endpoint: endpoint, frames: frames}, nil
+	return &Stream{endpoint: endpoint, frames: frames, trace: trace, traceKey: key}, nil
 }
 
 // Stream carries raw data and typed messages in both directions, in an order that both sides know.
@@ -59,17 +63,27 @@ func (m StreamMethod[Request]) Open(ctx context.Context, endpoint *Endpoint, nod
 type Stream struct {
 	endpoint *Endpoint
 	frames   FrameStream
+	// trace, if not nil, gets the time for which the side that opened the stream waits for frames.
+	trace    *tracing.Trace
+	traceKey tracing.Key
+}
+
+func (s *Stream) sendFrame(kind byte, payload []byte) error {
+	span := s.trace.StartSpan(s.traceKey)
+	err := s.frames.SendFrame(kind, payload)
+	span.EndCall(err)
+	return err
 }
 
 // SendData sends one frame of raw bytes, which may be empty. It does not retain data.
-func (s *Stream) SendData(data []byte) error { return s.frames.SendFrame(frameData, data) }
+func (s *Stream) SendData(data []byte) error { return s.sendFrame(frameData, data) }
 
 // ReceiveData returns the next data frame, in buffer if its capacity suffices.
 func (s *Stream) ReceiveData(buffer []byte) ([]byte, error) { return s.receiveFrame(frameData, buffer) }
 
 // SendMessage sends one typed message with the local epoch.
 func (s *Stream) SendMessage(message codec.Message) error {
-	return s.frames.SendFrame(frameMessage, s.endpoint.encodeResponse(message, nil))
+	return s.sendFrame(frameMessage, s.endpoint.encodeResponse(message, nil))
 }
 
 // ReceiveMessage decodes the next frame into message.
@@ -86,7 +100,9 @@ func (s *Stream) Close() error { return s.frames.Close() }
 
 // receiveFrame returns io.EOF only after the peer's handler has returned nil.
 func (s *Stream) receiveFrame(expectedKind byte, buffer []byte) ([]byte, error) {
+	span := s.trace.StartSpan(s.traceKey)
 	kind, payload, err := s.frames.ReceiveFrame(buffer)
+	span.EndCall(err)
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil, io.ErrUnexpectedEOF

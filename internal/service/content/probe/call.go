@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -59,6 +60,7 @@ type probeWaiter struct {
 	key             blob.Key
 	position, index int
 	answers         chan<- probeAnswer
+	trace           *tracing.Trace
 }
 
 type probeAnswer struct {
@@ -79,7 +81,14 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 	keys = slices.Compact(keys)
 	ctx, cancel := context.WithTimeout(p.Group.Context(), blobrpc.ProgressTimeout)
 	defer cancel()
+	traces := slices.Compact(batching.Map(batch, func(waiter probeWaiter) *tracing.Trace { return waiter.trace }))
+	spans := batching.Map(traces, func(trace *tracing.Trace) tracing.Span {
+		return trace.StartSpan(tracing.Key{Method: probeMethod.GetName(), Node: queue.node})
+	})
 	response, err := probeMethod.Call(ctx, p.Endpoint, queue.node, &blobrpc.KeysRequest{Keys: keys})
+	for _, span := range spans {
+		span.EndCall(err)
+	}
 	if ctx.Err() != nil {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -36,6 +37,7 @@ type contentProbe struct {
 // round is one call of ProbeAll.
 type round struct {
 	*Prober
+	trace             *tracing.Trace
 	probes            []contentProbe
 	requiredHostCount int
 	// answers has room for one answer per blob.
@@ -64,6 +66,7 @@ func (p *Prober) ProbeAll(
 ) iter.Seq2[[]int, []redundancy.ProbeResult] {
 	return func(yield func([]int, []redundancy.ProbeResult) bool) {
 		r := p.newRound(contents, requiredHostCount)
+		r.trace = tracing.GetTrace(ctx)
 		r.sendProbes()
 		ticker := time.NewTicker(rpc.SuspicionDelay)
 		defer ticker.Stop()
@@ -132,7 +135,7 @@ func (r *round) sendProbes() {
 			location := probe.locations[index]
 			queue := probeQueue{node: location.Node, isLarge: !r.IsSmall(probe.Size)}
 			key := blob.Key{Fingerprint: probe.Fingerprint, ID: location.Blob}
-			waiter := probeWaiter{key: key, position: position, index: index, answers: r.answers}
+			waiter := probeWaiter{key: key, position: position, index: index, answers: r.answers, trace: r.trace}
 			waitersByQueue[queue] = append(waitersByQueue[queue], waiter)
 		}
 	}
