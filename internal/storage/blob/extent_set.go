@@ -39,6 +39,7 @@ type extentSet struct {
 	// These are written under mount.extentLock. active is the extent that takes appends, or zero.
 	active      atomic.Uint64
 	isAppending atomic.Bool
+	commits     commitQueue
 	// mismatchFound wakes watchExtents.
 	mismatchFound chan struct{}
 }
