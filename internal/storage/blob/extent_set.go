@@ -39,7 +39,6 @@ type extentSet struct {
 	// These are written under mount.extentLock. active is the extent that takes appends, or zero.
 	active      atomic.Uint64
 	isAppending atomic.Bool
-	commits     commitQueue
 	// mismatchFound wakes watchExtents.
 	mismatchFound chan struct{}
 }

@@ -10,12 +10,10 @@ import (
 func (w *Writer) KeepResident() { w.residency = flagResident }
 
 // RedirectToDisk suits bytes that would only be moved to a disk. It continues the blob there if it is too large for
-// an extent. A smaller one is appended to one at its seal, and shares its seek and its sync with many others.
+// an extent. A smaller one is sealed in Config.Directory, and then shares its seek and its sync with many others.
 func (w *Writer) RedirectToDisk(priority disk.Priority) {
 	if w.file.priority = priority; w.expectedSize > w.mounts.config.getMaxRunSize() {
 		w.continueOnDisk()
-	} else if w.expectedSize > 0 && w.file.mount.disk == nil {
-		w.commitTarget = w.mounts.selectDisk(w.expectedSize, 0)
 	}
 }
 

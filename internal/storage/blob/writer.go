@@ -41,8 +41,6 @@ type Writer struct {
 	isDirect       bool
 	isFinished     bool
 	fragmentSaving int64
-	// commitTarget, unless it is nil, is the disk to which the seal appends the bytes. file is then never synced.
-	commitTarget *mount
 }
 
 // CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
@@ -93,7 +91,7 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 func (w *Writer) getFileSize() int64 { return w.storedSize - int64(len(w.tail)) }
 
 // BypassPageCache sends further blocks straight to the disk. It suits bytes that will be sealed.
-func (w *Writer) BypassPageCache() { w.isDirect = w.commitTarget == nil }
+func (w *Writer) BypassPageCache() { w.isDirect = true }
 
 // writeBlock appends data to the file and to tail. Frames have any length and no padding, so all but
 // aligned raw blocks are copied to make them fit for direct I/O.
@@ -121,9 +119,6 @@ func (w *Writer) writeBlock(data []byte) error {
 // FlushBlocks does the slow part of Seal in advance: it sends the deferred blocks to the disk, and
 // calls reportProgress after each step.
 func (w *Writer) FlushBlocks(reportProgress func() error) error {
-	if w.commitTarget != nil {
-		return nil
-	}
 	err := w.movePrefix(reportProgress)
 	for step := w.file.getWritebackStep(); err == nil && w.file.writebackSize+step <= w.getFileSize(); {
 		if err = w.file.writeBack(w.file.writebackSize + step); err == nil {
@@ -164,21 +159,16 @@ func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epo
 	if err := w.finishFile(layout, flags); err != nil {
 		return 0, classifyWriteError(err)
 	}
-	m := w.file.mount
-	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Disk: m.id}
-	row.Pending = true
-	if flags.has(flagFragment) {
-		row.SavedBytes = w.fragmentSaving
-	}
-	if w.commitTarget != nil {
-		result := w.commitTarget.extents.commitBlob(&Reader{mount: m, key: key, row: row, file: w.file.File})
-		return result.Epoch, result.Err
-	}
 	if err := w.file.linkBlob(key); err != nil {
 		return 0, err
 	}
+	m := w.file.mount
 	epoch := m.config.Epochs.Now()
-	row.Epoch = epoch
+	row := record{StoredSize: w.storedSize, SavedBytes: w.rawSize - w.storedSize, Encoding: flags, Disk: m.id}
+	row.Epoch, row.Pending = epoch, true
+	if flags.has(flagFragment) {
+		row.SavedBytes = w.fragmentSaving
+	}
 	err := m.catalog.updateCatalog(func(t *transaction) error {
 		t.replaceRecord(key, nil, &row)
 		return nil
@@ -202,10 +192,8 @@ func (w *Writer) finishFile(layout Layout, flags encodingFlags) error {
 	if _, err := w.file.WriteAt(rest, w.getFileSize()); err != nil {
 		return err
 	}
-	if w.commitTarget == nil {
-		if err := w.file.syncContents(w.getFileSize()); err != nil {
-			return err
-		}
+	if err := w.file.syncContents(w.getFileSize()); err != nil {
+		return err
 	}
 	w.isFinished, w.blockEnds = true, nil
 	w.mounts.unsealedBytes.Add(-w.storedSize)
