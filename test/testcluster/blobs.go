@@ -8,16 +8,17 @@ import (
 	"path/filepath"
 )
 
-// These describe the records of an extent, as docs/blob-store.md does.
+// These describe the records of extents and segments, as docs/blob-store.md does.
 const (
 	recordAlignment   = 4096
 	recordHeaderSize  = 72
 	recordMagic       = "DV\x02"
+	residentMagic     = "DV\x01\x0e"
 	sizeOffset        = 4
 	fingerprintOffset = 20
 )
 
-// Blob is the range of a file that holds a replica or a fragment of large content.
+// Blob is the range of a file that holds a fragment, or a replica of large content.
 type Blob struct {
 	Path string
 	// Offset is zero for a blob that has its own file.
@@ -37,12 +38,12 @@ func (b Blob) readAt(buffer []byte) error {
 // Exists reports whether the blob is neither removed nor erased.
 func (b Blob) Exists() bool {
 	start := Blob{Path: b.Path, Offset: max(b.Offset-recordHeaderSize, 0)}
-	magic := make([]byte, len(recordMagic))
-	return start.readAt(magic) == nil && (b.Offset == 0 || string(magic) == recordMagic)
+	first := make([]byte, 1)
+	return start.readAt(first) == nil && (b.Offset == 0 || first[0] != 0)
 }
 
-// ListLargeBlobs returns the node's replicas and fragments of large content, intact or not, without asking the node.
-// It searches in the direction in which blobs move, and so misses none.
+// ListLargeBlobs returns the node's fragments of content, and its replicas if it is large. They need not be intact.
+// It does not ask the node, but searches in the direction in which blobs move, and so misses none.
 func (n *Node) ListLargeBlobs(content []byte) (blobs []Blob) {
 	fingerprint := sha256.Sum256(content)
 	for _, directory := range append([]string{filepath.Join(n.DataDirectory, "blobs")}, n.DiskDirectories...) {
@@ -55,6 +56,24 @@ func (n *Node) ListLargeBlobs(content []byte) (blobs []Blob) {
 		extents, _ := filepath.Glob(filepath.Join(directory, "extents", "*"))
 		for _, path := range extents {
 			blobs = append(blobs, findRecords(path, fingerprint[:])...)
+		}
+	}
+	segments, _ := filepath.Glob(filepath.Join(n.DataDirectory, "blobs", "segments", "*"))
+	for _, path := range segments {
+		blobs = append(blobs, findResidentFragments(path, fingerprint[:])...)
+	}
+	return blobs
+}
+
+func findResidentFragments(segmentPath string, fingerprint []byte) (blobs []Blob) {
+	data, _ := os.ReadFile(segmentPath) // empty for a removed file
+	prefix := []byte(residentMagic)
+	for _, rest, isFound := bytes.Cut(data, prefix); isFound; _, rest, isFound = bytes.Cut(rest, prefix) {
+		offset := len(data) - len(rest) - len(prefix)
+		header := data[offset:]
+		if len(header) >= recordHeaderSize && bytes.HasPrefix(header[fingerprintOffset:], fingerprint) {
+			size := int64(binary.BigEndian.Uint64(header[sizeOffset:]))
+			blobs = append(blobs, Blob{Path: segmentPath, Offset: int64(offset + recordHeaderSize), Size: size})
 		}
 	}
 	return blobs

@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/download"
 	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/erasure"
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
@@ -52,6 +53,14 @@ func (c *testCluster) deleteFragment(content core.Content, fragment int) {
 	c.deleteContent(core.Content{Fingerprint: content.Fingerprint, Replicas: content.Encoding.Fragments[fragment:][:1]})
 }
 
+func (c *testCluster) corruptFragment(content core.Content, fragment int, offset int64) {
+	location := content.Encoding.Fragments[fragment]
+	node := c.nodes[location.Node-1]
+	position, err := node.Store.GetPosition(blob.Key{Fingerprint: content.Fingerprint, ID: location.Blob})
+	require.NoError(c.t, err)
+	node.corruptFiles(c.t, position.Offset+offset)
+}
+
 // countSentBytes returns the bytes that all nodes have sent on streams since the last call.
 func (c *testCluster) countSentBytes() (total int64) {
 	synctest.Wait()
@@ -76,7 +85,7 @@ func runWithCodedContent(t *testing.T, test func(t *testing.T, c *testCluster, c
 var fragmentFaults = map[string]func(c *testCluster, content core.Content, fragment int){
 	"kill":    func(c *testCluster, _ core.Content, fragment int) { hostFaults["kill"](c, c.nodes[fragment+1]) },
 	"pause":   func(c *testCluster, _ core.Content, fragment int) { hostFaults["pause"](c, c.nodes[fragment+1]) },
-	"corrupt": func(c *testCluster, _ core.Content, fragment int) { c.nodes[fragment+1].corruptFiles(c.t, 60) },
+	"corrupt": func(c *testCluster, content core.Content, fragment int) { c.corruptFragment(content, fragment, 60) },
 	"delete":  (*testCluster).deleteFragment,
 	"other encoding": func(c *testCluster, content core.Content, fragment int) {
 		scheme := core.Scheme{DataCount: 3, ParityCount: 4}
@@ -179,7 +188,7 @@ func TestReadMarksCorruptFragment(t *testing.T) {
 	runWithCodedContent(t, func(t *testing.T, c *testCluster, content core.Content, _ []byte) {
 		// The last data fragment ends with the table, or with the only block.
 		layout := erasure.NewLayout(content.Encoding, testBlockSize)
-		c.nodes[testScheme.DataCount].corruptFiles(t, layout.GetFragmentSize()-40)
+		c.corruptFragment(content, testScheme.DataCount-1, layout.GetFragmentSize()-40)
 		require.NoError(t, c.nodes[0].verifyRead(content))
 		require.EqualValues(t, 1, c.nodes[testScheme.DataCount].Store.GetUsage().CorruptCount)
 		require.EqualValues(t, 1, c.sumUsage().CorruptCount)

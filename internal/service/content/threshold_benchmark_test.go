@@ -33,23 +33,17 @@ func measureScheme(b *testing.B, size int, scheme core.Scheme) {
 	for index := range fileCount {
 		contents = append(contents, saveRandomContent(b, services[0], byte(index), int64(size)))
 	}
+	var replicaBytes int // which a code replaces
+	if scheme.IsCoded() {
+		replicaBytes = measureBlobBytes(b, directory)
+	}
 	start := time.Now()
 	for index := range contents {
 		require.NoError(b, convertContent(b, services[0], &contents[index], scheme))
 	}
 	b.ReportMetric(time.Since(start).Seconds()*1e3/fileCount, "convert-ms")
 
-	excluded := map[bool]string{false: "files-*", true: "segments"}[scheme.IsCoded()]
-	output, err := exec.Command("find", directory, "-type", "f", "-not", "-path", "*-db/*",
-		"-not", "-path", "*/"+excluded+"/*", "-printf", "%k ").Output()
-	require.NoError(b, err)
-	totalKiB := 0
-	for field := range bytes.FieldsSeq(output) {
-		fileKiB, err := strconv.Atoi(string(field))
-		require.NoError(b, err)
-		totalKiB += fileKiB
-	}
-	b.ReportMetric(float64(totalKiB<<10)/float64(fileCount*size), "space")
+	b.ReportMetric(float64(measureBlobBytes(b, directory)-replicaBytes)/float64(fileCount*size), "space")
 
 	coordinator, latencies := services[len(services)-1], make([]float64, readCount)
 	coordinator.Cache.Capacity = 1 // routes each read, and caches none
@@ -62,6 +56,18 @@ func measureScheme(b *testing.B, size int, scheme core.Scheme) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(latencies[readCount/2], "p50-ms")
 	b.ReportMetric(latencies[readCount*99/100], "p99-ms")
+}
+
+// measureBlobBytes returns the size of the disk blocks of all blob stores in directory.
+func measureBlobBytes(b *testing.B, directory string) (total int) {
+	output, err := exec.Command("find", directory, "-type", "f", "-not", "-path", "*-db/*", "-printf", "%k ").Output()
+	require.NoError(b, err)
+	for field := range bytes.FieldsSeq(output) {
+		fileKiB, err := strconv.Atoi(string(field))
+		require.NoError(b, err)
+		total += fileKiB << 10
+	}
+	return total
 }
 
 func convertContent(b *testing.B, service *Service, content *core.Content, scheme core.Scheme) error {

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -119,14 +118,8 @@ func TestOnlyDueLargeBlobsMoveToDisks(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		small, pending, large := f.addBlob(smallSize), f.addBlob(largeSize), f.addBlob(30*testBlockSize)
 		f.restartWithDisks(diskA, diskB)
-		resident, data := f.generateBlob(smallSize)
-		resident.ID = NewFragmentID(resident.Fingerprint)
-		writer, err := f.CreateWriter(smallSize)
-		require.NoError(t, err)
-		writer.KeepResident()
-		require.NoError(t, writer.AppendStoredBlock(NewRawBlock(data), Checkpoint{}))
-		_, err = writer.SealFragment(resident, resident.Fingerprint, smallSize)
-		require.NoError(t, errors.Join(err, writer.Close(), f.Confirm([]Key{resident})))
+		resident := f.sealFragment(f.CreateResidentWriter(), largeSize)
+		require.NoError(t, f.Confirm([]Key{resident}))
 		reader, err := f.OpenReader(large)
 		require.NoError(t, err)
 		require.NoError(t, f.Confirm([]Key{small, large}))

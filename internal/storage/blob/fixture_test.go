@@ -252,7 +252,7 @@ func (f *fixture) requireErasure() {
 		for _, key := range members {
 			row, _, err := f.getRecord(key)
 			require.NoError(f.t, err)
-			clear(data[row.Offset-headerSize : row.Offset+row.StoredSize])
+			clear(data[row.getSpan().Offset:row.getEnd()])
 		}
 		require.Zero(f.t, countNonzeroBytes(data), "segment %d", segment)
 	}

@@ -46,7 +46,9 @@ func (h header) verifyRecord(data []byte, blockSize int) (rawSize int64, isIntac
 	if h.size <= 0 || h.size > int64(len(data)) {
 		return 0, false
 	}
-	data = data[:h.size]
+	if data = data[:h.size]; h.flags.has(flagFragment) {
+		return h.verifyFragment(data, blockSize)
+	}
 	var err error
 	if h.flags.has(flagCompressed) {
 		scratch := buffer.New(blockSize)
@@ -60,10 +62,12 @@ func (h header) verifyRecord(data []byte, blockSize int) (rawSize int64, isIntac
 
 // describeRecord returns the row of the pending record whose header is at offset in segment.
 func (h header) describeRecord(segment uint64, offset, rawSize int64) record {
-	return record{
-		StoredSize: h.size, SavedBytes: rawSize - h.size, Encoding: h.flags,
-		Epoch: h.epoch, Pending: true, Extent: segment, Offset: offset + headerSize,
+	row := record{StoredSize: h.size, Encoding: h.flags, Epoch: h.epoch, Pending: true}
+	if h.flags.has(flagFragment) {
+		row.StoredSize, row.PackedSize = h.size-headerSize, h.size+headerSize
 	}
+	row.SavedBytes, row.Extent, row.Offset = rawSize-row.StoredSize, segment, offset+headerSize
+	return row
 }
 
 // decodeHeader returns core.ErrCorrupt unless encoded starts with an intact header.

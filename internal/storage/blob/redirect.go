@@ -6,9 +6,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-// KeepResident keeps a fragment from moving to a disk, so that no access to small content waits for a seek.
-func (w *Writer) KeepResident() { w.residency = flagResident }
-
 // RedirectToDisk suits bytes that would only be moved to a disk. It continues the blob there if it is too large for
 // an extent. A smaller one is sealed in Config.Directory, and then shares its seek and its sync with many others.
 func (w *Writer) RedirectToDisk(priority disk.Priority) {

@@ -50,6 +50,8 @@ type segmentLog struct {
 type SmallBlob struct {
 	Key   Key
 	Block StoredBlock
+	// isFragment means that Block is the data of a resident fragment's record.
+	isFragment bool
 }
 
 // PutResult is the outcome for one SmallBlob.
@@ -132,6 +134,9 @@ func (l *segmentLog) takeBatch(sizeLimit int64) (batch []*putRequest, size int64
 
 func (b SmallBlob) getHeader(epoch core.Epoch) header {
 	flags := newEncodingFlags(b.Block.IsCompressed(), b.Block.IsFinal)
+	if b.isFragment {
+		flags = residentFlags
+	}
 	return header{key: b.Key, size: int64(len(b.Block.Data)), epoch: epoch, flags: flags}
 }
 
@@ -204,7 +209,7 @@ func (l *segmentLog) writeBuffer(paddingSize int64) error {
 // insertLogRecord catalogs a record of the log, advances the tail and returns the record's end.
 func (t *transaction) insertLogRecord(key Key, row record) int64 {
 	t.replaceRecord(key, nil, &row)
-	t.state.TailSegment, t.state.TailOffset = row.Extent, row.Offset+row.StoredSize
+	t.state.TailSegment, t.state.TailOffset = row.Extent, row.getEnd()
 	return t.state.TailOffset
 }
 

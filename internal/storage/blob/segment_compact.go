@@ -64,17 +64,17 @@ func (s *segmentSet) copyRecords(
 	ctx context.Context, keys []Key, segment uint64, file vfs.File,
 ) (copies []relocation, size int64, err error) {
 	output := bufio.NewWriterSize(file, s.config.BlockSize)
-	buffer := make([]byte, headerSize+s.config.BlockSize)
+	buffer := make([]byte, 2*headerSize+s.config.BlockSize)
 	for _, key := range keys {
 		current, err := s.mount.mounts.accessBlob(key, func(m *mount, row storedBlob) error {
 			source, err := m.fs.Open(m.getPath(row))
 			if err != nil {
 				return err
 			}
-			_, err = source.ReadAt(buffer[:headerSize+row.StoredSize], row.Offset-headerSize)
+			_, err = source.ReadAt(buffer[:row.getSpan().Size], row.getSpan().Offset)
 			return errors.Join(err, source.Close())
 		})
-		encoded := buffer[:headerSize+current.StoredSize]
+		encoded := buffer[:current.getSpan().Size]
 		switch {
 		case err != nil && !IsLost(err):
 			return nil, 0, err

@@ -125,7 +125,7 @@ type record struct {
 	SavedBytes int64
 	// Disk holds the file. It is zero for Config.Directory.
 	Disk disk.ID
-	// PackedSize is the size of the record in an extent on a disk, with its headers, tables and padding.
+	// PackedSize is the size of a record that has a trailer, with its headers, tables and padding.
 	PackedSize int64
 }
 

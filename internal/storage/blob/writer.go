@@ -25,12 +25,13 @@ const (
 // only be closed.
 type Writer struct {
 	mounts *mountTable
-	file   *uploadFile
+	// file is nil while tail holds all bytes of a resident fragment.
+	file *uploadFile
 	// prefix, unless it is nil, holds the first prefixSize bytes, which file still lacks.
 	prefix     *uploadFile
 	prefixSize int64
-	// residency is flagResident or zero.
-	residency    encodingFlags
+	// segments is set only for a resident fragment.
+	segments     *segmentSet
 	expectedSize int64
 	rawSize      int64
 	storedSize   int64
@@ -62,6 +63,9 @@ func (w *Writer) AppendStoredBlock(block StoredBlock, end Checkpoint) error {
 	}
 	if err := block.checkSize(blockSize); err != nil {
 		return err
+	}
+	if w.file == nil {
+		return w.appendResidentBlock(block, end)
 	}
 	size := int64(len(block.Data))
 	if w.file.mount.disk == nil && w.mounts.selectUploadMount(size).disk != nil {
@@ -119,6 +123,9 @@ func (w *Writer) writeBlock(data []byte) error {
 // FlushBlocks does the slow part of Seal in advance: it sends the deferred blocks to the disk, and
 // calls reportProgress after each step.
 func (w *Writer) FlushBlocks(reportProgress func() error) error {
+	if w.file == nil {
+		return nil
+	}
 	err := w.movePrefix(reportProgress)
 	for step := w.file.getWritebackStep(); err == nil && w.file.writebackSize+step <= w.getFileSize(); {
 		if err = w.file.writeBack(w.file.writebackSize + step); err == nil {
@@ -133,11 +140,11 @@ func (w *Writer) FlushBlocks(reportProgress func() error) error {
 // if the first was deleted.
 func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 	flags := newEncodingFlags(w.storedSize < w.rawSize, w.isFinal)
-	return w.sealFile(key, w.mounts.config.getLayout(key.Fingerprint, size), flags)
+	return w.sealBlob(key, w.mounts.config.getLayout(key.Fingerprint, size), flags)
 }
 
 // SetFragmentSaving adds byteCount to Usage.SavedBytes for each fragment that is sealed afterwards: its share
-// of what the compression of the content saved. Only the catalog keeps the value, so adoption resets it.
+// of what the compression of the content saved. The adoption of a file or a rescan of a disk resets it.
 func (w *Writer) SetFragmentSaving(byteCount int64) { w.fragmentSaving = byteCount }
 
 // SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
@@ -147,13 +154,27 @@ func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (cor
 	if w.storedSize != w.rawSize {
 		return 0, fmt.Errorf("%w: fragment %s has compressed blocks", core.ErrInvalid, key)
 	}
-	return w.sealFile(key, w.mounts.config.getLayout(digest, size), flagFragment|flagFinal|w.residency)
+	flags := flagFragment | flagFinal
+	if w.segments != nil {
+		flags = residentFlags
+	}
+	return w.sealBlob(key, w.mounts.config.getLayout(digest, size), flags)
 }
 
-func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epoch, error) {
+func (w *Writer) sealBlob(key Key, layout Layout, flags encodingFlags) (core.Epoch, error) {
 	if layout.Size != w.rawSize || layout.Size == 0 {
 		return 0, fmt.Errorf("seal blob %s: %d bytes were appended, expected %d", key, w.rawSize, layout.Size)
 	}
+	if (w.segments != nil) != flags.has(flagResident) {
+		return 0, fmt.Errorf("%w: blob %s is resident, and no fragment", core.ErrInvalid, key)
+	}
+	if w.file == nil {
+		return w.sealRecord(key, layout.Fingerprint)
+	}
+	return w.sealFile(key, layout, flags)
+}
+
+func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epoch, error) {
 	w.mounts.changingBlobs.add(key)
 	defer w.mounts.changingBlobs.remove(key)
 	if err := w.finishFile(layout, flags); err != nil {
@@ -195,15 +216,22 @@ func (w *Writer) finishFile(layout Layout, flags encodingFlags) error {
 	if err := w.file.syncContents(w.getFileSize()); err != nil {
 		return err
 	}
-	w.isFinished, w.blockEnds = true, nil
-	w.mounts.unsealedBytes.Add(-w.storedSize)
+	w.finishBlob()
 	return nil
+}
+
+// finishBlob ends the appends. It is idempotent.
+func (w *Writer) finishBlob() {
+	if !w.isFinished {
+		w.isFinished, w.blockEnds = true, nil
+		w.mounts.unsealedBytes.Add(-w.storedSize)
+	}
 }
 
 // Close removes the unsealed bytes. Sealed blobs remain. It must be called exactly once.
 func (w *Writer) Close() error {
-	if !w.isFinished {
-		w.mounts.unsealedBytes.Add(-w.storedSize)
+	if w.finishBlob(); w.file == nil {
+		return nil
 	}
 	return errors.Join(w.file.Close(), w.closePrefix())
 }

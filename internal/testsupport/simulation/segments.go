@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"regexp"
@@ -14,6 +15,8 @@ import (
 
 // blobHeaderPattern matches the magic number, version and encoding of a blob, and the high bytes of its size.
 var blobHeaderPattern = regexp.MustCompile(`DV\x01[\x00-\x0f]\x00\x00`)
+
+const residentHeaderPrefix = "DV\x01\x0e\x00\x00"
 
 // checkRescan requires that crashes alone never make the blob catalog differ from the segments. A
 // rescan would repair the difference, and so hide a missing fsync.
@@ -35,6 +38,9 @@ func (s *simulation) checkErasure() error {
 			}
 			data := must(durable.files.UnsafeGetFileDataBuffer(path))
 			headerCount += int64(len(blobHeaderPattern.FindAll(data, -1)))
+			if strings.Contains(path, "/segments/") { // The record of a fragment has two headers.
+				headerCount -= int64(bytes.Count(data, []byte(residentHeaderPrefix)) / 2)
+			}
 			paths = append(paths, path)
 		}
 		err := i.callNode(func(_ context.Context, n *node.Node) error {

@@ -102,12 +102,11 @@ func (r *receiver) pullBlocks(
 }
 
 func (r *receiver) createWriter(request *uploadRequest) (*blob.Writer, error) {
+	if request.IsSmallContent {
+		return r.Store.CreateResidentWriter(), nil
+	}
 	writer, err := r.Store.CreateWriter(request.ExpectedSize)
-	switch {
-	case err != nil:
-	case request.IsSmallContent:
-		writer.KeepResident()
-	case request.IsFragment:
+	if err == nil && request.IsFragment {
 		writer.RedirectToDisk(disk.Background)
 	}
 	return writer, err
