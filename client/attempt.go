@@ -28,6 +28,8 @@ type request struct {
 	isLong bool
 	// isBatch marks a long request that may use the connection of the affinity, and that is repeatable.
 	isBatch bool
+	// isStateless marks a POST that changes nothing, and so is repeatable.
+	isStateless bool
 	// isStreamed leaves the body of a successful response to the caller, who must call cancel.
 	isStreamed bool
 	// firstEndpoint, if not nil, receives the first attempt.

@@ -162,7 +162,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 }
 
 func (r *request) isRepeatable() bool {
-	return r.write != nil || r.isBatch || r.method == http.MethodGet || r.method == http.MethodHead
+	return r.write != nil || r.isBatch || r.isStateless || r.method == http.MethodGet || r.method == http.MethodHead
 }
 
 // collectProgress reports whether any attempt has uploaded bytes since the last call. If several

@@ -37,7 +37,7 @@ func Admit(ctx context.Context, token *auth.Token) error {
 	if connection := GetConnection(ctx); connection != nil {
 		connection.MarkAuthenticated()
 	}
-	return admission.Admit(ctx, token.ID)
+	return admission.Admit(ctx, token.GetStoredID())
 }
 
 // Authenticate returns the token of a request with Bearer or Basic credentials, and calls Admit. The

@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/oidc"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
@@ -51,6 +52,8 @@ type Handler struct {
 	config    Config
 	namespace namespace.Client
 	mux       *http.ServeMux
+
+	oidcVerifier oidc.Verifier
 }
 
 // NewHandler returns a Handler.
@@ -59,6 +62,8 @@ func NewHandler(config Config) *Handler {
 	h.mux.Handle("GET "+schema.ClusterRoute, respondWithJSON(h.identifyCluster))
 	h.addRoute("GET /v1/endpoints", 0, respondWithJSON(h.listEndpoints))
 	h.addRoute("GET /v1/token", 0, respondWithJSON(describeOwnToken))
+	h.addRoute("POST /v1/token/derive", 0, respondWithJSON(h.deriveToken))
+	h.addOIDCRoutes()
 	h.addRoute("GET /v1/images", auth.Read, respondWithJSON(h.listImages))
 	h.addRoute("GET /v1/find", auth.Read, respondWithJSON(h.findContent))
 	h.addRoute("GET /v1/usage", auth.Read, respondWithJSON(h.getUsage))

@@ -17,7 +17,8 @@ func (h *Handler) listImages(r *http.Request) (any, error) {
 	if err := cmp.Or(prefixErr, afterErr); err != nil {
 		return nil, err
 	}
-	query := oci.ImageQuery{Prefixes: getToken(r).IntersectPrefix(prefix), After: string(after), Limit: imagePageSize}
+	readable := getToken(r).IntersectPrefix(auth.Read, prefix)
+	query := oci.ImageQuery{Prefixes: readable, After: string(after), Limit: imagePageSize}
 	if len(query.Prefixes) == 0 {
 		return nil, getToken(r).Authorize(auth.Read, prefix)
 	}

@@ -1,19 +1,16 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
-
-const maxTokenNameLength = 128
 
 func (h *Handler) createToken(r *http.Request) (any, error) {
 	var request schema.TokenRequest
@@ -25,6 +22,10 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 		return nil, err
 	}
 	creator := getToken(r)
+	if creator.IsDerived() {
+		return nil, fmt.Errorf("%w: token %s is derived, and a token that it created would survive the revocation of %s",
+			core.ErrForbidden, creator.ID, creator.GetStoredID())
+	}
 	if creator.Expires != 0 && (token.Expires == 0 || token.Expires > creator.Expires) {
 		return nil, fmt.Errorf("%w: token %s expires at %s, so it can only create tokens whose expires_in ends by then",
 			core.ErrForbidden, creator.ID, formatExpiry(creator))
@@ -32,9 +33,7 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 	// The command may apply even if the call fails, so the log line precedes it.
 	h.config.Logger.Info("creating token", "token", creator.ID, "target", token.ID, "name", token.Name,
 		"grants", token.Grants.String(), "prefixes", token.Prefixes, "expires", formatExpiry(&token))
-	created := describeToken(token)
-	created.Secret, created.Bearer = token.Secret, token.FormatBearer()
-	return created, h.config.Control.CreateToken(r.Context(), token)
+	return describeNewToken(&token), h.config.Control.CreateToken(r.Context(), token)
 }
 
 func formatExpiry(token *auth.Token) string {
@@ -48,13 +47,11 @@ func buildToken(request schema.TokenRequest, now time.Time) (auth.Token, error) 
 	grants, err := auth.ParseGrants(request.Grants)
 	token := auth.NewToken(request.Name, grants)
 	token.Created = core.NewTimestamp(now)
-	switch {
+	switch err = cmp.Or(err, auth.ValidateName(request.Name)); {
 	case err != nil:
 		return token, err
 	case grants == 0:
 		return token, fmt.Errorf("%w: grants is empty; choose from %s", core.ErrInvalid, auth.AllGrants)
-	case request.Name == "" || len(request.Name) > maxTokenNameLength || strings.ContainsFunc(request.Name, unicode.IsControl):
-		return token, fmt.Errorf("%w: name must have 1 to %d bytes and no control characters", core.ErrInvalid, maxTokenNameLength)
 	case token.HasGrant(auth.Admin) && len(request.Prefixes) > 0:
 		return token, fmt.Errorf("%w: prefixes cannot limit the admin grant, which can create any token", core.ErrInvalid)
 	case slices.Contains(request.Prefixes, ""):
@@ -75,10 +72,25 @@ func buildToken(request schema.TokenRequest, now time.Time) (auth.Token, error) 
 	return token, nil
 }
 
-func describeToken(token auth.Token) schema.Token {
-	described := schema.Token{ID: token.ID, Name: token.Name, Grants: token.Grants.ListNames(), Prefixes: []string{}, Created: token.Created.Time()}
-	for _, prefix := range token.Prefixes {
-		described.Prefixes = append(described.Prefixes, string(prefix))
+func describeToken(token *auth.Token) schema.Token {
+	described := schema.Token{ID: token.GetKeyID(), Name: token.Name, Grants: token.Grants.ListNames()}
+	for _, scope := range token.ListScopes() {
+		described.Allow = append(described.Allow, scope.String())
+	}
+	prefixes := token.IntersectPrefix(auth.Read, "")
+	if len(prefixes) == 0 {
+		prefixes = token.IntersectPrefix(auth.AllGrants, "")
+	}
+	described.Prefixes = []string{}
+	for _, prefix := range prefixes {
+		if prefix != "" {
+			described.Prefixes = append(described.Prefixes, string(prefix))
+		}
+	}
+	if token.IsDerived() {
+		described.Parent = token.GetStoredID()
+	} else {
+		described.Created = token.Created.Time()
 	}
 	if token.Expires != 0 {
 		described.Expires = token.Expires.Time()
@@ -86,18 +98,28 @@ func describeToken(token auth.Token) schema.Token {
 	return described
 }
 
-func describeOwnToken(r *http.Request) (any, error) { return describeToken(*getToken(r)), nil }
+func describeNewToken(token *auth.Token) schema.Token {
+	described := describeToken(token)
+	described.Secret, described.Bearer = token.Secret, token.FormatBearer()
+	return described
+}
+
+func describeOwnToken(r *http.Request) (any, error) { return describeToken(getToken(r)), nil }
 
 func (h *Handler) listTokens(r *http.Request) (any, error) {
 	err := h.config.Mirror.Refresh(r.Context())
 	list := schema.TokenList{Tokens: []schema.Token{}}
 	for _, token := range h.config.Mirror.ListTokens() {
-		list.Tokens = append(list.Tokens, describeToken(token))
+		list.Tokens = append(list.Tokens, describeToken(&token))
 	}
 	return list, err
 }
 
 func (h *Handler) revokeToken(r *http.Request) (any, error) {
+	if parentID, isDerived := auth.GetParentID(r.PathValue("id")); isDerived {
+		return nil, fmt.Errorf("%w: a derived token has no record; it ends at its expiry, or when %s is revoked",
+			core.ErrInvalid, parentID)
+	}
 	// The error for an unknown ID quotes it, and is logged.
 	return nil, h.config.Control.RevokeToken(r.Context(), auth.RedactID(r.PathValue("id")))
 }

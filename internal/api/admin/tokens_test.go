@@ -50,3 +50,26 @@ func TestExpiredTokensAreRemoved(t *testing.T) {
 		require.Contains(t, listing, f.RootToken.ID)
 	})
 }
+
+func TestDerivedTokensStoreNothingAndEndWithTheirParent(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, f *fixture) {
+		parent := f.CreateToken(auth.AllGrants)
+		f.bearer = parent.FormatBearer()
+		job := fetchJSON[schema.Token](f, `POST /v1/token/derive {"ttl": "1h", "allow": ["admin", "read:a/", "write:b/"]}`)
+		f.bearer = job.Bearer
+		require.Equal(t, []string{"a/"}, fetchJSON[schema.Token](f, "GET /v1/token").Prefixes)
+		f.requireCode(http.StatusForbidden, "GET /v1/usage?prefix=b/")
+		f.requireCode(http.StatusForbidden, "GET /v1/images?prefix=b/")
+		f.requireCode(http.StatusForbidden, `POST /v1/tokens {"name": "b", "grants": ["read"], "expires_in": "1m"}`)
+		f.requireCode(http.StatusForbidden, `POST /v1/oidc {}`)
+		require.Contains(t, f.requireCode(http.StatusBadRequest, "DELETE /v1/tokens/"+job.ID), parent.ID)
+		require.Len(t, fetchJSON[schema.TokenList](f, "GET /v1/tokens").Tokens, 2)
+
+		step := fetchJSON[schema.Token](f, `POST /v1/token/derive {"ttl": "1d", "allow": ["read:a/1/"]}`)
+		require.Equal(t, job.Expires, step.Expires)
+		f.requireCode(http.StatusNoContent, "DELETE /v1/tokens/"+parent.ID)
+		for _, f.bearer = range []string{job.Bearer, step.Bearer} {
+			f.requireCode(http.StatusUnauthorized, "GET /v1/token")
+		}
+	})
+}

@@ -159,11 +159,11 @@ func (h handler) newSaveBody(result volume.SaveResult) *saveBody {
 }
 
 func (h handler) isDeduplicationVisible(result volume.SaveResult) bool {
-	return result.Deduplicated && h.token.HasGrant(auth.Link)
+	return result.Deduplicated && h.token.HasGrantOn(auth.Link, result.File.Path)
 }
 
 func (h handler) uploadBody(ctx context.Context, request *writeRequest, write *preparedWrite) (volume.SaveResult, error) {
-	mayLink := h.token.HasGrant(auth.Link)
+	mayLink := h.token.HasGrantOn(auth.Link, write.target.Path)
 	put := volume.PutRequest{
 		Target: write.target, Body: request.body, Size: write.size, Fingerprint: write.fingerprint,
 		MaySkipBody: request.expectsContinue && !write.fingerprint.IsZero() && mayLink,

@@ -26,7 +26,7 @@ func (c *call) serveCatalog(ctx context.Context) error {
 		return err
 	}
 	names := []string{}
-	for r, err := range walkRepositories(ctx, c.volume, c.token.IntersectPrefix(""), last) {
+	for r, err := range walkRepositories(ctx, c.volume, c.token.IntersectPrefix(auth.Read, ""), last) {
 		if err != nil {
 			return err
 		}

@@ -85,7 +85,7 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 
 // listRecentClaims maps the fingerprints of this client's newest markers to their claimants.
 func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) {
-	if !c.token.HasGrant(auth.Link) {
+	if !c.hasGrant(auth.Link) {
 		return nil, nil
 	}
 	listing, err := c.volume.List(ctx, core.ListRequest{Prefix: c.getClaimPrefix()})

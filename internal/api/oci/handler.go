@@ -109,7 +109,7 @@ func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	if r.Method == http.MethodHead && token.HasGrant(auth.Write) {
+	if r.Method == http.MethodHead && token.HasGrantOn(auth.Write, repository.getPolicyPath()) {
 		route.grants = auth.Write // Every client sends HEAD during a push.
 	}
 	if err := repository.authorizeToken(token, route.grants); err != nil {
@@ -117,6 +117,9 @@ func (h *Handler) dispatchRequest(w http.ResponseWriter, r *http.Request) error 
 	}
 	return route.serve(&call{repository, h, w, r, token, match[3]}, r.Context())
 }
+
+// hasGrant reports whether the token has grants on the repository.
+func (c *call) hasGrant(grants auth.Grant) bool { return c.token.HasGrantOn(grants, c.getPolicyPath()) }
 
 // writeCreated acknowledges a new blob or manifest. kind is "blobs" or "manifests".
 func (c *call) writeCreated(kind string, created digest.Digest) {

@@ -26,7 +26,7 @@ func (r repository) isLost(ctx context.Context, file core.File) bool {
 // needsUpload reports whether a HEAD must miss file because its bytes are lost. A client skips
 // whatever a HEAD finds, so no push could otherwise restore them.
 func (c *call) needsUpload(ctx context.Context, file core.File) bool {
-	return c.token.HasGrant(auth.Write) && c.isLost(ctx, file)
+	return c.hasGrant(auth.Write) && c.isLost(ctx, file)
 }
 
 // confirmManifest completes a repeated push of m, which is committed as file. It restores the bytes

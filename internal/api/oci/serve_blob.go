@@ -40,13 +40,13 @@ func (c *call) serveBlobHead(ctx context.Context) error {
 	switch {
 	case err == nil && c.needsUpload(ctx, link):
 		err = fmt.Errorf("%w: the bytes of %s are lost", errBlobUnknown, blobDigest)
-	case err == nil && c.token.HasGrant(auth.Write):
+	case err == nil && c.hasGrant(auth.Write):
 		// Pulls send HEAD too, and must succeed while the volume refuses writes.
 		rule := c.findRule(c.handler.config.Policies.ListPolicies())
 		if err := c.renewLease(ctx, blobDigest, link, rule); err != nil {
 			api.RecordError(c.response, err)
 		}
-	case errors.Is(err, errBlobUnknown) && !errors.Is(err, errBlobDeleted) && c.token.HasGrant(auth.Write|auth.Link):
+	case errors.Is(err, errBlobUnknown) && !errors.Is(err, errBlobDeleted) && c.hasGrant(auth.Write|auth.Link):
 		link, err = c.linkOrClaim(ctx, blobDigest)
 	}
 	if err != nil {
@@ -74,7 +74,7 @@ func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceNa
 	if source, nameErr := openRepository(c.volume, sourceName); nameErr == nil && source.authorizeToken(c.token, auth.Read) == nil {
 		blob, err = source.findBlob(ctx, blobDigest)
 	}
-	if errors.Is(err, errBlobUnknown) && c.token.HasGrant(auth.Link) {
+	if errors.Is(err, errBlobUnknown) && c.hasGrant(auth.Link) {
 		blob.Size = core.UnknownSize
 		blob.Fingerprint, err = c.resolveFingerprint(ctx, blobDigest)
 	}

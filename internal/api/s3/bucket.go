@@ -118,7 +118,8 @@ func (c *call) listBuckets() error {
 		ContinuationToken xmlText `xml:",omitempty"`
 	}
 	for _, name := range slices.Sorted(maps.Keys(creationTimes)) {
-		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || !c.isVisible(core.Path(name+"/")) {
+		isVisible := c.hasGrantUnder(auth.AllGrants, core.Path(name+"/"))
+		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || !isVisible {
 			continue
 		}
 		if len(result.Buckets.Bucket) == limit {

@@ -6,6 +6,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -126,11 +127,13 @@ func parsePath(text string) (core.Path, error) {
 
 // authorizeOperation checks the resource in the URL. An operation checks any other path that it uses.
 func (c *call) authorizeOperation(selected *operation) error {
-	if selected.level != objectLevel && c.token.HasGrant(selected.grant) && c.isVisible(c.path) {
+	if selected.level != objectLevel && c.hasGrantUnder(cmp.Or(selected.grant, auth.AllGrants), c.path) {
 		return nil
 	}
 	return c.token.Authorize(selected.grant, c.path)
 }
 
-// isVisible reports whether the token covers any path that starts with prefix.
-func (c *call) isVisible(prefix core.Path) bool { return len(c.token.IntersectPrefix(prefix)) > 0 }
+// hasGrantUnder reports whether the token has any of grants on any path that starts with prefix.
+func (c *call) hasGrantUnder(grants auth.Grant, prefix core.Path) bool {
+	return len(c.token.IntersectPrefix(grants, prefix)) > 0
+}

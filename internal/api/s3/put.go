@@ -69,7 +69,7 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 
 func (c *call) maySkipBody(body *payload) bool {
 	// A presigned URL does not delegate the link grant.
-	if !c.token.HasGrant(auth.Link) || c.hasUnsignedHash || body.size < minSkippedBodySize {
+	if !c.token.HasGrantOn(auth.Link, c.path) || c.hasUnsignedHash || body.size < minSkippedBodySize {
 		return false
 	}
 	// A client that computes a trailer fails unless it has sent the whole body, and Content-MD5

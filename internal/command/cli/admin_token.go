@@ -16,7 +16,7 @@ import (
 )
 
 func newTokenCommand() *cli.Command {
-	return &cli.Command{Name: "token", Usage: "create, list and revoke tokens", Commands: append([]*cli.Command{
+	return &cli.Command{Name: "token", Usage: "create, derive, list and revoke tokens", Commands: append([]*cli.Command{
 		{
 			Name: "create", Usage: "create a token and print it as ID.SECRET, which is also its S3 key pair", ArgsUsage: "NAME",
 			Action:                    createToken,
@@ -28,6 +28,8 @@ func newTokenCommand() *cli.Command {
 				newJSONFlag(),
 			},
 		},
+		newDeriveCommand(),
+		newExchangeCommand(),
 		newListingCommand("list the tokens", "/v1/tokens", printTokens),
 		{
 			Name: "revoke", Usage: "revoke a token", ArgsUsage: "ID",
@@ -57,7 +59,7 @@ func printTokens(w io.Writer, list *schema.TokenList) {
 			expires = token.Expires.Format(time.RFC3339)
 		}
 		if len(token.Prefixes) > 0 {
-			prefixes = strings.Trim(fmt.Sprintf("%q", token.Prefixes), "[]")
+			prefixes = quoteAll(token.Prefixes)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, strings.Join(token.Grants, ","), expires, prefixes)
 	}

@@ -46,7 +46,7 @@ func newRootCommand() *cli.Command {
 				newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(),
 				newUsageCommand(), newTrashCommand(), newFindCommand(), newImageCommand(), newBackupCommand(),
 				newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(),
-				newTokenCommand(), newRetentionCommand(), newQuotaCommand(), newProtectCommand(),
+				newTokenCommand(), newOIDCCommand(), newRetentionCommand(), newQuotaCommand(), newProtectCommand(),
 			},
 			newServerCommands(),
 			[]*cli.Command{newBenchCommand(), newVersionCommand()},

@@ -38,8 +38,8 @@ func (z Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Secret)
 	o = msgp.AppendString(o, z.Name)
@@ -61,6 +61,15 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Expires")
 		return
+	}
+	if z.Rule == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rule.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
 	}
 	return
 }
@@ -147,6 +156,25 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rule = nil
+		} else {
+			if z.Rule == nil {
+				z.Rule = new(TrustRule)
+			}
+			bts, err = z.Rule.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rule")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -166,5 +194,130 @@ func (z *Token) Msgsize() (s int) {
 		s += z.Prefixes[za0001].Msgsize()
 	}
 	s += msgp.Uint8Size + z.Created.Msgsize() + z.Expires.Msgsize()
+	if z.Rule == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rule.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TrustRule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Issuer)
+	o = msgp.AppendString(o, z.Audience)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Conditions)))
+	for za0001 := range z.Conditions {
+		o = msgp.AppendString(o, z.Conditions[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Templates)))
+	for za0002 := range z.Templates {
+		o = msgp.AppendString(o, z.Templates[za0002])
+	}
+	o = msgp.AppendDuration(o, z.MaxLifetime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TrustRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Issuer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Audience, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Audience")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Conditions")
+			return
+		}
+		if cap(z.Conditions) >= int(zb0002) {
+			z.Conditions = (z.Conditions)[:zb0002]
+		} else {
+			z.Conditions = make([]string, zb0002)
+		}
+		for za0001 := range z.Conditions {
+			z.Conditions[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conditions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Templates")
+			return
+		}
+		if cap(z.Templates) >= int(zb0003) {
+			z.Templates = (z.Templates)[:zb0003]
+		} else {
+			z.Templates = make([]string, zb0003)
+		}
+		for za0002 := range z.Templates {
+			z.Templates[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Templates", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxLifetime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxLifetime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TrustRule) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Issuer) + msgp.StringPrefixSize + len(z.Audience) + msgp.ArrayHeaderSize
+	for za0001 := range z.Conditions {
+		s += msgp.StringPrefixSize + len(z.Conditions[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Templates {
+		s += msgp.StringPrefixSize + len(z.Templates[za0002])
+	}
+	s += msgp.DurationSize
 	return
 }

@@ -2,58 +2,92 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
+	"time"
+	"unicode"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:vartuple Token
+//msgp:ignore Scope Terms
 
-// Token is a credential. ID and Secret are also its S3 key pair and its Basic user and password.
+const (
+	// MaxNameLength is in bytes.
+	MaxNameLength  = 128
+	storedIDLength = 20
+	secretLength   = 40
+)
+
+// Token is a stored or derived credential. GetKeyID and Secret are its S3 key pair and its Basic user and password.
 type Token struct {
+	// ID is short and unique, for logs and idempotency scopes. Derived tokens make it unfit for a metric's label.
 	ID string
 	// Secret is stored in clear, because SigV4 verification needs it.
 	Secret string
 	Name   string
-	// Prefixes limits the token to paths that start with one of them. Empty means all paths.
+	// Prefixes limits a stored token to paths that start with one of them. Empty means all paths.
 	Prefixes []core.Path
-	Grants   Grant
-	Created  core.Timestamp
+	// Grants is the union over all paths.
+	Grants  Grant
+	Created core.Timestamp
 	// Expires is zero for a token that does not expire.
 	Expires core.Timestamp
+	// Rule, if not nil, selects the OIDC tokens whose holders may derive from this token.
+	Rule *TrustRule
+
+	// The remaining fields are set only in a derived token.
+	parent *Token
+	keyID  string
+	scopes []Scope
 }
 
-// TokenSource finds tokens by ID.
+// TokenSource finds tokens by key ID.
 type TokenSource interface {
 	// LookupToken returns core.ErrUnauthenticated for an unknown, revoked or expired token. The
 	// caller must not modify the result.
-	LookupToken(ctx context.Context, id string) (*Token, error)
+	LookupToken(ctx context.Context, keyID string) (*Token, error)
 }
 
 // NewToken returns a token with a random ID and secret.
 func NewToken(name string, grants Grant) Token {
-	return Token{ID: "DV" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Name: name, Grants: grants}
+	id, secret := ("DV" + rand.Text())[:storedIDLength], (rand.Text() + rand.Text())[:secretLength]
+	return Token{ID: id, Secret: secret, Name: name, Grants: grants}
 }
 
-var idPattern = regexp.MustCompile(`^DV[A-Z2-7]{18}$`)
+// ValidateName checks the name of a token or an OIDC rule.
+func ValidateName(name string) error {
+	if name == "" || len(name) > MaxNameLength || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%w: name must have 1 to %d bytes and no control characters", core.ErrInvalid, MaxNameLength)
+	}
+	return nil
+}
+
+var (
+	idPattern        = regexp.MustCompile(`^DV[A-Z2-7]{18}(_[A-Z2-7]{12})?$`)
+	derivedIDPattern = regexp.MustCompile(`^DV[A-Z2-7]{18}_[A-Z2-7]{12}`)
+)
 
 // RedactID makes an ID that a client sent fit for a log. One of another form may be a misplaced secret.
 func RedactID(id string) string {
-	if idPattern.MatchString(id) {
-		return id
+	if short := shortenKeyID(id); idPattern.MatchString(short) {
+		return short
 	}
 	return fmt.Sprintf("with a malformed ID of %d bytes", len(id))
 }
 
+// GetKeyID returns the ID as clients send it. That of a derived token starts with t.ID and includes its Terms.
+func (t *Token) GetKeyID() string { return cmp.Or(t.keyID, t.ID) }
+
 // FormatBearer returns the token as clients send it in "Authorization: Bearer".
-func (t *Token) FormatBearer() string { return t.ID + "." + t.Secret }
+func (t *Token) FormatBearer() string { return t.GetKeyID() + "." + t.Secret }
 
 // SplitBearer is the inverse of Token.FormatBearer.
 func SplitBearer(bearer string) (id, secret string) {
@@ -73,25 +107,10 @@ func Authenticate(ctx context.Context, source TokenSource, id, secret string) (*
 	return token, nil
 }
 
-// HasGrant reports whether the token has all of grants, on any path.
-func (t *Token) HasGrant(grants Grant) bool { return t.Grants&grants == grants }
-
-// Authorize returns core.ErrForbidden unless the token has grants on path. For a listing, path is
-// the prefix.
-func (t *Token) Authorize(grants Grant, path core.Path) error {
-	if !t.HasGrant(grants) {
-		return fmt.Errorf("%w: token %s lacks the grant %q", core.ErrForbidden, t.ID, grants&^t.Grants)
-	}
-	if len(t.Prefixes) > 0 && !slices.ContainsFunc(t.Prefixes, path.HasPrefix) {
-		return fmt.Errorf("%w: path %q is outside the prefixes %q of token %s", core.ErrForbidden, path, t.Prefixes, t.ID)
+// checkExpiry returns core.ErrUnauthenticated if the token has expired at the time now.
+func (t *Token) checkExpiry(now time.Time) error {
+	if t.Expires != 0 && t.Expires <= core.NewTimestamp(now) {
+		return fmt.Errorf("%w: token %s expired at %s", core.ErrUnauthenticated, t.ID, t.Expires.Time().Format(time.RFC3339))
 	}
 	return nil
-}
-
-// IntersectPrefix returns the prefixes of the paths that are both under prefix and within the token's.
-func (t *Token) IntersectPrefix(prefix core.Path) []core.Path {
-	if len(t.Prefixes) == 0 || slices.ContainsFunc(t.Prefixes, prefix.HasPrefix) {
-		return []core.Path{prefix}
-	}
-	return slices.DeleteFunc(slices.Clone(t.Prefixes), func(own core.Path) bool { return !own.HasPrefix(prefix) })
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -55,7 +54,11 @@ func (m *Mirror) CheckAdmission(node core.NodeID) error {
 
 // LookupToken implements auth.TokenSource. For an id that it has never seen it refreshes the mirror
 // first, and returns core.ErrUnavailable if the control shard does not answer.
-func (m *Mirror) LookupToken(ctx context.Context, id string) (*auth.Token, error) {
+func (m *Mirror) LookupToken(ctx context.Context, keyID string) (*auth.Token, error) {
+	return auth.ResolveKeyID(ctx, keyID, m.clock(), m.lookupStoredToken)
+}
+
+func (m *Mirror) lookupStoredToken(ctx context.Context, id string) (*auth.Token, error) {
 	stored := m.getRecord(tokenPrefix + id)
 	if stored.Version == 0 {
 		if err := m.Refresh(ctx); err != nil {
@@ -63,18 +66,25 @@ func (m *Mirror) LookupToken(ctx context.Context, id string) (*auth.Token, error
 		}
 		stored = m.getRecord(tokenPrefix + id)
 	}
-	switch token := stored.Token; {
-	case token == nil:
+	if stored.Token == nil {
 		return nil, fmt.Errorf("%w: token %s is unknown or revoked", core.ErrUnauthenticated, auth.RedactID(id))
-	case token.Expires != 0 && token.Expires <= core.NewTimestamp(m.clock()):
-		return nil, fmt.Errorf("%w: token %s expired at %s", core.ErrUnauthenticated, id, token.Expires.Time().Format(time.RFC3339))
 	}
 	return stored.Token, nil
 }
 
-// ListTokens returns the tokens that are not revoked, oldest first.
-func (m *Mirror) ListTokens() []auth.Token {
-	return collectValues(m.view.Load(), func(r *record) *auth.Token { return r.Token })
+// ListTokens returns the tokens that are not revoked and have no OIDC rule, oldest first.
+func (m *Mirror) ListTokens() []auth.Token { return m.collectTokens(false) }
+
+// ListOIDCRules returns the tokens that have an OIDC rule, oldest first.
+func (m *Mirror) ListOIDCRules() []auth.Token { return m.collectTokens(true) }
+
+func (m *Mirror) collectTokens(hasRule bool) []auth.Token {
+	return collectValues(m.view.Load(), func(r *record) *auth.Token {
+		if r.Token == nil || (r.Token.Rule != nil) != hasRule {
+			return nil
+		}
+		return r.Token
+	})
 }
 
 // Changed returns a channel that is closed when any record next changes.

@@ -213,8 +213,20 @@ func applyInitialize(tx *shard.Transaction, token *auth.Token) error {
 }
 
 func applyPut(tx *shard.Transaction, updated *record) error {
+	if token := updated.Token; token != nil && token.Rule != nil && hasOIDCRule(tx, token.Name) {
+		return fmt.Errorf("%w: OIDC rule %q exists; remove it or choose another name", core.ErrPrecondition, token.Name)
+	}
 	putRecord(tx, *updated)
 	return nil
+}
+
+func hasOIDCRule(tx *shard.Transaction, name string) bool {
+	for other := range scanRecords(&tx.Reader, makeNameRow(tokenPrefix)) {
+		if other.Token != nil && other.Token.Rule != nil && other.Token.Name == name {
+			return true
+		}
+	}
+	return false
 }
 
 func applyDelete(tx *shard.Transaction, tombstone *record) error {

@@ -114,14 +114,19 @@ type TokenRequest struct {
 
 // Token describes a token. Secret and Bearer appear only in the response that creates it.
 type Token struct {
-	ID       string    `json:"id"`
-	Secret   string    `json:"secret,omitempty"`
-	Bearer   string    `json:"token,omitempty"`
-	Name     string    `json:"name"`
-	Grants   []string  `json:"grants"`
-	Prefixes []string  `json:"prefixes"`
-	Created  time.Time `json:"created"`
-	Expires  time.Time `json:"expires,omitzero"`
+	ID     string   `json:"id"`
+	Secret string   `json:"secret,omitempty"`
+	Bearer string   `json:"token,omitempty"`
+	Name   string   `json:"name"`
+	Grants []string `json:"grants"`
+	// Prefixes are those that the token can read, or all of them if it can read none. Empty means all paths.
+	Prefixes []string `json:"prefixes"`
+	// Allow has the grants of each prefix, as GRANTS:PREFIX.
+	Allow []string `json:"allow"`
+	// Parent is set for a derived token, and Created for any other.
+	Parent  string    `json:"parent,omitempty"`
+	Created time.Time `json:"created,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // TokenList is the response to GET /v1/tokens.
