@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/background/retention"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -48,5 +49,6 @@ func (n *Node) measureUsage() control.Usage {
 		SavedBytes:             usage.SavedBytes,
 		CompressionQueuedCount: usage.CountUncompressed(),
 		MoveQueuedCount:        n.Blobs.CountQueuedMoves(),
+		BinaryVersion:          core.GetVersion(),
 	}
 }

@@ -26,13 +26,15 @@ func newNodeCommand() *cli.Command {
 }
 
 func printNodes(w io.Writer, list *schema.NodeList) {
-	fmt.Fprintln(w, "ID\tHOST\tZONE\tADDRESS\tLIVENESS\tROLE\tSTORED\tFREE\tBLOBS\tSHARDS\tLEADS")
+	fmt.Fprintln(w, "ID\tHOST\tZONE\tADDRESS\tLIVENESS\tROLE\tSTORED\tFREE\tBLOBS\tSHARDS\tLEADS\tVERSION")
 	for _, n := range list.Nodes {
 		if n.IsSlow {
 			n.Liveness += ",slow"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", n.ID, n.Host, cmp.Or(n.Zone, "-"), n.Address, n.Liveness, n.Role,
-			formatSize(n.PhysicalBytes), formatSize(n.FreeBytes), n.BlobCount, n.ReplicaCount, n.LeaderCount)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
+			n.ID, n.Host, cmp.Or(n.Zone, "-"), n.Address, n.Liveness, n.Role,
+			formatSize(n.PhysicalBytes), formatSize(n.FreeBytes), n.BlobCount, n.ReplicaCount, n.LeaderCount,
+			cmp.Or(n.Version, "-"))
 	}
 }
 

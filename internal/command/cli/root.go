@@ -7,13 +7,14 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/urfave/cli/v3"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // Main runs the command line of this process and returns its exit status.
@@ -77,11 +78,7 @@ func showCommands(_ context.Context, command *cli.Command) error {
 }
 
 func getVersion() string {
-	version := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		version = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s %s %s/%s", core.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cli.Command {

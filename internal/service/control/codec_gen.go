@@ -630,8 +630,8 @@ func (z SuspensionVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -665,6 +665,11 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MayLackBlobs)
 	o = msgp.AppendString(o, z.CertificateError)
 	o = msgp.AppendInt64(o, z.MoveQueuedCount)
+	o = msgp.AppendString(o, z.BinaryVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SecretIDs)))
+	for za0002 := range z.SecretIDs {
+		o = msgp.AppendString(o, z.SecretIDs[za0002])
+	}
 	return
 }
 
@@ -866,6 +871,35 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BinaryVersion, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BinaryVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SecretIDs")
+			return
+		}
+		if cap(z.SecretIDs) >= int(zb0003) {
+			z.SecretIDs = (z.SecretIDs)[:zb0003]
+		} else {
+			z.SecretIDs = make([]string, zb0003)
+		}
+		for za0002 := range z.SecretIDs {
+			z.SecretIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SecretIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -884,7 +918,10 @@ func (z *Usage) Msgsize() (s int) {
 	for za0001 := range z.Disks {
 		s += z.Disks[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.ContentHealth.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.CertificateError) + msgp.Int64Size
+	s += msgp.Int64Size + z.ContentHealth.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.CertificateError) + msgp.Int64Size + msgp.StringPrefixSize + len(z.BinaryVersion) + msgp.ArrayHeaderSize
+	for za0002 := range z.SecretIDs {
+		s += msgp.StringPrefixSize + len(z.SecretIDs[za0002])
+	}
 	return
 }
 

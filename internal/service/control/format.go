@@ -197,6 +197,10 @@ type Usage struct {
 	CertificateError string
 	// MoveQueuedCount is the number of blobs that have yet to move into an extent or to a disk.
 	MoveQueuedCount int64
+	// BinaryVersion is the node's core.GetVersion.
+	BinaryVersion string
+	// SecretIDs identifies the cluster secrets that the node accepts, the newest first.
+	SecretIDs []string
 }
 
 // ReplicaReport describes one shard replica.

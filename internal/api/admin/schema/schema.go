@@ -47,6 +47,8 @@ type Node struct {
 	Zone    string `json:"zone"`
 	Address string `json:"address"`
 	URL     string `json:"url"`
+	// Version is that of the node's binary. It is empty if no report of the node is known.
+	Version string `json:"version"`
 	// Liveness is "alive", "suspect" or "dead".
 	Liveness string `json:"liveness"`
 	// IsSlow means that the node leads no shard and gets no new data, because of a slow disk or network.
