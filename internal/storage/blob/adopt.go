@@ -88,11 +88,12 @@ func (m *mount) reverifyBlobs(ctx context.Context) error {
 		if b.Disk != m.id || m.verifyCopy(ctx, b) != nil {
 			return ctx.Err()
 		}
+		b.Corrupt = false
+		defer m.queueMove(b.record)
 		return m.catalog.updateRecords([]Key{b.key}, func(t *transaction, key Key, current record) {
 			if verified := current; current.getPosition() == b.getPosition() {
 				verified.Corrupt = false
 				t.replaceRecord(key, &current, &verified)
-				m.queueMove(verified)
 			}
 		})
 	})

@@ -12,8 +12,10 @@ import (
 
 const (
 	moveInterval = 2 * time.Second
-	// A scan that finds nothing due is followed by a pause of idleScanSpacing times its duration.
-	idleScanSpacing = 20
+	// A scan that finds nothing due is followed by a pause of idleScanSpacing times its duration. The limit
+	// applies to a scan that a stall of the process or of the catalog has prolonged.
+	idleScanSpacing  = 20
+	maxIdleScanPause = 30 * time.Second
 )
 
 // mover takes the blobs from one mount that belong elsewhere. The files in Config.Directory go into extents on the
@@ -35,7 +37,7 @@ func (m *mount) shouldMove(row record) bool {
 	return m.mounts.HasDisks() && row.isMovable() && !row.Corrupt && (m.disk == nil || m.config.fitsExtent(row))
 }
 
-// queueMove tells the mover of a new file.
+// queueMove tells the mover of a new file. Its row must be committed, or a scan in between would reset the count.
 func (m *mount) queueMove(row record) {
 	if m.shouldMove(row) {
 		m.queuedMoveCount.Add(1)
@@ -189,7 +191,7 @@ func (v *mover) countFiles(ctx context.Context, isDue func(storedBlob) bool) (du
 	v.hasFiles = hasFiles
 	m.queuedMoveCount.Add(count - previousCount) // keeps the files that were sealed meanwhile
 	if dueBytes == 0 {
-		core.Sleep(ctx, idleScanSpacing*time.Since(start))
+		core.Sleep(ctx, min(idleScanSpacing*time.Since(start), maxIdleScanPause))
 	}
 	return dueBytes, nil
 }

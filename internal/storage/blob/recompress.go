@@ -102,8 +102,8 @@ func (m *mount) compressFile(ctx context.Context, key Key) error {
 	err = m.catalog.updateRecords([]Key{key}, func(t *transaction, key Key, current record) {
 		isDeleted = false
 		t.replaceRecord(key, &current, new(current.copyStoredForm(final)))
-		m.queueMove(current.copyStoredForm(final)) // It may now fit an extent.
 	})
+	m.queueMove(final) // It may now fit an extent.
 	if err != nil || !isDeleted {
 		return err
 	}
