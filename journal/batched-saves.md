@@ -29,3 +29,68 @@ The lanes and the probes use one `batching.Queue`, which replaced the prober's o
 - **A batch of hashes takes no claims.** Its response is what lets the client upload, so a batch that waited for one claim would hold
   all its others meanwhile, and two jobs with the same new files would wait for each other. Small bytes are cheap to send twice, and
   the claim of the second phase still keeps them from being stored twice.
+
+## Single saves gain little
+
+Twelve nodes on a 32-core VM with a busy host, three alternating runs of `small-duplicate --clients 512`, `cron` and `serial`. The
+variants are the number of running batches of a lane, before the write-back table.
+
+| Variant | Saves/s | CPU per save in ms | `cron`, p99 in ms | One client, p50 of a duplicate in ms |
+|---|---|---|---|---|
+| 704c5f7 | 10,876; 14,645; 14,839 | 1.92; 1.53; 1.55 | 663; 592; 520 | 2.36; 2.18; 2.13 |
+| 1 | 16,300; 17,337; 12,827 | 1.34; 1.30; 1.50 | 473; 530; 584 | 2.71; 2.96; 2.83 |
+| **2** | 15,792; 14,652; 14,892 | 1.42; 1.50; 1.44 | 465; 511; 490 | 2.74; 2.65; 2.31 |
+| 8 | 14,617; 14,278; 16,393 | 1.54; 1.58; 1.43 | 562; 531; 483 | 2.64; 2.64; 2.31 |
+
+We had expected 1.6x. One client is slower because its link no longer overlaps its probe, which was the
+[speculation](round-trips.md) that could leave a dangling path.
+
+200 saves that reach one node together make 21 calls, so the merging works. But 512 clients over 12 coordinators leave about 43 saves
+on each, spread over some 20 lanes, and the coordinator's steps were never the cost. This profile is of all 12 nodes on an 8-core VM,
+with the write-back table:
+
+| Goroutines | Share | Can a batch share it? |
+|---|---|---|
+| Replicas: Raft, and applying each command on five voters | 26% | Only Raft's part |
+| Peer connections | 16% | Yes |
+| Handlers of peers, and local seals; mostly writes of the blob's bytes | 16% | Only the fsync |
+| HTTP, and hashing the body | 12% | No |
+| Pebble's flushes, compactions and log, and the Raft log | 9% | Only the fsync |
+| The lanes | 8% | Yes |
+| The Go scheduler | 8% | Partly |
+
+## Trees
+
+`scripts/measure-trees.sh` on 12 nodes and a 32-core VM, three alternating runs, before the write-back table. A cell has the files/s,
+and then the nodes' CPU time for a file in ms.
+
+| Commands | 704c5f7 | 6c9e346 |
+|---|---|---|
+| `put -r`, new | 7,938; 10,482; 12,911 and 2.68; 1.79; 1.60 | 20,533; 20,869; 23,813 and 0.88; 0.92; 0.87 |
+| 8 `put -r`, duplicates | 19,194; 23,448; 23,118 and 0.94; 0.75; 0.75 | 44,402; 44,402; 42,393 and 0.36; 0.37; 0.36 |
+| 4 `get -r` | 8,712; 6,983; 7,385 and 2.07; 2.24; 2.07 | 10,667; 9,494; 8,440 and 0.56; 0.50; 0.63 |
+| 8 `rm -r` | 10,468; 33,759; 2,362 and 1.37; 0.67; 5.72 | 58,375; 60,371; 44,596 and 0.49; 0.48; 0.56 |
+
+The slow deletes of 704c5f7 are the [collapse of the outbox](outbox-collapse.md). In a profile of the duplicates, the lanes take 4% and
+the probes 3%. The replicas take 37%, and Pebble's flushes and compactions 12%: ten replicas apply each file, and a batch shares none
+of that. That is the bound of this design, and why the [write-back table](write-back-table.md) followed. Both profiles also have much
+time in `memmove` and `memclr`, which we attribute to the first touch of fresh memory in a short run; we did not confirm that.
+
+## Reads and deletes
+
+The first version merged only saves. A single read still asked the namespace leader and its witnesses by itself, and that leader was the
+[suspect](tail-regressions.md) for the read p99. Reads and deletes now have lanes too: 1,200 concurrent requests make 43 calls.
+
+## Hashes that scatter
+
+With hundreds of index shards, each file of a job has its own lookup call. The design asked for one call for each host instead. We measured
+first: `jobs --rate 30` on 12 nodes and an 8-core VM, one run each.
+
+| Shards | CPU per job in ms | p50; p99 of a job in ms | Router and the leaders' handlers, share of the profile | All peer connections |
+|---|---|---|---|---|
+| 7 | 90 | 20; 69 | 3.7% | 20% |
+| 672, with `--split-rows 1000` | 317 | 82; 549 | 2.1% | 9% |
+
+The second run is not clean: such small shards split 82 times during it, and compactions took 32%. But grouping could save at most the last two
+columns, and the connections also carry Raft's messages and the bytes. The acquisitions of a job still need one log write on each of
+their shards. A call for each host would also let one shard without a leader delay the lookups of its neighbors. We did not build it.
