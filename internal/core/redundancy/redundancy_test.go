@@ -78,7 +78,7 @@ func TestChooseScheme(t *testing.T) {
 	}
 }
 
-func TestDisksGetFragmentsOfABlock(t *testing.T) {
+func TestDisksGetNarrowCodesForShortContent(t *testing.T) {
 	members := listMembers(24)
 	chooseScheme := func(size int64, listed core.Scheme) core.Scheme {
 		return NewTopology(members, blockSize).ChooseScheme(Class{StoredSize: RoundSize(size), Scheme: listed})
@@ -90,13 +90,11 @@ func TestDisksGetFragmentsOfABlock(t *testing.T) {
 	require.Equal(t, newCode(16, 4), chooseScheme(5e6, replicas), "most hosts have no disks")
 	members[11].HasDisks = true
 	for size, expected := range map[int64]core.Scheme{
-		128 << 10:  newCode(2, 2),
-		900 << 10:  newCode(4, 2),
-		5e6:        newCode(4, 2),
-		6 << 20:    newCode(6, 3),
-		8 << 20:    newCode(8, 3),
-		16<<20 - 1: newCode(12, 4),
-		16 << 20:   newCode(16, 4),
+		128 << 10: newCode(2, 2),
+		900 << 10: newCode(4, 2),
+		5e6:       newCode(4, 2),
+		6<<20 - 1: newCode(4, 2),
+		6 << 20:   newCode(16, 4),
 	} {
 		require.Equal(t, expected, chooseScheme(size, replicas), "%d bytes", size)
 		require.Equal(t, expected, chooseScheme(size, expected), "%d bytes are not encoded again", size)

@@ -28,8 +28,8 @@ type Topology struct {
 	activeHostCount int
 	// destinations has the nodes of each zone to which a blob can move.
 	destinations map[string][]destination
-	// A new code with more than maxNarrowDataCount data fragments needs minWideFragmentSize.
-	minFragmentSize, minWideFragmentSize int64
+	// A new code with more than maxNarrowDataCount data fragments needs content of minWideSize.
+	minFragmentSize, minWideSize int64
 }
 
 type destination struct {
@@ -60,7 +60,7 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 		return member.Role != core.Removed && member.HasDisks
 	})
 	if 2*diskHostCount >= t.hostCount {
-		t.minWideFragmentSize = int64(blockSize)
+		t.minWideSize = minWideBlockCount * int64(blockSize)
 	}
 	return t
 }
