@@ -32,6 +32,7 @@ var (
 	isFull        = flag.Bool("full", false, "fill the disks to 75%, and leave their free space in scattered holes")
 	parentPath    = flag.String("directory", os.TempDir(), "`directory` that stands for the SSDs")
 	isSSDInMemory = flag.Bool("ssd-in-memory", false, "use memory for the SSDs")
+	ssdSize       = flag.String("ssd-size", "90%", "with -ssd-in-memory: `size` of all SSDs together, such as 24G")
 	usesS3        = flag.Bool("s3", false, "use dedupvol's S3 API, and not the Go client")
 	duration      = flag.Duration("duration", 20*time.Second, "length of each phase")
 	settleTimeout = flag.Duration("settle-timeout", 3*time.Minute, "longest wait for background work")

@@ -90,7 +90,7 @@ func runInTestbed(ctx context.Context, directory string, measure func(context.Co
 
 func (t *testbed) prepareNamespaces(ctx context.Context) error {
 	if *isSSDInMemory {
-		if err := mountMemory(t.directory); err != nil {
+		if err := mountMemory(t.directory, *ssdSize); err != nil {
 			return err
 		}
 	}
@@ -100,13 +100,13 @@ func (t *testbed) prepareNamespaces(ctx context.Context) error {
 		runCommand(ctx, "ip", "address", "add", peerAddress+"/32", "dev", "lo"))
 }
 
-func mountMemory(directory string) error {
-	return errors.Join(os.MkdirAll(directory, 0o700), unix.Mount("tmpfs", directory, "tmpfs", 0, "size=90%"))
+func mountMemory(directory, size string) error {
+	return errors.Join(os.MkdirAll(directory, 0o700), unix.Mount("tmpfs", directory, "tmpfs", 0, "size="+size))
 }
 
 func (t *testbed) createDisks(ctx context.Context, isModeled bool) (err error) {
 	images := filepath.Join(t.directory, "images")
-	if err := mountMemory(images); err != nil {
+	if err := mountMemory(images, "90%"); err != nil {
 		return err
 	}
 	var imagePaths []string
