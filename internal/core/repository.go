@@ -1,6 +1,9 @@
 package core
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 // RegistryPrefix starts the hidden paths of the registry. Those of one repository continue with
 // "NAME:", and no name contains a colon.
@@ -37,6 +40,14 @@ func (p Path) GetImageReference() string {
 		return name + "@" + digest
 	}
 	return ""
+}
+
+var signatureTagPattern = regexp.MustCompile(`^tags/sha256-[0-9a-f]{64}\.(sig|att)$`)
+
+// IsSignatureTag reports whether p is the tag under which cosign lists the signatures or attestations of an image.
+func (p Path) IsSignatureTag() bool {
+	_, rest, isInRepository := p.SplitRepository()
+	return isInRepository && signatureTagPattern.MatchString(rest)
 }
 
 // ParseImageReference is the inverse of Path.GetImageReference. It does not validate the parts.

@@ -1,7 +1,10 @@
 package oci
 
 import (
+	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -57,6 +60,51 @@ func TestConcurrentPushesToImmutableTagStoreOneManifest(t *testing.T) {
 		for index, manifest := range manifests {
 			expected := map[int]int{201: 200, 409: 404}[statuses[index]]
 			c.requireStatus(expected, "GET", formatManifestURL("app", manifest), nil)
+		}
+	})
+}
+
+func TestImmutableSignatureTagOnlyGainsLayers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := prepareImmutableImages(t, 1)
+		payload := []byte("payload")
+		c.pushBlob("app", payload)
+		encodeSignatures := func(signatures ...string) []byte {
+			m := imagespec.Manifest{MediaType: imagespec.MediaTypeImageManifest, Config: describeContent([]byte("config 0"))}
+			m.SchemaVersion = 2
+			for _, signature := range signatures {
+				layer := describeContent(payload)
+				layer.Annotations = map[string]string{"signature": signature}
+				m.Layers = append(m.Layers, layer)
+			}
+			encoded, err := json.Marshal(m)
+			require.NoError(t, err)
+			return encoded
+		}
+		base := "/v2/app/manifests/sha256-" + strings.Repeat("a", 64)
+		for _, url := range []string{base + ".sbom", base, "/v2/app/manifests/v1.sig"} {
+			c.requireStatus(201, "PUT", url, encodeSignatures("a"))
+			c.requireError(409, "DENIED", "PUT", url, encodeSignatures("a", "b"))
+		}
+		for _, url := range []string{base + ".sig", base + ".att"} {
+			for _, signatures := range [][]string{{"a"}, {"a", "b"}, {"a", "b"}} {
+				c.requireStatus(201, "PUT", url, encodeSignatures(signatures...))
+			}
+			for _, signatures := range [][]string{{}, {"a"}, {"a", "c"}, {"c", "b", "d"}} {
+				c.requireError(409, "DENIED", "PUT", url, encodeSignatures(signatures...))
+			}
+			c.requireError(409, "DENIED", "DELETE", url, nil)
+			c.requireContent(url, encodeSignatures("a", "b"))
+
+			statuses := make([]int, 4)
+			var pushes sync.WaitGroup
+			for index := range statuses {
+				manifest := encodeSignatures("a", "b", fmt.Sprint(index))
+				pushes.Go(func() { statuses[index] = c.sendRequest("PUT", url, manifest).Code })
+			}
+			pushes.Wait()
+			require.ElementsMatch(t, []int{201, 409, 409, 409}, statuses)
+			c.requireContent(url, encodeSignatures("a", "b", fmt.Sprint(slices.Index(statuses, 201))))
 		}
 	})
 }

@@ -97,7 +97,7 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = c.runWithTagClaims(ctx, tags, m.digest, func() error {
+	err = c.runWithTagClaims(ctx, tags, m, func(tags []string) error {
 		if err := c.ensureManifest(ctx, m); err != nil {
 			return err
 		}

@@ -56,11 +56,13 @@ func (r repository) putTag(ctx context.Context, tag string, manifestDigest diges
 	if err := r.renewTaggedManifest(ctx, tag, manifestDigest); err != nil {
 		return err
 	}
-	_, err := api.SaveMarker(ctx, r.volume, volume.Target{
-		Path:       r.joinPath("tags", tag),
-		Attributes: core.Attributes{Metadata: map[string]string{keyDigest: manifestDigest.String()}},
-	})
+	_, err := api.SaveMarker(ctx, r.volume, newTagTarget(r.joinPath("tags", tag), manifestDigest))
 	return err
+}
+
+func newTagTarget(tagPath core.Path, manifestDigest digest.Digest) volume.Target {
+	metadata := map[string]string{keyDigest: manifestDigest.String()}
+	return volume.Target{Path: tagPath, Attributes: core.Attributes{Metadata: metadata}}
 }
 
 // resolveTag returns the manifest that a tag names, or errManifestUnknown.

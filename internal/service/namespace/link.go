@@ -24,6 +24,10 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	if current != nil && !isRewrite(current, file) {
 		protection, isOverwrite = findProtection(&tx.Reader, current), isNamedByUser(current)
 	}
+	// The registry names the ref of a signature tag only after it has checked that the new manifest keeps all signatures.
+	if protection.ImmutablePolicy != nil && request.Precondition.Ref == current.Ref && current.Path.IsSignatureTag() {
+		protection = core.Protection{}
+	}
 	switch {
 	case current == nil:
 	case protection.ImmutablePolicy != nil && !current.Path.IsHidden() && current.Fingerprint == file.Fingerprint:
