@@ -37,7 +37,8 @@ type Batch struct {
 	hasCopy                  bool
 }
 
-// batchWrite is a write in its wire format. The Data of a put is missing if localName is set.
+// batchWrite is a write in its wire format. The Data of a put is missing if localName is set, and its Proof is
+// unmasked.
 type batchWrite struct {
 	wire.PackedWrite
 	localName string
@@ -129,8 +130,9 @@ func newBatchWrite(kind, path string, options *WriteOptions) batchWrite {
 }
 
 func (w *batchWrite) setContent(data []byte) {
-	if w.Data, w.Size = data, int64(len(data)); !w.isHashDeclared {
-		w.SHA256 = formatSHA256(data)
+	computed := hashBytes(data)
+	if w.Data, w.Size, w.Proof = data, int64(len(data)), computed.proof; !w.isHashDeclared {
+		w.SHA256 = computed.sha256
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -25,8 +26,6 @@ type batchRun struct {
 	unlinked, unsent []int
 	// isIndivisible keeps the writes in one request, in which the server orders them.
 	isIndivisible bool
-	// forbiddenLinks marks the saves by hash that got a 403. If the upload succeeds, the token lacks the link grant.
-	forbiddenLinks []bool
 }
 
 // ApplyBatch returns one result per write, in order, and the first error among them. If the batch has much content, it
@@ -34,13 +33,12 @@ type batchRun struct {
 func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, error) {
 	run := batchRun{
 		client: c, writes: batch.writes, results: make([]BatchResult, len(batch.writes)), isIndivisible: batch.hasCopy,
-		forbiddenLinks: make([]bool, len(batch.writes)),
 	}
 	indexes := make([]int, len(batch.writes))
 	for index := range indexes {
 		indexes[index] = index
 	}
-	if batch.contentSize > maxSingleRequestSize && !batch.hasCopy && !c.lacksLinkGrant.Load() {
+	if batch.contentSize > maxSingleRequestSize && !batch.hasCopy {
 		run.unlinked = indexes
 	} else {
 		run.unsent = indexes
@@ -141,7 +139,7 @@ func (r *batchRun) encodeWrites(
 	encoded.body = body
 	for _, index := range indexes {
 		write := r.writes[index]
-		err = write.prepareContent(hasContent, &content.Buffer)
+		err = write.prepareContent(hasContent, r.client.secret, &content.Buffer)
 		isFull := len(encoded.indexes) > 0 && len(encoded.body)+write.Msgsize() > wire.MaxBatchBytes
 		switch {
 		case err != nil && r.isIndivisible: // A copy may depend on this write.
@@ -162,17 +160,20 @@ func (r *batchRun) encodeWrites(
 }
 
 // prepareContent turns a put into a save by hash, or else reads its local file into buffer.
-func (w *batchWrite) prepareContent(hasContent bool, buffer *bytes.Buffer) error {
+func (w *batchWrite) prepareContent(hasContent bool, secret string, buffer *bytes.Buffer) error {
 	switch {
 	case w.Kind != wire.Put:
 	case !hasContent:
 		w.Kind, w.Data = wire.AdvisoryLink, nil
+		w.Proof = wire.MaskProof(w.Proof, secret, strings.ToLower(w.SHA256))
+		return nil
 	case w.localName != "":
 		if err := readLocalFile(w.localName, buffer); err != nil {
 			return err
 		}
 		w.setContent(buffer.Bytes())
 	}
+	w.Proof = nil
 	return nil
 }
 
@@ -189,12 +190,8 @@ func (r *batchRun) recordResult(state *writeState, index int, result *wire.Packe
 		return true
 	case isByHash && (errors.Is(failure, ErrContentMissing) || errors.Is(failure, ErrForbidden)):
 		r.unsent = append(r.unsent, index)
-		r.forbiddenLinks[index] = errors.Is(failure, ErrForbidden)
 	default:
 		r.results[index].Err = state.qualifyError(write.Kind, failure)
-	}
-	if failure == nil && r.forbiddenLinks[index] {
-		r.client.lacksLinkGrant.Store(true)
 	}
 	return false
 }

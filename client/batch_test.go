@@ -95,11 +95,11 @@ func TestBatches(t *testing.T) {
 	t.Run("no link grant", func(t *testing.T) {
 		writer := cluster.CreateToken(auth.Write, "team/")
 		limited := newTestClient(t, writer.FormatBearer(), counting)
-		require.False(t, saveFiles(limited, "team/", 0)[0].Deduplicated)
-		firstCount := requestCount.Load()
-		saveFiles(limited, "team/", 0)
-		require.Equal(t, firstCount-1, requestCount.Load())
-		requireContent(t, c, "team/3", nil, pool[3:][:fileSize])
+		results := saveFiles(limited, "team/", 3)
+		require.True(t, results[0].Deduplicated)
+		require.False(t, results[fileCount-1].Deduplicated)
+		require.InDelta(t, fileSize, sentBytes.Load(), 10<<10)
+		requireContent(t, c, "team/3", nil, pool[6:][:fileSize])
 	})
 
 	t.Run("each write has its own outcome", func(t *testing.T) {
@@ -179,7 +179,7 @@ func TestBatches(t *testing.T) {
 			require.ErrorIs(t, results[index].Err, expected, index)
 			require.Equal(t, index == 5, results[index].IsUnchanged)
 		}
-		for index, expected := range map[int][]byte{1: large, 3: text, 4: nil, 5: nil, 6: pool[:fileSize]} {
+		for index, expected := range map[int][]byte{1: large, 3: text, 4: nil, 5: nil, 6: pool[3:][:fileSize]} {
 			require.True(t, bytes.Equal(expected, results[index].Data), index)
 		}
 		require.Equal(t, "a/b", results[6].ContentType)

@@ -32,8 +32,10 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	transport      *http.Transport
-	authorization  []string
+	transport     *http.Transport
+	authorization []string
+	// secret is the part of the token that masks proofs of possession.
+	secret         string
 	retryTimeout   time.Duration
 	minOverlapSize int64
 	seeds          []*endpoint
@@ -51,7 +53,7 @@ type Client struct {
 	checkBudget, hedgeBudget *budget
 	// clockOffset is the cluster's time minus the local time, in nanoseconds.
 	clockOffset atomic.Int64
-	// lacksLinkGrant records that the token may upload but not save by digest.
+	// lacksLinkGrant records that the token needs a proof for a save by hash.
 	lacksLinkGrant atomic.Bool
 }
 
@@ -65,7 +67,9 @@ func New(config Config) (*Client, error) {
 	tlsConfig.NextProtos = []string{"http/1.1"} // A peer port then refuses the handshake.
 	// Small first records would split a typical file into six writes.
 	tlsConfig.DynamicRecordSizingDisabled = true
+	_, secret, _ := strings.Cut(strings.TrimSpace(config.Token), ".")
 	c := &Client{
+		secret:         secret,
 		authorization:  []string{"Bearer " + strings.TrimSpace(config.Token)},
 		retryTimeout:   cmp.Or(config.RetryTimeout, time.Minute),
 		minOverlapSize: defaultMinOverlapSize,

@@ -94,11 +94,9 @@ func TestUploadOverlapsHash(t *testing.T) {
 
 	t.Run("new content", func(t *testing.T) {
 		data := generateBytes(3 * blockSize)
-		for _, uploader := range []*Client{c, newClient(cluster.CreateToken(auth.Write))} {
-			_, sentBytes := putGated(uploader, data, 0)
-			require.EqualValues(t, len(data), sentBytes)
-			requireContent(t, c, "gated", nil, data)
-		}
+		_, sentBytes := putGated(c, data, 0)
+		require.EqualValues(t, len(data), sentBytes)
+		requireContent(t, c, "gated", nil, data)
 		data[len(data)-1]++
 		_, err := c.Put(t.Context(), "same prefix", bytes.NewReader(data), nil)
 		require.NoError(t, err)

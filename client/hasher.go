@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"hash"
 	"sync"
+
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
 
 const (
@@ -69,6 +71,24 @@ func waitForBlocks(pending []chan struct{}) {
 	for _, hashed := range pending {
 		<-hashed
 	}
+}
+
+// contentHash is the result of a pass over a content.
+type contentHash struct {
+	// sha256 is hexadecimal.
+	sha256 string
+	// proof is the unmasked proof of possession. It is nil if the caller has declared sha256.
+	proof []byte
+}
+
+func (h *hasher) computeHash() contentHash {
+	return contentHash{sha256: h.formatSum(), proof: wire.ComputeProof(h.digest)}
+}
+
+func hashBytes(data []byte) contentHash {
+	digest := sha256.New()
+	digest.Write(data)
+	return (&hasher{digest: digest}).computeHash()
 }
 
 // formatSum returns the hash of all bytes written, in hexadecimal.

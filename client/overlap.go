@@ -18,15 +18,15 @@ const defaultMinOverlapSize = 128 << 20
 
 // pendingHash is a SHA-256 that is being computed. Its other fields are valid once done is closed.
 type pendingHash struct {
-	done   chan struct{}
-	sha256 string
-	err    error
+	done chan struct{}
+	contentHash
+	err error
 }
 
-func hashSection(ctx context.Context, section *io.SectionReader, size int64) (string, error) {
+func hashSection(ctx context.Context, section *io.SectionReader, size int64) (contentHash, error) {
 	hash := newHasher()
 	_, err := copyBulk(hash, contextReader{ctx, io.NewSectionReader(section, 0, size)})
-	return hash.formatSum(), err
+	return hash.computeHash(), err
 }
 
 // saveWhileHashing uploads body during the pass that hashes it, unless the server expects a duplicate. The
@@ -41,7 +41,8 @@ func (c *Client) saveWhileHashing(
 	hash := &pendingHash{done: make(chan struct{})}
 	var sentBytes atomic.Int64
 	upload := newRequest()
-	upload.header.Set(wire.PrefixChecksumHeader, prefixHash)
+	upload.header.Set(wire.PrefixChecksumHeader, prefixHash.sha256)
+	upload.header.Set(wire.OffersProofHeader, "true")
 	upload.header.Set(wire.SizeHeader, strconv.FormatInt(body.size, 10))
 	upload.section, upload.trailingHash = body.section, hash
 	upload.onProgress = func(offset int64) {
@@ -58,7 +59,7 @@ func (c *Client) saveWhileHashing(
 	var linked *SaveResult
 	var background sync.WaitGroup
 	background.Go(func() {
-		hash.sha256, hash.err = hashSection(ctx, body.section, body.size)
+		hash.contentHash, hash.err = hashSection(ctx, body.section, body.size)
 		close(hash.done)
 		// The prediction may be wrong, so an upload that is far behind the hash is worth a lookup.
 		if offset := sentBytes.Load(); hash.err == nil && offset > 0 && offset < body.size/2 {
@@ -82,7 +83,7 @@ func (c *Client) saveWhileHashing(
 		err = fmt.Errorf("%w: saved SHA-256 %s, expected %s", ErrHashMismatch, result.SHA256, hash.sha256)
 		return markOutcomeUnknown(err)
 	case hash.err == nil:
-		body.sha256 = hash.sha256
+		body.contentHash = hash.contentHash
 	case errors.Is(err, errHashRequired):
 		return hash.err
 	}

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
@@ -51,18 +55,13 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 		}
 	}
 	if body.sha256 == "" {
-		sha256, err := hashSection(ctx, body.section, body.size)
-		if err != nil {
+		if err := body.computeHash(ctx); err != nil {
 			return err
 		}
-		body.sha256 = sha256
 	}
-	isLinkForbidden := false
-	if body.size > maxSingleRequestSize && !c.lacksLinkGrant.Load() {
-		link := newRequest()
-		link.declareLink(body.sha256, body.size)
-		err := c.exchangeJSON(ctx, link, result)
-		if isLinkForbidden = errors.Is(err, ErrForbidden); !isLinkForbidden && !errors.Is(err, ErrContentMissing) {
+	if body.size > maxSingleRequestSize {
+		err := c.linkBody(ctx, body, result, newRequest)
+		if !errors.Is(err, ErrForbidden) && !errors.Is(err, ErrContentMissing) {
 			return err
 		}
 	}
@@ -72,7 +71,33 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 	err := c.exchangeJSON(ctx, upload, result)
 	// A node answers an upload with success only after it has received the whole body.
 	body.mayBeInUse = body.mayBeInUse || err != nil || upload.attemptCount > 1
-	if err == nil && isLinkForbidden {
+	return err
+}
+
+// linkBody saves body by hash. If the caller has declared the hash, it reads body for a proof only if the token needs one.
+func (c *Client) linkBody(ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request) error {
+	sendLink := func() error {
+		link := newRequest()
+		link.declareLink(body.sha256, body.size)
+		if body.proof != nil {
+			proof := wire.MaskProof(body.proof, c.secret, strings.ToLower(body.sha256))
+			link.header.Set(wire.ProofHeader, base64.StdEncoding.EncodeToString(proof))
+		}
+		return c.exchangeJSON(ctx, link, result)
+	}
+	if body.proof != nil {
+		return sendLink()
+	}
+	if !c.lacksLinkGrant.Load() {
+		if err := sendLink(); !errors.Is(err, ErrForbidden) {
+			return err
+		}
+	}
+	if err := body.computeHash(ctx); err != nil {
+		return err
+	}
+	err := sendLink()
+	if err == nil || errors.Is(err, ErrContentMissing) {
 		c.lacksLinkGrant.Store(true)
 	}
 	return err
@@ -87,10 +112,10 @@ func (r *request) declareLink(sha256 string, size int64) {
 
 // putBody is input that can be read repeatedly: data up to maxBufferedSize, or else section.
 type putBody struct {
-	data       []byte
-	section    *io.SectionReader
-	size       int64
-	sha256     string
+	data    []byte
+	section *io.SectionReader
+	size    int64
+	contentHash
 	spool      *os.File
 	onProgress func(int64)
 	// buffer holds data. mayBeInUse means that the transport may still read it for an abandoned attempt.
@@ -109,7 +134,7 @@ func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) 
 	source = contextReader{ctx, source}
 	if b.sha256 == "" {
 		source = io.TeeReader(source, hash)
-		defer func() { b.sha256 = hash.formatSum() }()
+		defer func() { b.contentHash = hash.computeHash() }()
 	}
 	// A small size is only a hint: files under /proc, for example, report zero.
 	b.buffer = newBodyBuffer(size)
@@ -124,6 +149,14 @@ func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) 
 	_ = os.Remove(b.spool.Name()) // A killed process then leaves nothing. Windows refuses until Close.
 	b.size, err = io.Copy(b.spool, io.MultiReader(b.buffer, source))
 	b.section = io.NewSectionReader(b.spool, 0, b.size)
+	return err
+}
+
+// computeHash keeps a declared hash, which the server must still compare with the bytes.
+func (b *putBody) computeHash(ctx context.Context) error {
+	section := cmp.Or(b.section, io.NewSectionReader(bytes.NewReader(b.data), 0, b.size))
+	computed, err := hashSection(ctx, section, b.size)
+	b.sha256, b.proof = cmp.Or(b.sha256, computed.sha256), computed.proof
 	return err
 }
 

@@ -38,7 +38,7 @@ func (c *Client) PutBlob(ctx context.Context, repository, digest string, source 
 	if !errors.Is(err, ErrNotFound) {
 		return wrapError("put", route, err)
 	}
-	body := putBody{sha256: digest} // Only the server hashes the bytes.
+	body := putBody{contentHash: contentHash{sha256: digest}} // Only the server hashes the bytes.
 	defer body.removeSpool()
 	if err = body.loadSource(ctx, source); err == nil {
 		err = c.sendRegistryWrite(ctx, &request{

@@ -45,7 +45,7 @@ type WriteOptions struct {
 // SaveResult describes a file that is durable on two hosts.
 type SaveResult struct {
 	File
-	// Deduplicated means that the content was already stored. It is false without the link grant.
+	// Deduplicated means that the content was already stored. Without the link grant, it is false after an upload.
 	Deduplicated bool `json:"deduplicated"`
 }
 

@@ -33,7 +33,7 @@ func (h handler) writeJSONResults(w http.ResponseWriter, writes []*batchWrite) {
 		if write.Err != nil {
 			result.ErrorBody = &failure
 		} else if write.kind != wire.Delete {
-			result.saveBody = h.newSaveBody(write.SaveResult)
+			result.saveBody = h.newSaveBody(&write.preparedWrite, write.SaveResult)
 		}
 		return &result
 	})

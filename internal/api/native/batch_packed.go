@@ -38,7 +38,7 @@ func parsePackedWrite(body []byte, request *writeRequest) (remainder []byte, isF
 	}
 	request.data, request.restored = packed.Data, restoredAttributes{packed.RestoredTime, packed.RestoredHeaders}
 	request.precondition = api.ParseConditions(listNonEmpty(packed.IfMatch), listNonEmpty(packed.IfNoneMatch))
-	if packed.Size != 0 {
+	if request.proof = packed.Proof; packed.Size != 0 {
 		request.Size = new(packed.Size)
 	}
 	switch dataSize := int64(len(packed.Data)); {
@@ -65,7 +65,7 @@ func (h handler) writePackedResults(w http.ResponseWriter, writes []*batchWrite)
 		result = newPackedResult(write.getStatus())
 		if result.Status == http.StatusCreated {
 			describeContent(&result, &write.File)
-			result.Deduplicated = h.isDeduplicationVisible(write.SaveResult)
+			result.Deduplicated = h.isDeduplicationVisible(&write.preparedWrite, write.SaveResult)
 			if write.kind == wire.Copy {
 				describeAttributes(&result, write.File.Attributes)
 			}

@@ -41,7 +41,7 @@ func TestPackedBatch(t *testing.T) {
 	cluster, urls := nativetest.Start(t)
 	c := caller{t, urls[0], cluster.RootToken.FormatBearer()}
 	put := packArray(t, "put", "a", "", 0, []byte("hello"))
-	allFields := []any{"delete", "b", "", 0, []byte{}, "", "", map[string]string{}, "", "", "", ""}
+	allFields := []any{"delete", "b", "", 0, []byte{}, "", "", map[string]string{}, "", "", "", "", []byte{}}
 	require.Len(t, allFields, wire.PackedWriteFieldCount)
 
 	for name, invalid := range map[string]string{

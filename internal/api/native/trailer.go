@@ -24,6 +24,8 @@ func amendForTrailer(put *volume.PutRequest, r *http.Request, mayPredict bool) e
 		}
 		if isRequired = true; mayPredict {
 			put.PrefixHash = prefixHash
+		} else if r.Header.Get(wire.OffersProofHeader) == "true" {
+			return fmt.Errorf("%w: without the link grant, send the hash and a proof first", volume.ErrHashRequired)
 		}
 	}
 	inHeader := put.Fingerprint

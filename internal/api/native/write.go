@@ -19,6 +19,8 @@ type writeRequest struct {
 	precondition core.Precondition
 	idempotency  volume.Idempotency
 	restored     restoredAttributes
+	// proof is the masked proof of possession of a save by hash, if any.
+	proof []byte
 	// data is the content of a put in a batch, and body that of a PUT.
 	data []byte
 	body io.Reader
@@ -43,10 +45,10 @@ type saveBody struct {
 	Deduplicated bool `json:"deduplicated"`
 }
 
-// requiredGrants holds the grants that each kind of write needs on its path.
+// requiredGrants holds the grants that each kind of write needs on its path, apart from authorizeLink.
 var requiredGrants = map[string]auth.Grant{
 	wire.Put: auth.Write, wire.Copy: auth.Write, wire.Delete: auth.Delete,
-	wire.Link: auth.Write | auth.Link, wire.AdvisoryLink: auth.Write | auth.Link,
+	wire.Link: auth.Write, wire.AdvisoryLink: auth.Write,
 }
 
 // prepareWrite validates and authorizes request. Even after an error, the result has the kind and the paths.
@@ -80,8 +82,13 @@ func (h handler) prepareWrite(request *writeRequest) (write preparedWrite, err e
 			return write, fmt.Errorf("%w: size %d is negative", core.ErrInvalid, write.size)
 		}
 	}
+	if write.isByHash() {
+		return write, h.authorizeLink(&write, request.proof)
+	}
 	return write, nil
 }
+
+func (w *preparedWrite) isByHash() bool { return w.kind == wire.Link || w.kind == wire.AdvisoryLink }
 
 // scopeIdempotency confines a key to its token and path, and separates saves from deletes, so that
 // a reused key never yields the result of an unrelated write.
@@ -144,7 +151,7 @@ func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBo
 	if err != nil {
 		return nil, err
 	}
-	return h.newSaveBody(result), nil
+	return h.newSaveBody(&write, result), nil
 }
 
 func (w *preparedWrite) needsRecall(err error) bool {
@@ -154,12 +161,12 @@ func (w *preparedWrite) needsRecall(err error) bool {
 	return w.kind != wire.Delete && api.UploadNeedsRecall(err)
 }
 
-func (h handler) newSaveBody(result volume.SaveResult) *saveBody {
-	return &saveBody{newFileBody(result.File), h.isDeduplicationVisible(result)}
+func (h handler) newSaveBody(write *preparedWrite, result volume.SaveResult) *saveBody {
+	return &saveBody{newFileBody(result.File), h.isDeduplicationVisible(write, result)}
 }
 
-func (h handler) isDeduplicationVisible(result volume.SaveResult) bool {
-	return result.Deduplicated && h.token.HasGrantOn(auth.Link, result.File.Path)
+func (h handler) isDeduplicationVisible(write *preparedWrite, result volume.SaveResult) bool {
+	return result.Deduplicated && (write.isByHash() || h.token.HasGrantOn(auth.Link, write.target.Path))
 }
 
 func (h handler) uploadBody(ctx context.Context, request *writeRequest, write *preparedWrite) (volume.SaveResult, error) {

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -74,6 +75,9 @@ func (request *writeRequest) parsePut(w http.ResponseWriter, r *http.Request) (e
 		return fmt.Errorf("%w: %s excludes %s and %s", core.ErrInvalid, wire.CopySourceHeader, wire.DeployHeader, wire.ChecksumHeader)
 	case isLink:
 		request.Kind = wire.Link
+		if request.proof, err = base64.StdEncoding.DecodeString(r.Header.Get(wire.ProofHeader)); err != nil {
+			return fmt.Errorf("%w: %s: %w", core.ErrInvalid, wire.ProofHeader, err)
+		}
 	case isCopy:
 		request.Kind = wire.Copy
 		if request.Source, err = url.PathUnescape(r.Header.Get(wire.CopySourceHeader)); err != nil {

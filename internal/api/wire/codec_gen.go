@@ -769,6 +769,17 @@ func (z *PackedWrite) DecodeMsg(dc *msgp.Reader) (err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Proof, err = dc.ReadBytesLimit(z.Proof, zf88ce922limitArrays)
+		if err == nil && z.Proof == nil {
+			z.Proof = []byte{}
+		}
+		if err != nil {
+			err = msgp.WrapError(err, "Proof")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			if err = dc.Skip(); err != nil {
 				err = msgp.WrapError(err)
@@ -781,8 +792,8 @@ func (z *PackedWrite) DecodeMsg(dc *msgp.Reader) (err error) {
 
 // EncodeMsg implements msgp.Encodable
 func (z *PackedWrite) EncodeMsg(en *msgp.Writer) (err error) {
-	// array header, size 12
-	err = en.Append(0x9c)
+	// array header, size 13
+	err = en.Append(0x9d)
 	if err != nil {
 		return
 	}
@@ -858,14 +869,19 @@ func (z *PackedWrite) EncodeMsg(en *msgp.Writer) (err error) {
 		err = msgp.WrapError(err, "RestoredHeaders")
 		return
 	}
+	err = en.WriteBytes(z.Proof)
+	if err != nil {
+		err = msgp.WrapError(err, "Proof")
+		return
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PackedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Kind)
 	o = msgp.AppendString(o, z.Path)
 	o = msgp.AppendString(o, z.SHA256)
@@ -882,6 +898,7 @@ func (z *PackedWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.IfNoneMatch)
 	o = msgp.AppendString(o, z.RestoredTime)
 	o = msgp.AppendString(o, z.RestoredHeaders)
+	o = msgp.AppendBytes(o, z.Proof)
 	return
 }
 
@@ -1029,6 +1046,25 @@ func (z *PackedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proof")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if uint32(len(bts)) < zb0004 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		z.Proof = bts[:zb0004]
+		bts = bts[zb0004:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1050,6 +1086,6 @@ func (z *PackedWrite) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.StringPrefixSize + len(za0002)
 		}
 	}
-	s += msgp.StringPrefixSize + len(z.IfMatch) + msgp.StringPrefixSize + len(z.IfNoneMatch) + msgp.StringPrefixSize + len(z.RestoredTime) + msgp.StringPrefixSize + len(z.RestoredHeaders)
+	s += msgp.StringPrefixSize + len(z.IfMatch) + msgp.StringPrefixSize + len(z.IfNoneMatch) + msgp.StringPrefixSize + len(z.RestoredTime) + msgp.StringPrefixSize + len(z.RestoredHeaders) + msgp.BytesPrefixSize + len(z.Proof)
 	return
 }

@@ -17,7 +17,7 @@ const (
 	MaxPackedFileSize = 1 << 20
 
 	// A request with further fields is refused, because they might be conditions.
-	PackedWriteFieldCount = 12
+	PackedWriteFieldCount = 13
 	PackedReadFieldCount  = 2
 )
 
@@ -38,6 +38,8 @@ type PackedWrite struct {
 	IfMatch, IfNoneMatch string
 	// RestoredTime and RestoredHeaders are the values of ModifiedHeader and StoredHeadersHeader.
 	RestoredTime, RestoredHeaders string
+	// Proof, with Size, replaces the link grant in a save by hash.
+	Proof []byte `msg:",zerocopy"`
 }
 
 // PackedRead is one read of a batch.

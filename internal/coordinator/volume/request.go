@@ -86,7 +86,7 @@ type LinkRequest struct {
 type SaveResult struct {
 	File core.File
 	// Deduplicated reports that the content was already stored, and that the upload did not replace
-	// its replicas. Front ends reveal it only to tokens with the link grant.
+	// its replicas. Front ends reveal it only for a save by hash, or to tokens with the link grant.
 	Deduplicated bool
 }
 
