@@ -144,10 +144,11 @@ func (p *process) handleFatalError(err error) {
 	select {}
 }
 
-// handlePanic accepts a panic of one of Pebble's goroutines during a start that a disk error has already failed:
-// pebble.Open then closes the caches that they still use. Any other panic fails the seed.
+// handlePanic accepts a panic inside Pebble during a start that a disk error has already failed: pebble.Open then
+// closes the caches that its goroutines still use, and either side panics. Any other panic fails the seed.
 func (p *process) handlePanic(value any) {
 	_, callers, _ := strings.Cut(string(debug.Stack()), "\npanic(")
+	callers, _, _ = strings.Cut(callers, "pebble/v2.Open(")
 	isInsidePebble := strings.Contains(callers, "cockroachdb/pebble") && !strings.Contains(callers, "dedupvol/internal")
 	if p.hasInjectedError && p.node == nil && isInsidePebble {
 		recordMark("Pebble panicked in a failed start")
