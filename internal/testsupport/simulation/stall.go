@@ -119,7 +119,7 @@ func retryDuringSaves(i *instance) {
 	})
 }
 
-// overwriteDuringReads resumes reads after the content that they have found was reclaimed.
+// overwriteDuringReads resumes reads and copies after the content that they have found was reclaimed.
 func overwriteDuringReads(i *instance) {
 	path, released := choose(i.paths...), make(chan struct{})
 	i.sendSave(context.Background(), i.beginSave(path, i.createContent(1+rand.IntN(4*blockSize))))
@@ -130,12 +130,27 @@ func overwriteDuringReads(i *instance) {
 				return i.downloadFile(withStall(ctx, released), n, path)
 			})
 		})
+		running.Go(func() { i.runStalledCopy(path, released) })
 	}
 	time.Sleep(50 * time.Millisecond)
 	_ = i.putFile(path) // The history holds the outcomes.
 	time.Sleep(4 * i.tunables.EpochInterval)
 	close(released)
 	running.Wait()
+}
+
+// runStalledCopy waits after it has resolved source. A stall cannot stop it there, because requests share that call.
+func (s *simulation) runStalledCopy(source core.Path, released <-chan struct{}) {
+	copyFile := func(ctx context.Context, n *node.Node) error {
+		request, finish := s.beginCopy(choose(s.paths...))
+		_, err := n.Volume.Copy(ctx, source, func(file core.File) (volume.Target, error) {
+			<-released
+			return request.ChooseTarget(file)
+		})
+		finish(err)
+		return err
+	}
+	_ = choose(s.instances...).callNodeWithTimeout(context.Background(), time.Minute, copyFile) // The history has it.
 }
 
 // reclaimDuringSaves resumes saves of a duplicate after the content that they have found was reclaimed.
