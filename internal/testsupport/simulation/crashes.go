@@ -87,7 +87,8 @@ func (i *instance) checkReplayDurability() {
 		return infos
 	}
 	for _, info := range listBlobs() {
-		if info.Size > blockSize || info.Fragment || info.Epoch == blob.UnknownEpoch || i == i.victim {
+		mayBeDamaged := i == i.victim || info.Corrupt && i.hasDamagedFiles // a clone inherits the victim's damage
+		if info.Size > blockSize || info.Fragment || info.Epoch == blob.UnknownEpoch || mayBeDamaged {
 			continue
 		}
 		isDurable := len(i.recoverBlobs(files.CrashClone(vfs.CrashCloneCfg{}), info.Key.Fingerprint)) > 0
