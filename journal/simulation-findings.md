@@ -121,7 +121,7 @@ Three smaller runs, of 6,000, 10,000 and 36,000 seeds, came first and each had o
 | 27390 | Orphaned files | Pebble's `errorfs` reports success for the removal of an absent file, which hid an unmount. | The simulated disk |
 | 90486, 91101 | A refused start | The twin that justified it started after the supersession. | The check |
 | 51192 | A lost blob | An injected fsync error had taken its disk offline. | The check |
-| 92040 | A second run gave another trace | Unknown. Two further runs agreed. | Open |
+| 92040 | A second run gave another trace | [Not found](#the-seed-that-did-not-repeat) | Open |
 
 **Wrong guesses.** An earlier seed with the symptom of 27390 was blamed on a remount between a removal and the check of
 the disk's label. That race exists and is closed, but 27390 failed with the fix in place. Seed 90486 was first blamed on a
@@ -129,3 +129,37 @@ the disk's label. That race exists and is closed, but 27390 failed with the fix 
 
 The replays of 91101 and 95598 passed with several fixes applied at once, which may have changed their schedules. They are
 assigned to their rows by their symptoms.
+
+### The seed that did not repeat
+
+| Guess | Test | Result |
+|---|---|---|
+| Seed 92040 has a rare race, or its log level changes it | 348 runs of 785a4ef on a saturated VM, half of them with debug logs | All gave one trace. |
+| Any seed diverges now and then | 7,800 seeds of e7ebd6e, twice each, with 12 workers on 8 cores | No pair differed. |
+| The second run was killed for its memory | Samples of its resident size | About 600 MB, of 4 GiB for each core |
+| Pebble's clock counts from the real start of the process | Its uses in the source | That only offsets the readings, which are subtracted from each other. |
+
+The cause is not known. The runner of that time printed "another trace" for any second verdict, also for a timeout, a
+signal or a failed start, and kept neither. So the trace may never have differed. It now prints both verdicts.
+
+## The split brain that 100,000 seeds missed
+
+[The bug](raft-departures.md) needs a partition that opens and closes between the steps of one replica move. Random
+partitions seldom fall there, and only a client could notice the effect. Since 8dbecd6, partitions flap at the Raft events
+of a shard, and Raft's invariants are checked after every step.
+
+The mutation `raft-round-commit` restores the bug. It is caught at seed 13 on a7d0cb1 and at seed 27 on 6b773d3, by the
+check that a log has at most one uncommitted membership change. That is the cause, and not yet two leaders. With that one
+check removed, about 5,800 seeds did not reach the split brain itself. Only the directed test does.
+
+The same commit narrowed two excuses. An injected fsync error had excused every later failure of its process, and any panic
+in its start. It now excuses an error that names it, and a panic inside Pebble.
+
+## With batches
+
+| Commit | Seeds | Failed | Symptom | Cause | Defect of |
+|---|---|---|---|---|---|
+| a7d0cb1 | 7,500 | 79, 6027 and one more | A check of the trash timed out | Batches put 1,800 links there, and it read one at a time. | The check |
+| | | 7532 | A panic in a failed start | Pebble's known race, from the side that closes the cache. The narrowed excuse covered only the other. | The check |
+| e7ebd6e | 7,800 | None | | | |
+| c757916 | 5,400 | 326 | A row without a durable blob | A clone of the victim had inherited a blob that the rescan after a truncated log had marked corrupt. | The check |
