@@ -33,6 +33,24 @@ func (f policyFixture) setQuota(byteCount int) {
 	time.Sleep(time.Second)
 }
 
+func TestUsageListsInheritedQuotas(t *testing.T) {
+	runPolicyTest(t, func(t *testing.T, f policyFixture) {
+		f.root.requireSuccess("PUT /v1/quotas?prefix=team&quota_bytes=100", "")
+		f.root.requireSuccess("PUT /v1/quotas?prefix=team/a/&quota_bytes=10", "")
+		time.Sleep(time.Second)
+		f.root.requireSuccess("PUT /v1/files/team/a/file", "123")
+		f.root.requireSuccess("PUT /v1/files/teammate/file", "12345")
+		requireReport := func(reader caller, inherited string) {
+			t.Helper()
+			const format = `{"prefix": "team/", "file_count": 1, "logical_bytes": 3, "inherited_quotas": [%s], "children": [
+				{"prefix": "team/a/", "file_count": 1, "logical_bytes": 3, "quota_bytes": 10, "inherited_quotas": [%[1]s]}]}`
+			require.JSONEq(t, fmt.Sprintf(format, inherited), reader.requireSuccess("GET /v1/usage?prefix=team/", ""))
+		}
+		requireReport(f.root, `{"prefix": "team", "quota_bytes": 100, "logical_bytes": 8}`)
+		requireReport(f.team, `{"prefix": "team", "quota_bytes": 100}`) // The token cannot read "teammate/".
+	})
+}
+
 func TestQuotaBoundsParts(t *testing.T) {
 	runPolicyTest(t, func(t *testing.T, f policyFixture) {
 		f.setQuota(100)

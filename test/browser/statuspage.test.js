@@ -111,6 +111,51 @@ testPage("usage shows sizes and quotas, and keeps its order on reload", async (p
   await waitForText(page, "All quotas");
 });
 
+testPage("the overview has every figure of the status command", async (page) => {
+  const status = await sendRequest("/v1/status");
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await signIn(page);
+  await waitForText(page, /Tolerates\s*1 host failure/);
+  const text = (await page.locator("#view").innerText()).replaceAll(/\s+/g, " ");
+  for (const { label, value, note = "" } of status.summary) assert.ok(text.includes(`${label} ${value} ${note}`.trim()), label);
+  const printedLabels = runCommand("status").split("\n\n")[0].split("\n").slice(1).map((line) => line.split("  ")[0]);
+  assert.deepEqual(printedLabels, status.summary.map(({ label }) => label));
+  await clickLink(page, "Nodes");
+  await page.getByRole("cell", { name: status.nodes[0].version, exact: true }).nth(2).waitFor();
+});
+
+testPage("a file links to its scheme and hosts", async (page) => {
+  await signIn(page, rootToken, "#files?prefix=builds%2F");
+  await clickLink(page, "1000");
+  await waitForText(page, /Stored as\s*replicas\([23]\)\s*On node-\d, node-\d, .* before redundancy/);
+});
+
+testPage("a forbidden view names the missing grant", async (page) => {
+  await signIn(page, runCommand("token", "derive", "--ttl", "1h", "--allow", "read:builds/", "--allow", "write:releases/"), "#nodes");
+  await waitForText(page, "This view needs the admin grant. The token has: read, write.");
+  await clickLink(page, "Files");
+  await clickLink(page, "1000");
+  await waitForText(page, "The scheme and the hosts need the admin grant.");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await signIn(page, runCommand("token", "create", "--grants", "write", "writer"));
+  await waitForText(page, "This view needs the read grant. The token has: write.");
+});
+
+testPage("usage shows inherited quotas, refreshes and reports a failed refresh", async (page) => {
+  runCommand("quota", "set", "team-b", "1KiB");
+  await saveFile("team-b/first", "x".repeat(256));
+  assert.match(runCommand("du", "team-b/"), /25% of 1.0 KiB on "team-b" .* "team-b\/"/);
+  await signIn(page, runCommand("token", "create", "--grants", "read", "usage"), "#usage");
+  await page.getByRole("row", { name: 'team-b/ 256 B 1 25% of 1 KiB on "team-b"' }).waitFor();
+  await saveFile("team-b/second", "x".repeat(256));
+  await page.getByRole("row", { name: 'team-b/ 512 B 2 50% of 1 KiB on "team-b"' }).waitFor();
+  await page.route("**/v1/usage?*", (route) => route.abort());
+  await page.getByRole("alert").getByText("does not answer").waitFor();
+  await page.locator(".stale").getByText("Measured at").waitFor();
+  await page.unrouteAll();
+  await page.locator(".stale").waitFor({ state: "detached" });
+});
+
 testPage("a token with several prefixes starts at their list", async (page) => {
   await signIn(page, runCommand("token", "create", "--grants", "read", "--prefix", "builds/", "--prefix", "team/a/", "two"));
   await page.getByRole("link", { name: "team/a/" }).waitFor();

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/api/admin/summary"
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
@@ -30,6 +31,7 @@ func (h *Handler) getStatus(r *http.Request) (any, error) {
 	if h.waitForLeaders(r.Context(), built.leaderless) && core.Sleep(r.Context(), measurementDelay) {
 		built = h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
 	}
+	built.Summary = summary.ListFigures(&built.Status)
 	return built.Status, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -16,13 +17,56 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
+// inheritedQuotaTimeout bounds the delay that an unavailable shard outside the requested prefix adds to a report.
+const inheritedQuotaTimeout = 2 * time.Second
+
 // authorizeListing returns the parameter prefix, if the request's token may read everything under it.
 func authorizeListing(r *http.Request) (core.Path, error) {
 	prefix, err := core.ParsePrefix(r.URL.Query().Get("prefix"))
 	return prefix, cmp.Or(err, getToken(r).Authorize(auth.Read, prefix))
 }
 
-func (h *Handler) getUsage(r *http.Request) (any, error) { return h.buildUsageReport(r) }
+func (h *Handler) getUsage(r *http.Request) (any, error) {
+	report, err := h.buildUsageReport(r)
+	if err != nil {
+		return nil, err
+	}
+	usages := []*schema.Usage{&report.Usage}
+	for index := range report.Children {
+		usages = append(usages, &report.Children[index])
+	}
+	h.addInheritedQuotas(r.Context(), getToken(r), usages)
+	return report, nil
+}
+
+// addInheritedQuotas sets InheritedQuotas in each of usages. It measures only prefixes that token can read.
+func (h *Handler) addInheritedQuotas(ctx context.Context, token *auth.Token, usages []*schema.Usage) {
+	quotas := h.config.Mirror.ListPolicies().Select((*core.Policy).HasQuota)
+	entriesByPrefix := map[core.Path][]*schema.InheritedQuota{}
+	for _, usage := range usages {
+		for policy := range quotas.Match(core.Path(usage.Prefix)) {
+			if string(policy.Prefix) != usage.Prefix {
+				inherited := schema.InheritedQuota{Prefix: string(policy.Prefix), QuotaBytes: policy.QuotaBytes}
+				usage.InheritedQuotas = append(usage.InheritedQuotas, inherited)
+			}
+		}
+		for index, inherited := range usage.InheritedQuotas {
+			prefix := core.Path(inherited.Prefix)
+			entriesByPrefix[prefix] = append(entriesByPrefix[prefix], &usage.InheritedQuotas[index])
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, inheritedQuotaTimeout)
+	defer cancel()
+	// After an error, totals lacks the affected prefixes, and the rest of the report is still correct.
+	totals, _ := h.namespace.PollUsage(ctx, quotas.Select(func(policy *core.Policy) bool {
+		return entriesByPrefix[policy.Prefix] != nil && token.HasGrantOn(auth.Read, policy.Prefix)
+	}))
+	for prefix, total := range totals {
+		for _, inherited := range entriesByPrefix[prefix] {
+			inherited.LogicalBytes = &total.LogicalBytes
+		}
+	}
+}
 
 func (h *Handler) buildUsageReport(r *http.Request) (*schema.UsageReport, error) {
 	prefix, prefixErr := authorizeListing(r)

@@ -9,11 +9,11 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/api/admin/summary"
 )
 
 func newStatusCommand() *cli.Command {
@@ -25,53 +25,20 @@ func newStatusCommand() *cli.Command {
 	}
 }
 
+// printStatus derives the figures itself, because the response of an older node has no summary.
 func printStatus(w io.Writer, status *schema.Status) {
 	health := map[bool]string{true: "healthy", false: "NOT healthy"}[status.Healthy]
-	fmt.Fprintf(w, "Cluster\t%s, %s, %s, %d shards\n", status.ClusterID, health, english.Plural(len(status.Nodes), "node", ""), len(status.Shards))
-	fmt.Fprintf(w, "Files\t%s (%s distinct)\n", humanize.Comma(status.FileCount), humanize.Comma(status.ContentCount))
-	referencedBytes := status.DistinctBytes - status.ReclaimableBytes
-	fmt.Fprintf(w, "Logical\t%s\nDistinct\t%s", formatSize(status.LogicalBytes), formatSize(referencedBytes))
-	printSaving(w, "deduplicated", status.LogicalBytes, referencedBytes)
-	if status.ReclaimableBytes > 0 {
-		fmt.Fprintf(w, "\nDeleted\t%s, not yet reclaimed", formatSize(status.ReclaimableBytes))
-	}
-	fmt.Fprintf(w, "\nPhysical\t%s, redundancy included", formatSize(status.PhysicalBytes))
-	printSaving(w, "compressed", status.UncompressedBytes, status.PhysicalBytes)
-	fmt.Fprintf(w, "\nFree\t%s\n", formatSize(status.FreeBytes))
-	if status.CompressionQueuedCount > 0 {
-		fmt.Fprintf(w, "Compression\t%s queued\n", humanize.Comma(status.CompressionQueuedCount))
-	}
-	printRedundancy(w, &status.Redundancy)
-	if status.RepairQueuedCount > 0 {
-		fmt.Fprintf(w, "Repair\t%s queued\n", humanize.Comma(status.RepairQueuedCount))
+	fmt.Fprintf(w, "Cluster\t%s, %s, %s, %d shards\n",
+		status.ClusterID, health, english.Plural(len(status.Nodes), "node", ""), len(status.Shards))
+	for _, figure := range summary.ListFigures(status) {
+		fmt.Fprintf(w, "%s\t%s", figure.Label, figure.Value)
+		if figure.Note != "" {
+			fmt.Fprintf(w, " (%s)", figure.Note)
+		}
+		fmt.Fprintln(w)
 	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nProblem\t%s\nAction\t%s\n", problem.Message, problem.Action)
-	}
-}
-
-func printRedundancy(w io.Writer, status *schema.Redundancy) {
-	fmt.Fprintf(w, "Scheme\t%s for large content", status.Scheme)
-	if status.SchemeLimitedByZones {
-		fmt.Fprint(w, ", limited by the zones")
-	}
-	fmt.Fprintf(w, "\nTolerates\t%s", english.Plural(status.ToleratedHostFailures, "host failure", ""))
-	if status.ConvergedToleratedHostFailures > status.ToleratedHostFailures {
-		fmt.Fprintf(w, ", %d for converged content", status.ConvergedToleratedHostFailures)
-	}
-	if status.ConvergedToleratedHostFailures < status.ExpectedToleratedHostFailures {
-		fmt.Fprintf(w, ", REDUCED from %d", status.ExpectedToleratedHostFailures)
-	}
-	fmt.Fprintln(w)
-	if status.EncodingQueuedCount > 0 {
-		fmt.Fprintf(w, "Encoding\t%s queued\n", humanize.Comma(status.EncodingQueuedCount))
-	}
-}
-
-func printSaving(w io.Writer, method string, originalBytes, remainingBytes int64) {
-	if originalBytes > remainingBytes && remainingBytes > 0 {
-		ratio := float64(originalBytes) / float64(remainingBytes)
-		fmt.Fprintf(w, " (%s %.2fx), saving %s", method, ratio, formatSize(originalBytes-remainingBytes))
 	}
 }
 

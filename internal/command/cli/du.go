@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/url"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -44,14 +46,29 @@ func runUsage(ctx context.Context, command *cli.Command, remote *client.Client) 
 func printUsages(w io.Writer, usages []schema.Usage) {
 	fmt.Fprintln(w, "SIZE\tFILES\tQUOTA\tTRASH\tUPLOADS\tPREFIX")
 	for _, usage := range usages {
-		quota := "-"
-		if usage.QuotaBytes > 0 {
-			percentage := 100 * float64(usage.LogicalBytes) / float64(usage.QuotaBytes)
-			quota = fmt.Sprintf("%.0f%% of %s", percentage, formatSize(usage.QuotaBytes))
-		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%q\n", formatSize(usage.LogicalBytes), usage.FileCount, quota,
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%q\n", formatSize(usage.LogicalBytes), usage.FileCount, formatQuotas(&usage),
 			formatOptionalSize(usage.TrashBytes), formatOptionalSize(usage.UploadBytes), usage.Prefix)
 	}
+}
+
+// formatQuotas lists the quota of usage.Prefix, and then the inherited ones with their prefixes.
+func formatQuotas(usage *schema.Usage) string {
+	var texts []string
+	if usage.QuotaBytes > 0 {
+		texts = append(texts, formatQuota(&usage.LogicalBytes, usage.QuotaBytes))
+	}
+	for _, quota := range usage.InheritedQuotas {
+		texts = append(texts, fmt.Sprintf("%s on %q", formatQuota(quota.LogicalBytes, quota.QuotaBytes), quota.Prefix))
+	}
+	return cmp.Or(strings.Join(texts, ", "), "-")
+}
+
+// formatQuota omits the percentage if logicalBytes is nil.
+func formatQuota(logicalBytes *int64, quotaBytes int64) string {
+	if logicalBytes == nil {
+		return formatSize(quotaBytes)
+	}
+	return fmt.Sprintf("%d%% of %s", int(100*float64(*logicalBytes)/float64(quotaBytes)), formatSize(quotaBytes))
 }
 
 func formatOptionalSize(byteCount int64) string {

@@ -13,6 +13,17 @@ type Usage struct {
 	UploadBytes int64 `json:"upload_bytes,omitempty"`
 	// QuotaBytes is the quota of exactly this prefix.
 	QuotaBytes int64 `json:"quota_bytes,omitempty"`
+	// InheritedQuotas are those of shorter prefixes, longest first. Only a UsageReport has them.
+	InheritedQuotas []InheritedQuota `json:"inherited_quotas,omitempty"`
+}
+
+// InheritedQuota is a quota that a prefix shares with all other paths under Prefix.
+type InheritedQuota struct {
+	Prefix     string `json:"prefix"`
+	QuotaBytes int64  `json:"quota_bytes"`
+	// LogicalBytes is the usage of Prefix. It is absent if the token cannot read all of Prefix, or if one of its
+	// shards does not answer.
+	LogicalBytes *int64 `json:"logical_bytes,omitempty"`
 }
 
 // UsageReport is the response to GET /v1/usage. The totals cover all pages of Children.

@@ -31,6 +31,8 @@ type Status struct {
 	Problems         []Problem `json:"problems"`
 	Nodes            []Node    `json:"nodes"`
 	Shards           []Shard   `json:"shards"`
+	// Summary has the figures that `dedupvol status` and the status page display.
+	Summary []Figure `json:"summary"`
 }
 
 // Problem says what is wrong and what the operator can do.

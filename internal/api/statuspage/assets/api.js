@@ -2,15 +2,14 @@
 
 /**
  * @typedef {{code: string, message: string, action: string}} Problem
- * @typedef {{id: string, host: string, zone: string, address: string, liveness: string, slow?: boolean, role: string,
+ * @typedef {{id: string, host: string, zone: string, address: string, liveness: string, slow?: boolean, role: string, version: string,
  *   physical_bytes: number, capacity_bytes: number, free_bytes: number, blob_count: number,
  *   corrupt_blob_count: number, replica_count: number, leader_count: number, disks?: {state: string}[]}} Member
  * @typedef {{id: string, kind: string, start: string, leader: string, voters: string[],
  *   learners?: string[], row_count: number}} Shard
- * @typedef {{healthy: boolean, cluster_id: string, file_count: number, content_count: number,
- *   logical_bytes: number, distinct_bytes: number, physical_bytes: number, capacity_bytes: number,
- *   reclaimable_bytes: number, free_bytes: number, repair_queued_count: number, repair_copied_bytes: number,
- *   uncompressed_bytes: number, scheme: string, problems: Problem[], nodes: Member[], shards: Shard[]}} Status
+ * @typedef {{name: string, label: string, value: string, note?: string, bytes?: number, warning?: boolean}} Figure
+ * @typedef {{healthy: boolean, cluster_id: string, repair_queued_count: number, repair_copied_bytes: number,
+ *   summary: Figure[], problems: Problem[], nodes: Member[], shards: Shard[]}} Status
  * @typedef {{requests_per_second: number, errors_per_second: number, bytes_per_second: number,
  *   p50_seconds?: number, p99_seconds?: number}} Rates
  * @typedef {{reads: Rates, writes: Rates}} Period
@@ -19,7 +18,9 @@
  * @typedef {{path: string, size: number, sha256: string, modified: string}} StoredFile
  * @typedef {{files: StoredFile[], prefixes: string[], next: string}} Listing
  * @typedef {{grants: string[], prefixes: string[]}} Access
- * @typedef {{prefix: string, file_count: number, logical_bytes: number, quota_bytes?: number}} Usage
+ * @typedef {{prefix: string, quota_bytes: number, logical_bytes?: number}} Quota
+ * @typedef {{prefix: string, file_count: number, logical_bytes: number, quota_bytes?: number,
+ *   inherited_quotas?: Quota[]}} Usage
  * @typedef {{kind: string, path?: string, repository?: string, digest?: string, tags?: string[], modified: string}} Match
  */
 
@@ -33,6 +34,9 @@ export class ResponseError extends Error {
     this.status = status;
   }
 }
+
+/** @param {unknown} error @param {number} status */
+export const hasStatus = (error, status) => error instanceof ResponseError && error.status === status;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
 
@@ -74,6 +78,9 @@ export const fetchQuotas = () => fetchJSON("/v1/quotas");
 
 /** @param {string} sha256 @param {string} after @returns {Promise<{matches: Match[], next: string}>} */
 export const fetchMatches = (sha256, after) => fetchJSON(`/v1/find?${new URLSearchParams({ sha256, after })}`);
+
+/** @param {string} sha256 @returns {Promise<{scheme: string, stored_size?: number, hosts: string[]}>} */
+export const fetchStorage = (sha256) => fetchJSON(`/v1/storage/${encodeURIComponent(sha256)}`);
 
 /** @returns {Promise<Status>} */
 export const fetchStatus = () => fetchJSON("/v1/status");

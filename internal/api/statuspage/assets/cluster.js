@@ -42,6 +42,7 @@ export function createNodeView(parameters) {
     { title: "Zone", getValue: (node) => node.zone },
     { title: "Node", className: "identifier", getValue: (node) => node.id },
     { title: "Address", className: "identifier", getValue: (node) => node.address },
+    { title: "Version", className: "identifier", getValue: (node) => node.version || "unknown" },
     requireReport({ title: "Disk", getValue: getDiskUsage, render: createDiskUsage }),
     requireReport({ title: "Stored", className: "number", getValue: (node) => node.physical_bytes, render: (node) => formatBytes(node.physical_bytes) }),
     requireReport({ title: "Free", className: "number", getValue: (node) => node.free_bytes, render: (node) => formatBytes(node.free_bytes) }),

@@ -1,6 +1,6 @@
 // The views of files, of the most shared content, and of all that holds one content.
 
-import { downloadFile, fetchListing, fetchMatches, fetchMostShared } from "./api.js";
+import { downloadFile, fetchListing, fetchMatches, fetchMostShared, fetchStorage, hasStatus } from "./api.js";
 import { createBar, createCard, createElement, createFingerprintLink, createNote, formatLocation } from "./dom.js";
 import { formatBytes, formatNumber, formatTime } from "./format.js";
 import {
@@ -17,11 +17,13 @@ export function createFileView(parameters, access, showError) {
   const prefix = selectPrefix(parameters, access);
   const [directory, scopes] = [getDirectory(prefix), listScopesUnder(prefix, access)];
   const getName = (/** @type {string} */ path) => path.slice(directory.length) || "(empty name)";
+  const createFileLink = (/** @type {StoredFile} */ { path, sha256 }) =>
+    createElement("a", { href: formatLocation("find", { sha256 }) }, getName(path));
   const createDownloadButton = (/** @type {string} */ path) =>
     createElement("button", { ariaLabel: `Download ${path}`, onclick: () => downloadFile(path).then(() => showError(), showError) }, "Download");
   /** @type {Column<{path: string, file?: StoredFile}>[]} */
   const columns = [
-    { title: "Name", className: "path", render: ({ path, file }) => (file ? getName(path) : createPrefixLink("files", path, getName(path))) },
+    { title: "Name", className: "path", render: ({ path, file }) => (file ? createFileLink(file) : createPrefixLink("files", path, getName(path))) },
     { title: "Size", className: "number", render: ({ file }) => file && formatBytes(file.size) },
     { title: "Modified", className: "optional", render: ({ file }) => file && formatTime(file.modified) },
     { title: "SHA-256", className: "optional", render: ({ file }) => file && createFingerprintLink(file.sha256) },
@@ -46,8 +48,21 @@ function createMatchName({ path, repository, digest, tags = [] }) {
   return [...tags.map((tag) => `${repository}:${tag}`), `${repository}@${digest}`].join("\n");
 }
 
-/** @param {URLSearchParams} parameters @returns {View} */
-export function createFindView(parameters) {
+/** Returns the scheme and the hosts of a content, or why they are unknown. @param {string} sha256 @param {Access} access */
+async function describeStorage(sha256, access) {
+  if (!access.grants.includes("admin")) return [createNote("The scheme and the hosts need the admin grant.")];
+  try {
+    const { scheme, stored_size: storedSize, hosts } = await fetchStorage(sha256);
+    const size = storedSize ? `, ${formatBytes(storedSize)} before redundancy` : "";
+    return [createElement("p", "figure", scheme), createElement("p", {}, `On ${hosts.join(", ")}${size}`)];
+  } catch (error) {
+    if (hasStatus(error, 404)) return [createNote("No host stores this content.")];
+    return [createNote(`The scheme and the hosts are unknown: ${/** @type {Error} */ (error).message}`)];
+  }
+}
+
+/** @param {URLSearchParams} parameters @param {Access} access @returns {View} */
+export function createFindView(parameters, access) {
   const sha256 = (parameters.get("sha256") ?? "").trim().toLowerCase().replace(/^sha256:/, "");
   /** @type {Column<Match>[]} */
   const columns = [
@@ -56,13 +71,17 @@ export function createFindView(parameters) {
     { title: "Modified", className: "optional", getValue: (match) => formatTime(match.modified) },
   ];
   const form = createSearchForm({ view: "find", parameter: "sha256", value: sha256, label: "SHA-256", action: "Find" });
-  const element = createElement("section", "card", form);
+  const matchCard = createElement("section", "card", form);
+  const element = createElement("div", "rows", matchCard);
   return {
     element,
     async load() {
-      if (!sha256) return element.append(createNote("Enter the SHA-256 of a file or a layer to list the paths and images that hold it."));
+      if (!sha256) return matchCard.append(createNote("Enter the SHA-256 of a file or a layer to list the paths and images that hold it."));
+      const storageCard = createCard("Stored as");
+      element.prepend(storageCard);
+      describeStorage(sha256, access).then((children) => storageCard.append(...children));
       const { matches, next } = await fetchMatches(sha256, getCursor(parameters));
-      element.append(createTable(columns, matches, "Nothing that this token can read holds this content."), createPager("find", parameters, next));
+      matchCard.append(createTable(columns, matches, "Nothing that this token can read holds this content."), createPager("find", parameters, next));
     },
   };
 }

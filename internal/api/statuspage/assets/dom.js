@@ -7,6 +7,7 @@
  * @property {HTMLElement} element
  * @property {(status: import("./api.js").Status) => void | Promise<void>} [update] Shows each new status.
  * @property {() => Promise<void>} [load] Fetches the view's own data, once.
+ * @property {() => Promise<void>} [refresh] Fetches the view's own data, periodically.
  */
 
 /**

@@ -1,9 +1,9 @@
-// Sign-in, routing by URL fragment, and the polling of the status.
+// Sign-in, routing by URL fragment, and the polling.
 
-import { ConnectionError, fetchAccess, fetchEndpoints, fetchStatus, getToken, ResponseError, setToken } from "./api.js";
+import { ConnectionError, fetchAccess, fetchEndpoints, fetchStatus, getToken, hasStatus, setToken } from "./api.js";
 import { createNodeView, createShardView } from "./cluster.js";
 import { createFileView, createFindView, createSharedView } from "./content.js";
-import { createBadge, createElement } from "./dom.js";
+import { createBadge, createCard, createElement } from "./dom.js";
 import { createOverview, getHealthState } from "./overview.js";
 import { createUsageView } from "./usage.js";
 
@@ -13,20 +13,23 @@ import { createUsageView } from "./usage.js";
 // A status asks every node, so a large cluster is polled less often.
 const MIN_POLL_INTERVAL_MS = 3000;
 const POLL_INTERVAL_PER_NODE_MS = 15;
+/** A view with many directories refreshes less often, so that it queries for about a tenth of the time at most. */
+const REFRESH_INTERVAL_PER_DURATION = 10;
 const MAX_NODE_LINKS = 5;
 
-/** @type {Map<string, (parameters: URLSearchParams, access: Access, onError: typeof showError) => View>} */
-const VIEWS = new Map(Object.entries({
-  "#overview": createOverview,
-  "#nodes": createNodeView,
-  "#shards": createShardView,
-  "#shared": createSharedView,
-  "#files": createFileView,
-  "#usage": createUsageView,
-  "#find": createFindView,
-}));
-/** The views that need no admin grant. */
-const READER_VIEWS = ["#files", "#usage", "#find"];
+/**
+ * @type {{hash: string, grant: string,
+ *   create: (parameters: URLSearchParams, access: Access, onError: typeof showError) => View}[]}
+ */
+const VIEWS = [
+  { hash: "#overview", grant: "admin", create: createOverview },
+  { hash: "#nodes", grant: "admin", create: createNodeView },
+  { hash: "#shards", grant: "admin", create: createShardView },
+  { hash: "#shared", grant: "admin", create: createSharedView },
+  { hash: "#files", grant: "read", create: createFileView },
+  { hash: "#usage", grant: "read", create: createUsageView },
+  { hash: "#find", grant: "read", create: createFindView },
+];
 
 const getElement = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
 const sleep = (/** @type {number} */ milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
@@ -43,9 +46,6 @@ function showHealth(state) {
   document.title = state ? `${state.label} · dedupvol` : "dedupvol";
 }
 
-/** @param {unknown} error @param {number} status */
-const hasStatus = (error, status) => error instanceof ResponseError && error.status === status;
-
 async function refreshOtherNodes() {
   const { endpoints } = await fetchEndpoints();
   const urls = endpoints.filter(({ url }) => /^https?:/.test(url) && URL.canParse(url)).map(({ url }) => new URL("/-/ui/", url));
@@ -61,44 +61,68 @@ function showError(error) {
   getElement("error").append(" Sign in on another node:", ...links.flatMap((link) => [" ", link]));
 }
 
-/** @param {View} view @param {AbortSignal} signal */
-async function pollStatus(view, signal) {
-  for (let nodeCount = 0, isFailing = false; !signal.aborted; ) {
+/**
+ * Repeats refresh while the tab is visible. After a failure, it shows the error and dims element until the next success.
+ * @param {() => Promise<number>} refresh Returns the interval to the next call, in milliseconds.
+ * @param {HTMLElement | undefined} element @param {AbortSignal} signal
+ */
+async function pollUntilAborted(refresh, element, signal) {
+  for (let interval = 0, isFailing = false; !signal.aborted; ) {
     if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
     try {
-      const status = await fetchStatus();
-      if (signal.aborted) return;
-      if (isFailing) showError();
-      [nodeCount, isFailing] = [status.nodes.length, false];
-      showHealth(getHealthState(status));
-      view.element.classList.remove("stale");
-      await view.update?.(status);
+      interval = await refresh();
+      if (isFailing && !signal.aborted) showError();
+      isFailing = false;
     } catch (error) {
-      if (signal.aborted) return;
+      if (!signal.aborted) showError(error);
       isFailing = true;
-      showHealth({ label: "Status unknown", severity: "critical" });
-      showError(error);
-      view.element.classList.toggle("stale", Boolean(view.update));
     }
-    await sleep(Math.max(MIN_POLL_INTERVAL_MS, nodeCount * POLL_INTERVAL_PER_NODE_MS));
+    element?.classList.toggle("stale", isFailing);
+    await sleep(Math.max(MIN_POLL_INTERVAL_MS, interval));
   }
 }
 
-/** Opens the view in the URL, or else the first that the token may see. @param {Access} access @param {AbortSignal} signal */
+/** @param {View} view @param {AbortSignal} signal */
+async function refreshStatus(view, signal) {
+  const status = await fetchStatus().catch((error) => {
+    if (!signal.aborted) showHealth({ label: "Status unknown", severity: "critical" });
+    throw error;
+  });
+  if (signal.aborted) return 0;
+  showHealth(getHealthState(status));
+  await view.update?.(status);
+  return status.nodes.length * POLL_INTERVAL_PER_NODE_MS;
+}
+
+/** @param {View} view */
+async function refreshView(view) {
+  const startTime = performance.now();
+  await view.refresh?.();
+  return (performance.now() - startTime) * REFRESH_INTERVAL_PER_DURATION;
+}
+
+/** @param {string} grant @param {Access} access @returns {View} */
+function createForbiddenView(grant, { grants }) {
+  const reason = `This view needs the ${grant} grant. The token has: ${grants.join(", ")}.`;
+  return { element: createCard("Forbidden", createElement("p", {}, reason)) };
+}
+
+/** Opens the view in the URL, or without one the first that the token may see. @param {Access} access @param {AbortSignal} signal */
 function openView(access, signal) {
-  const isAdmin = access.grants.includes("admin");
-  const permitted = [...VIEWS].filter(([name]) => isAdmin || READER_VIEWS.includes(name));
-  const [requestedName, query] = location.hash.split("?");
-  const [name, createView] = permitted.find(([name]) => name === requestedName) ?? permitted[0];
+  const permitted = VIEWS.filter(({ grant }) => access.grants.includes(grant));
+  const [requestedHash, query] = location.hash.split("?");
+  const selected = VIEWS.find(({ hash }) => hash === requestedHash) ?? permitted[0] ?? VIEWS.find(({ grant }) => grant === "read");
   for (const tab of getElement("tabs").querySelectorAll("a")) {
-    tab.ariaCurrent = tab.hash === name ? "page" : null;
-    tab.hidden = !permitted.some(([name]) => name === tab.hash);
+    tab.ariaCurrent = tab.hash === selected.hash ? "page" : null;
+    tab.hidden = !permitted.some(({ hash }) => hash === tab.hash);
   }
   const showViewError = (/** @type {unknown} */ error) => void (signal.aborted || showError(error));
-  const view = createView(new URLSearchParams(query), access, showViewError);
+  const view = permitted.includes(selected)
+    ? selected.create(new URLSearchParams(query), access, showViewError) : createForbiddenView(selected.grant, access);
   getElement("view").append(view.element);
   view.load?.().catch(showViewError);
-  if (isAdmin) pollStatus(view, signal);
+  if (view.refresh) pollUntilAborted(() => refreshView(view), view.element, signal);
+  if (access.grants.includes("admin")) pollUntilAborted(() => refreshStatus(view, signal), view.update && view.element, signal);
 }
 
 async function showView() {

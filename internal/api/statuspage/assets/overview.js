@@ -1,10 +1,10 @@
 import { fetchTraffic } from "./api.js";
 import { getNodeState } from "./cluster.js";
 import { createBadge, createBar, createCard, createElement, createNote, formatLocation, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
 import { createPlot, fitLinearAxis, fitLogarithmicAxis } from "./plot.js";
 
-/** @import {Problem, Status} from "./api.js" */
+/** @import {Figure, Problem, Status} from "./api.js" */
 /** @import {Severity, View} from "./dom.js" */
 
 /** The problems with which requests fail. */
@@ -36,81 +36,54 @@ function createHealthCard(status) {
   return createElement("section", `card health ${severity}`, createElement("h2", {}, label), createNote(summary), createElement("ul", {}, ...items));
 }
 
-/** @param {string} title @param {string} value @param {string} note */
-const createFigure = (title, value, note) => createCard(title, createElement("p", "figure", value), createNote(note));
-
-/** Totals leave out the nodes that do not answer, and the shards that only those hold. @param {Status} status */
-function countUnreported({ nodes, shards }) {
-  const aliveIDs = new Set(nodes.filter((node) => node.liveness === "alive").map((node) => node.id));
-  const unreportedShards = shards.filter((shard) => !shard.voters.some((id) => aliveIDs.has(id)));
-  return { nodeCount: nodes.length - aliveIDs.size, shardCount: unreportedShards.length };
-}
-
-/** @param {string} total @param {number} unreportedCount */
-const markPartial = (total, unreportedCount) => (unreportedCount > 0 ? `≥ ${total}` : total);
-
-/** Returns nothing if all have reported. @param {number} unreportedCount @param {string} noun */
-const explainPartial = (unreportedCount, noun) => (unreportedCount > 0 ? `no report from ${formatCount(unreportedCount, noun)}` : undefined);
+/** @param {Figure} figure */
+const createFigureCard = ({ label, value, note = "", warning }) =>
+  createCard(label, createElement("p", warning ? "figure warning" : "figure", value), createNote(note));
 
 /** @param {Status} status */
-function createFigures(status) {
-  const { logical_bytes, distinct_bytes, reclaimable_bytes, physical_bytes, capacity_bytes, free_bytes, file_count, content_count } = status;
-  const { nodeCount, shardCount } = countUnreported(status);
-  const [nodeNote, shardNote] = [explainPartial(nodeCount, "node"), explainPartial(shardCount, "shard")];
-  // The index learns of a delete after the namespace, so the difference can briefly be negative.
-  const savedBytes = Math.max(logical_bytes - (distinct_bytes - reclaimable_bytes), 0);
-  const compressionSavings = Math.max(status.uncompressed_bytes - physical_bytes, 0);
-  const ratio = distinct_bytes && !nodeNote ? `${(physical_bytes / distinct_bytes).toFixed(2)}×` : "–";
-  return createElement("div", "columns narrow",
-    createFigure("Saved by deduplication", shardNote ? "–" : formatBytes(savedBytes),
-      shardNote ?? `${formatPercent(savedBytes / logical_bytes)} of the logical bytes`),
-    createFigure("Saved by compression", markPartial(formatBytes(compressionSavings), nodeCount),
-      nodeNote ?? `${formatPercent(compressionSavings / status.uncompressed_bytes)} of the uncompressed bytes`),
-    createFigure("Files", markPartial(formatNumber(file_count), shardCount),
-      shardNote ?? `with ${formatCount(content_count, "distinct content")}`),
-    createFigure(`Stored as ${status.scheme}`, ratio, nodeNote ?? "physical bytes per distinct byte"),
-    createFigure("Free space", markPartial(formatBytes(free_bytes), nodeCount),
-      nodeNote ?? `${formatPercent(free_bytes / capacity_bytes)} of ${formatBytes(capacity_bytes)}`));
+function createFigureCards(status) {
+  const figures = status.summary.filter(({ name, bytes }) => bytes === undefined && name !== "version");
+  const cards = figures.map((figure) =>
+    (figure.name === "repair" ? createRepairCard(figure, status) : createFigureCard(figure)));
+  return createElement("div", "columns figures", ...cards);
 }
 
 /** @param {Status} status */
-function createSpaceCard(status) {
-  const { nodeCount, shardCount } = countUnreported(status);
-  const sizes = {
-    Logical: status.logical_bytes, Distinct: status.distinct_bytes, Uncompressed: status.uncompressed_bytes, Physical: status.physical_bytes,
-  };
-  const maximum = Math.max(...Object.values(sizes));
-  const cells = Object.entries(sizes).flatMap(([label, size]) => {
-    const text = markPartial(formatBytes(size), ["Logical", "Distinct"].includes(label) ? shardCount : nodeCount);
-    return [createElement("span", "muted", label), createBar(size / maximum), createElement("b", "number", text)];
-  });
+function createSpaceCard({ summary }) {
+  const figures = summary.filter(({ bytes }) => bytes !== undefined);
+  const maximum = Math.max(...figures.map(({ bytes = 0 }) => bytes));
+  const cells = figures.flatMap(({ label, value, note = "", bytes = 0 }) => [
+    createElement("span", "muted", label), createBar(bytes / maximum),
+    createElement("b", "number", value), createElement("span", "muted note", note),
+  ]);
   return createCard("Space", createElement("div", "sizes", ...cells));
 }
 
 /** @param {Status} status */
-function createNodeCard({ nodes }) {
+function createNodeCard({ nodes, summary }) {
+  const versions = summary.filter(({ name }) => name === "version").map(({ label, value }) => createNote(`${label} ${value}`));
   const cells = nodes.map((node) => {
     const { label, severity } = getNodeState(node);
     return createElement("a", { className: severity, title: `${node.host}: ${label}`, href: formatLocation("nodes", { filter: node.id }), tabIndex: -1 });
   });
   const counts = [...Map.groupBy(nodes.map(getNodeState), (state) => state.label)].map(([label, states]) =>
     createElement("a", { href: formatLocation("nodes", { filter: label }) }, createBadge({ ...states[0], label: `${formatNumber(states.length)} ${label}` })));
-  return createCard("Nodes", createElement("div", nodes.length > 60 ? "node-map dense" : "node-map", ...cells), createElement("div", "toolbar", ...counts));
+  return createCard("Nodes", createElement("div", nodes.length > 60 ? "node-map dense" : "node-map", ...cells), createElement("div", "toolbar", ...counts, ...versions));
 }
 
 /** The longest repair queue since it was last empty, from which progress is measured. */
 let repairPeak = { queuedCount: 0, copiedBytes: 0, time: 0 };
 
-/** @param {Status} status */
-function createRepairCard({ repair_queued_count: queuedCount, repair_copied_bytes: copiedBytes }) {
+/** @param {Figure} figure @param {Status} status */
+function createRepairCard(figure, { repair_queued_count: queuedCount, repair_copied_bytes: copiedBytes }) {
   const time = performance.now() / 1000;
   if (queuedCount === 0 || queuedCount >= repairPeak.queuedCount || copiedBytes < repairPeak.copiedBytes) repairPeak = { queuedCount, copiedBytes, time };
-  if (queuedCount === 0) return createFigure("Repair", "Idle", `${formatBytes(copiedBytes)} copied since the nodes started`);
+  if (queuedCount === 0) return createFigureCard(figure);
   const [doneCount, seconds] = [repairPeak.queuedCount - queuedCount, time - repairPeak.time];
   const note = doneCount === 0 ? "no progress measured yet"
     : `${formatBytes((copiedBytes - repairPeak.copiedBytes) / seconds)}/s · about ${formatDuration(Math.ceil((queuedCount * seconds) / doneCount))} left`;
-  const card = createFigure("Repair", `${formatNumber(queuedCount)} queued`, note);
-  card.append(createBar(doneCount / repairPeak.queuedCount, "good"));
+  const card = createFigureCard(figure);
+  card.append(createBar(doneCount / repairPeak.queuedCount, "good"), createNote(note));
   return card;
 }
 
@@ -139,8 +112,8 @@ export function createOverview() {
   return {
     element: createElement("div", "rows", summary, plotRow, details),
     async update(status) {
-      updateChildren(summary, createHealthCard(status), createFigures(status));
-      updateChildren(details, createSpaceCard(status), createNodeCard(status), createRepairCard(status));
+      updateChildren(summary, createHealthCard(status), createFigureCards(status));
+      updateChildren(details, createSpaceCard(status), createNodeCard(status));
       try {
         const traffic = await fetchTraffic();
         for (const plot of plots) plot.setTraffic(traffic);

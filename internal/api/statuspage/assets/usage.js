@@ -1,12 +1,12 @@
 // The view of the size and the quota of each prefix.
 
 import { fetchQuotas, fetchUsage } from "./api.js";
-import { createBar, createCard, createElement, createNote } from "./dom.js";
+import { createBar, createElement, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatNumber, formatPercent } from "./format.js";
 import { createBreadcrumbs, createPrefixLink, getDirectory, listScopesUnder, selectPrefix } from "./navigation.js";
 import { createPagedTable, createTable } from "./table.js";
 
-/** @import {Access, Usage} from "./api.js" */
+/** @import {Access, Quota, Usage} from "./api.js" */
 /** @import {View} from "./dom.js" */
 /** @import {Column} from "./table.js" */
 
@@ -14,15 +14,24 @@ const HIGH_QUOTA_USAGE = 0.9;
 /** The table sorts in the browser, so the view loads pages until it has this many directories. */
 const MAX_DIRECTORY_COUNT = 10_000;
 
-/** @param {Usage} usage */
-const getQuotaUsage = ({ logical_bytes, quota_bytes }) => (quota_bytes ? logical_bytes / quota_bytes : -1);
+/** Returns the quota of the prefix itself, then the inherited ones. @param {Usage} usage @returns {Quota[]} */
+const listQuotas = ({ prefix, logical_bytes, quota_bytes, inherited_quotas = [] }) =>
+  (quota_bytes ? [{ prefix, logical_bytes, quota_bytes }, ...inherited_quotas] : inherited_quotas);
+
+/** Returns the used fraction of the fullest quota, or -1 without any. @param {Usage} usage */
+const getQuotaUsage = (usage) =>
+  Math.max(-1, ...listQuotas(usage).map(({ logical_bytes = 0, quota_bytes }) => logical_bytes / quota_bytes));
 
 /** @param {Usage} usage */
 function createQuotaUsage(usage) {
-  if (!usage.quota_bytes) return createElement("span", "muted", "none");
-  const fraction = getQuotaUsage(usage);
-  const text = `${formatPercent(fraction)} of ${formatBytes(usage.quota_bytes)}`;
-  return createElement("span", "usage", createBar(fraction, fraction < HIGH_QUOTA_USAGE ? "info" : "critical"), text);
+  const lines = listQuotas(usage).map(({ prefix, logical_bytes, quota_bytes }) => {
+    const limit = formatBytes(quota_bytes) + (prefix === usage.prefix ? "" : ` on ${JSON.stringify(prefix)}`);
+    if (logical_bytes === undefined) return createElement("div", {}, limit);
+    const fraction = logical_bytes / quota_bytes;
+    const bar = createBar(fraction, fraction < HIGH_QUOTA_USAGE ? "info" : "critical");
+    return createElement("div", "usage", bar, `${formatPercent(fraction)} of ${limit}`);
+  });
+  return lines.length > 0 ? createElement("div", {}, ...lines) : createElement("span", "muted", "none");
 }
 
 /** @type {Column<Usage>[]} */
@@ -48,7 +57,7 @@ async function fetchDirectories(prefix) {
 function createTotal(usage) {
   const filesLink = createPrefixLink("files", usage.prefix, formatCount(usage.file_count, "file"));
   const total = createElement("div", "toolbar total", createElement("p", "figure", formatBytes(usage.logical_bytes)), filesLink);
-  if (usage.quota_bytes) total.append(createQuotaUsage(usage));
+  if (listQuotas(usage).length > 0) total.append(createQuotaUsage(usage));
   return total;
 }
 
@@ -56,27 +65,33 @@ function createTotal(usage) {
 export function createUsageView(parameters, access) {
   const prefix = selectPrefix(parameters, access);
   const scopes = listScopesUnder(prefix, access);
-  const heading = createElement("section", "card", createBreadcrumbs("usage", getDirectory(prefix)));
+  const [heading, quotaCard] = [createElement("section", "card"), createElement("section", { className: "card", hidden: true })];
   const table = createPagedTable(COLUMNS, parameters, "-Size");
-  const element = createElement("div", "rows", heading);
+  const breadcrumbs = createBreadcrumbs("usage", getDirectory(prefix));
+  heading.append(breadcrumbs);
+  table.element.hidden = true;
 
-  async function loadRows() {
-    if (scopes.length > 0) return Promise.all(scopes.map((scope) => fetchUsage(scope, "")));
-    const report = await fetchDirectories(prefix);
-    heading.append(createTotal(report));
-    if (report.next) heading.append(createNote(`Only the first ${formatNumber(report.children.length)} directories are listed; dedupvol du lists all.`));
-    return report.children;
+  async function refreshDirectories() {
+    const report = scopes.length > 0 ? undefined : await fetchDirectories(prefix);
+    const rows = report?.children ?? (await Promise.all(scopes.map((scope) => fetchUsage(scope, ""))));
+    const limitNote = report?.next ? `. Only the first ${formatNumber(rows.length)} directories are listed; dedupvol du lists all.` : "";
+    const note = createElement("p", "muted total", `Measured at ${new Date().toLocaleTimeString()}${limitNote}`);
+    updateChildren(heading, breadcrumbs, ...(report ? [createTotal(report)] : []), note);
+    table.setRows(rows);
+    table.element.hidden = rows.length === 0;
+  }
+
+  async function refreshQuotas() {
+    const quotas = (await fetchQuotas()).quotas.sort((first, second) => getQuotaUsage(second) - getQuotaUsage(first));
+    updateChildren(quotaCard, createElement("h2", {}, "All quotas, fullest first"), createTable(COLUMNS, quotas, "No prefix has a quota."));
+    quotaCard.hidden = false;
   }
 
   return {
-    element,
-    async load() {
-      const rows = await loadRows();
-      table.setRows(rows);
-      if (rows.length > 0) element.append(table.element);
-      if (prefix !== "" || !access.grants.includes("admin")) return;
-      const quotas = (await fetchQuotas()).quotas.sort((first, second) => getQuotaUsage(second) - getQuotaUsage(first));
-      element.append(createCard("All quotas, fullest first", createTable(COLUMNS, quotas, "No prefix has a quota.")));
+    element: createElement("div", "rows", heading, table.element, quotaCard),
+    async refresh() {
+      await refreshDirectories();
+      if (prefix === "" && access.grants.includes("admin")) await refreshQuotas();
     },
   };
 }

@@ -1,0 +1,80 @@
+// Package summary derives the figures that both `dedupvol status` and the status page display. It performs no I/O.
+package summary
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+)
+
+// ListFigures returns the figures of status in display order. It ignores status.Summary.
+func ListFigures(status *schema.Status) []schema.Figure {
+	return append(listSpaceFigures(status),
+		describeTolerance(&status.Redundancy), describeScheme(&status.Redundancy),
+		schema.Figure{
+			Name: "encoding", Label: "Encoding", Value: formatQueue(status.EncodingQueuedCount),
+			Note: "for the final scheme or disk",
+		},
+		schema.Figure{
+			Name: "repair", Label: "Repair", Value: formatQueue(status.RepairQueuedCount),
+			Note: formatSize(status.RepairCopiedBytes) + " copied since the nodes started",
+		},
+		describeVersions(status.Nodes))
+}
+
+func describeTolerance(redundancy *schema.Redundancy) schema.Figure {
+	current, converged := redundancy.ToleratedHostFailures, redundancy.ConvergedToleratedHostFailures
+	figure := schema.Figure{
+		Name: "tolerance", Label: "Tolerates", Value: english.Plural(current, "host failure", ""),
+		IsWarning: converged < redundancy.ExpectedToleratedHostFailures,
+	}
+	if converged > current {
+		appendNote(&figure, strconv.Itoa(converged)+" for converged content")
+	}
+	if figure.IsWarning {
+		appendNote(&figure, "REDUCED from "+strconv.Itoa(redundancy.ExpectedToleratedHostFailures))
+	}
+	return figure
+}
+
+// describeScheme names a target: the status does not say whether any content has that scheme.
+func describeScheme(redundancy *schema.Redundancy) schema.Figure {
+	figure := schema.Figure{Name: "scheme", Label: "Target scheme", Value: redundancy.Scheme, Note: "for large content"}
+	if redundancy.SchemeLimitedByZones {
+		appendNote(&figure, "limited by the zones")
+	}
+	return figure
+}
+
+func describeVersions(nodes []schema.Node) schema.Figure {
+	nodeCounts := map[string]int{}
+	for _, node := range nodes {
+		nodeCounts[cmp.Or(node.Version, "unknown")]++
+	}
+	versions := slices.Sorted(maps.Keys(nodeCounts))
+	if len(versions) > 1 {
+		for index, version := range versions {
+			versions[index] = fmt.Sprintf("%s on %s", version, english.Plural(nodeCounts[version], "node", ""))
+		}
+	}
+	return schema.Figure{Name: "version", Label: "Version", Value: strings.Join(versions, ", ")}
+}
+
+func appendNote(figure *schema.Figure, text string) {
+	if figure.Note != "" {
+		figure.Note += ", "
+	}
+	figure.Note += text
+}
+
+func formatQueue(queuedCount int64) string { return humanize.Comma(queuedCount) + " queued" }
+
+func formatSize(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
