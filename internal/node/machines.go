@@ -22,10 +22,11 @@ func (n *Node) buildMachines() []*shard.Machine {
 	return []*shard.Machine{
 		namespaceMachine,
 		index.NewMachine(index.MachineConfig{
-			Tasks:      slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
-			Watermark:  n.watermark,
-			Silence:    n.Endpoint.Silence(),
-			PollRepair: n.Repairer.PollRepair,
+			Tasks:       slices.Concat(n.Maintenance.ListIndexTasks(), n.Repairer.ListTasks()),
+			Watermark:   n.watermark,
+			Silence:     n.Endpoint.Silence(),
+			PollRepair:  n.Repairer.PollRepair,
+			GetTopology: n.Repairer.GetTopology,
 		}),
 		n.Control.NewMachine(n.removeDisplacedMembers, n.completeRemovals),
 	}

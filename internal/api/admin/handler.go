@@ -78,6 +78,7 @@ func NewHandler(config Config) *Handler {
 		"GET /v1/storage/{sha256}":    h.describeContent,
 		"GET /v1/fsck":                h.runFsck,
 		"GET /v1/nodes":               h.listNodes,
+		"GET /v1/nodes/ok-to-stop":    h.checkStop,
 		"PUT /v1/nodes/{id}/drain":    withNodeID(config.Operations.DrainMember),
 		"DELETE /v1/nodes/{id}/drain": withNodeID(h.cancelDrain),
 		"DELETE /v1/nodes/{id}":       withNodeID(config.Operations.RemoveMember),

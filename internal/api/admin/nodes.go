@@ -39,21 +39,29 @@ func (h *Handler) cancelDrain(ctx context.Context, id core.NodeID) error {
 	return h.config.Control.SetRole(ctx, id, core.Active)
 }
 
+// parseMembers decodes texts, the node IDs in the parameter name. It requires at least one.
+func (h *Handler) parseMembers(name string, texts []string) (ids []core.NodeID, _ error) {
+	for _, text := range texts {
+		id, err := core.ParseNodeID(text)
+		if _, isMember := h.config.Mirror.GetMember(id); !isMember {
+			return nil, cmp.Or(err, fmt.Errorf("%w: node %s is not a member", core.ErrNotFound, id))
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%w: %s is empty", core.ErrInvalid, name)
+	}
+	return ids, nil
+}
+
 func (h *Handler) forceRecovery(r *http.Request) (any, error) {
 	var request schema.RecoveryRequest
 	if err := decodeBody(r, &request); err != nil {
 		return nil, err
 	}
-	var lost []core.NodeID
-	for _, text := range request.LostNodes {
-		id, err := core.ParseNodeID(text)
-		if _, isMember := h.config.Mirror.GetMember(id); !isMember {
-			return nil, cmp.Or(err, fmt.Errorf("%w: node %s is not a member", core.ErrNotFound, id))
-		}
-		lost = append(lost, id)
-	}
-	if len(lost) == 0 {
-		return nil, fmt.Errorf("%w: lost_nodes is empty", core.ErrInvalid)
+	lost, err := h.parseMembers("lost_nodes", request.LostNodes)
+	if err != nil {
+		return nil, err
 	}
 	forcedCount, err := h.config.Operations.ForceRecovery(r.Context(), lost)
 	return schema.RecoveryResult{ForcedShardCount: forcedCount}, err

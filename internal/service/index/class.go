@@ -116,12 +116,9 @@ func ReadClass(
 // ClassifyEntries gives a row in classTable to the leader's entries that format 1 has written. A marker
 // then records the range that it has covered, so that later leaders skip the scan.
 func ClassifyEntries(ctx context.Context, leader *shard.Leader) error {
-	descriptor, isClassified := leader.GetStatus().Descriptor, false
-	err := leader.Read(func(reader *shard.Reader) {
-		var end shard.Key
-		isClassified = reader.Get(shard.Row{Table: classifiedTable, Key: descriptor.Start}, &end) && end == descriptor.End
-	})
-	if err != nil || isClassified {
+	descriptor, hasMarker := leader.GetStatus().Descriptor, false
+	err := leader.Read(func(reader *shard.Reader) { hasMarker = isClassified(reader) })
+	if err != nil || hasMarker {
 		return err
 	}
 	pageCount := 0
@@ -137,6 +134,13 @@ func ClassifyEntries(ctx context.Context, leader *shard.Leader) error {
 		_, err = markClassifiedCommand.Call(ctx, leader.Router(), shard.Header{Key: descriptor.Start}, &descriptor.End)
 	}
 	return err
+}
+
+// isClassified reports whether a marker shows that every entry of the shard has its row in classTable.
+func isClassified(reader *shard.Reader) bool {
+	var end shard.Key
+	descriptor := reader.Descriptor()
+	return reader.Get(shard.Row{Table: classifiedTable, Key: descriptor.Start}, &end) && end == descriptor.End
 }
 
 func classifyPage(ctx context.Context, leader *shard.Leader, first shard.Key) (next shard.Key, _ error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -21,6 +22,8 @@ type MachineConfig struct {
 	// PollRepair starts or joins the repair of some content. It returns the listed blobs once it is
 	// durable, or none after a short wait.
 	PollRepair func(context.Context, core.Fingerprint) (core.Content, error)
+	// GetTopology returns the current members.
+	GetTopology func() *redundancy.Topology
 }
 
 // NewMachine returns the index state machine.
@@ -63,6 +66,9 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	renewQuery.Handle(machine, claims.serveRenew)
 	repairQuery.Handle(machine, func(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
 		return config.PollRepair(ctx, DecodeKey(key))
+	})
+	outageQuery.Handle(machine, func(_ context.Context, reader *shard.Reader, key shard.Key, outage *Outage) (outagePage, error) {
+		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
 	RefScanner.Handle(machine, scanRefs)
 	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {

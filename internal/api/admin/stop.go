@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/index"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const maxUnreadableExamples = 10
+
+// checkStop answers whether all shards and content stay available without the nodes in the query parameter "node".
+func (h *Handler) checkStop(r *http.Request) (any, error) {
+	stopping, err := h.parseMembers("node", r.URL.Query()["node"])
+	if err != nil {
+		return nil, err
+	}
+	survey := h.config.Control.CollectSurvey(r.Context())
+	status := h.buildStatus(survey)
+	check := schema.StopCheck{UnavailableShards: []string{}, UnreadableContent: []string{}, ImpairedHosts: []schema.ImpairedHost{}}
+	reports := map[core.NodeID]*control.Report{}
+	for position := range survey.Reports {
+		reports[survey.Reports[position].Node] = &survey.Reports[position]
+	}
+
+	var outage index.Outage
+	canVote := map[core.NodeID]bool{}
+	members, _ := h.config.Mirror.ListMembers()
+	for _, member := range members {
+		node, report, isNamed := status.nodes[member.ID], reports[member.ID], slices.Contains(stopping, member.ID)
+		isRunning := isAlive(node) && report != nil && !report.IsStopping
+		canVote[member.ID] = isRunning && !isNamed
+		switch {
+		case isRunning && isNamed:
+			outage.Stopping = append(outage.Stopping, member.ID)
+		case !isRunning || report.Usage.MayLackBlobs:
+			outage.Unavailable = append(outage.Unavailable, member.ID)
+		}
+		impaired := schema.ImpairedHost{Host: member.Host, State: describeImpairment(node, report)}
+		if impaired.State != "" && !isNamed && !slices.Contains(check.ImpairedHosts, impaired) {
+			check.ImpairedHosts = append(check.ImpairedHosts, impaired)
+		}
+	}
+
+	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
+		for _, descriptor := range h.config.Router.Map().List(kind) {
+			if !status.hasQuorum(descriptor, canVote) {
+				check.UnavailableShards = append(check.UnavailableShards, descriptor.ID.String())
+			}
+		}
+	}
+	if len(check.UnavailableShards) > 0 {
+		return check, nil
+	}
+	effect, err := index.NewClient(h.config.Router).EvaluateOutage(r.Context(), outage)
+	if err != nil {
+		return nil, err
+	}
+	for _, fingerprint := range effect.Unreadable[:min(len(effect.Unreadable), maxUnreadableExamples)] {
+		check.UnreadableContent = append(check.UnreadableContent, fingerprint.String())
+	}
+	check.IsOK, check.ReadEntryCount = len(effect.Unreadable) == 0, effect.ReadEntryCount
+	return check, nil
+}
+
+// describeImpairment returns a schema.ImpairedHost.State, or "" for a healthy or removed node.
+func describeImpairment(node *schema.Node, report *control.Report) string {
+	switch {
+	case node == nil:
+		return ""
+	case !isAlive(node):
+		return node.Liveness
+	case report == nil || report.Usage.MayLackBlobs:
+		return "unverified"
+	case report.IsStopping:
+		return "stopping"
+	case slices.ContainsFunc(report.Replicas, func(replica control.ReplicaReport) bool { return replica.IsRecovering }):
+		return "recovering"
+	}
+	return ""
+}
+
+// hasQuorum reports whether a majority of the voters of descriptor are in canVote, and have caught up.
+func (b *statusBuilder) hasQuorum(descriptor shard.Descriptor, canVote map[core.NodeID]bool) bool {
+	voterCount := 0
+	for _, replica := range descriptor.Replicas {
+		report, hasReported := b.replicas[descriptor.ID][replica.Node]
+		if canVote[replica.Node] && hasReported && !replica.IsLearner && !report.IsRecovering {
+			voterCount++
+		}
+	}
+	return 2*voterCount > descriptor.CountVoters()
+}
