@@ -25,6 +25,10 @@ func (n *Node) listLeaderTasks() []shard.Task {
 func (n *Node) measureUsage() control.Usage {
 	usage, repairs := n.Blobs.GetUsage(), &n.Repairer.Progress
 	dataCapacityBytes, dataFreeBytes := n.Blobs.GetDataSpace()
+	var secretIDs []string
+	if n.config.ListSecretIDs != nil {
+		secretIDs = n.config.ListSecretIDs()
+	}
 	return control.Usage{
 		ContentBytes:        usage.ContentBytes,
 		BlobCount:           usage.BlobCount,
@@ -50,5 +54,6 @@ func (n *Node) measureUsage() control.Usage {
 		CompressionQueuedCount: usage.CountUncompressed(),
 		MoveQueuedCount:        n.Blobs.CountQueuedMoves(),
 		BinaryVersion:          core.GetVersion(),
+		SecretIDs:              secretIDs,
 	}
 }

@@ -31,6 +31,8 @@ type Config struct {
 	OnFatal func(error)
 	// CheckCertificate, if not nil, fails while the certificate of the client port is outside its validity period.
 	CheckCertificate func() error
+	// ListSecretIDs, if not nil, identifies the cluster secrets that Transport accepts.
+	ListSecretIDs func() []string
 	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.
 	NewFrontEndTask func(*Node) shard.Task
 

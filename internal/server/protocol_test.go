@@ -20,7 +20,7 @@ func TestWrongPortOrSchemeIsNamed(t *testing.T) {
 	writeCertificate(t, &config, 1)
 	tlsConfig, err := newTLSConfig(&config)
 	require.NoError(t, err)
-	peers, err := transport.New(transport.Config{Secret: config.Secret, Logger: config.Node.Logger})
+	peers, err := transport.New(transport.Config{Secrets: transport.Secrets{Current: config.Secret}, Logger: config.Node.Logger})
 	require.NoError(t, err)
 	defer peers.Close()
 	startListener := func(serve func(net.Listener) error) string {

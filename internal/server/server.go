@@ -40,6 +40,9 @@ type Config struct {
 	ListenAddress string
 	PeerAddress   string
 	Secret        string
+	// NextSecret is set during a rotation. SecretFile, if not empty, is watched for changes of both.
+	NextSecret string
+	SecretFile string
 
 	CertificateFile string
 	KeyFile         string
@@ -76,13 +79,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer clientListener.Close()
 	defer peerListener.Close()
-	peers, err := transport.New(transport.Config{Secret: config.Secret, Logger: logger, Dial: newPeerDialer(peerListener)})
+	secrets := transport.Secrets{Current: config.Secret, Next: config.NextSecret}
+	peers, err := transport.New(transport.Config{Secrets: secrets, Logger: logger, Dial: newPeerDialer(peerListener)})
 	if err != nil {
 		return err
 	}
 	defer peers.Close()
 
 	config.Node.FS, config.Node.Transport, config.Node.Clock = vfs.Default, peers, time.Now
+	config.Node.ListSecretIDs = peers.ListSecretIDs
 	config.Node.OnFatal = func(err error) {
 		logger.Error("fatal storage error", "error", err)
 		os.Exit(1)
@@ -105,6 +110,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return peers.Serve(peerListener, local.Endpoint) })
 	tasks.Go(func() error { return serveClients(httpServer, clientListener) })
 	tasks.Go(func() error { return local.WaitForEviction(stopping) })
+	if config.SecretFile != "" {
+		go peers.WatchSecretFile(stopping, config.SecretFile) // A stalled file system must not delay the stop.
+	}
 	logger.Info("started", "node", local.ID(), "host", config.Node.Host, "url", config.Node.Endpoint, "peer_address", config.Node.Address)
 
 	<-stopping.Done()

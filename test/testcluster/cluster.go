@@ -42,6 +42,8 @@ type Config struct {
 	ServeFlags []string
 	// HasDefaultIntervals omits shortIntervalFlags.
 	HasDefaultIntervals bool
+	// HasSecretFiles gives each node its own --secret-file instead of the environment variable.
+	HasSecretFiles bool
 	// Faults, if not nil, selects the binary with fault injection instead of the production one.
 	Faults *faultinject.Config
 	// Binary, if not empty, is the absolute path of another release to run.
@@ -101,6 +103,9 @@ func (c *Cluster) AddHost() *Node {
 	}
 	if c.config.ZoneCount > 0 {
 		node.Zone = fmt.Sprint("zone-", c.hostCount%c.config.ZoneCount)
+	}
+	if c.config.HasSecretFiles {
+		require.NoError(c.t, os.WriteFile(node.GetSecretPath(), []byte(c.secret), 0o600))
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node

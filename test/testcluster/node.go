@@ -53,6 +53,9 @@ func (n *Node) Start() {
 	for _, directory := range n.DiskDirectories {
 		process.Args = append(process.Args, "--shared-disk", directory)
 	}
+	if c.config.HasSecretFiles {
+		process.Args = append(process.Args, "--secret-file", n.GetSecretPath())
+	}
 	if c.config.Faults != nil {
 		config := *c.config.Faults
 		config.Socket, config.Settings = n.getSocketPath(), n.faults
@@ -86,6 +89,9 @@ func (n *Node) CreateCluster() string {
 	})
 	return strings.TrimSpace(string(output))
 }
+
+// GetSecretPath returns the --secret-file of Config.HasSecretFiles.
+func (n *Node) GetSecretPath() string { return n.DataDirectory + ".secret" }
 
 func (n *Node) getLogPath() string    { return n.DataDirectory + ".log" }
 func (n *Node) getSocketPath() string { return n.DataDirectory + ".socket" }

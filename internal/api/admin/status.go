@@ -138,7 +138,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 	}
 	node.PhysicalBytes, node.CapacityBytes, node.FreeBytes = usage.ContentBytes, usage.CapacityBytes, usage.FreeBytes
 	node.BlobCount, node.PendingBlobCount, node.CorruptBlobCount = usage.BlobCount, usage.PendingCount, usage.CorruptCount
-	node.Version = usage.BinaryVersion
+	node.Version, node.SecretIDs = usage.BinaryVersion, usage.SecretIDs
 	node.Disks, b.dataFreePercents[node.ID] = describeDisks(node, usage.Disks), usage.DataFreePercent
 	if node.Liveness != core.Dead.String() {
 		b.PhysicalBytes += usage.ContentBytes

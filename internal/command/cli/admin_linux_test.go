@@ -49,3 +49,12 @@ func TestAmbiguousArgumentsAreRefused(t *testing.T) {
 		requireFailure(t, line, expected)
 	}
 }
+
+func TestOKToStopFailsUnlessTheResponseIsOK(t *testing.T) {
+	const nodes = `"nodes": [{"id": "1", "host": "store-1"}]`
+	useFixedResponse(t, `{"ok_to_stop": true, `+nodes+`}`)
+	require.Contains(t, requireSuccess(t, "node ok-to-stop STORE-1"), "OK to stop")
+	requireFailure(t, "node ok-to-stop store-1 store-2", `"store-2"`)
+	useFixedResponse(t, `{`+nodes+`}`)
+	requireFailure(t, "node ok-to-stop --json store-1", "not OK to stop")
+}

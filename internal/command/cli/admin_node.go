@@ -27,15 +27,15 @@ func newNodeCommand() *cli.Command {
 }
 
 func printNodes(w io.Writer, list *schema.NodeList) {
-	fmt.Fprintln(w, "ID\tHOST\tZONE\tADDRESS\tLIVENESS\tROLE\tSTORED\tFREE\tBLOBS\tSHARDS\tLEADS\tVERSION")
+	fmt.Fprintln(w, "ID\tHOST\tZONE\tADDRESS\tLIVENESS\tROLE\tSTORED\tFREE\tBLOBS\tSHARDS\tLEADS\tVERSION\tSECRETS")
 	for _, n := range list.Nodes {
 		if n.IsSlow {
 			n.Liveness += ",slow"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n",
 			n.ID, n.Host, cmp.Or(n.Zone, "-"), n.Address, n.Liveness, n.Role,
 			formatSize(n.PhysicalBytes), formatSize(n.FreeBytes), n.BlobCount, n.ReplicaCount, n.LeaderCount,
-			cmp.Or(n.Version, "-"))
+			cmp.Or(n.Version, "-"), cmp.Or(strings.Join(n.SecretIDs, ","), "-"))
 	}
 }
 

@@ -42,11 +42,11 @@ func newPeerCommand(name, usage string, action func(context.Context, *cli.Comman
 			newSecretFileFlag(),
 		},
 		Action: func(ctx context.Context, command *cli.Command) error {
-			secret, err := readSecret(command)
+			secrets, err := readSecrets(command)
 			if err != nil {
 				return err
 			}
-			peers, err := transport.New(transport.Config{Secret: secret, Logger: slog.New(slog.DiscardHandler)})
+			peers, err := transport.New(transport.Config{Secrets: secrets, Logger: slog.New(slog.DiscardHandler)})
 			if err != nil {
 				return err
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/transport"
 	"github.com/wutong-build/dedupvol/internal/server"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 )
@@ -130,7 +131,8 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 	if n.Logger, err = newServerLogger(command); err != nil {
 		return err
 	}
-	config.Secret, err = readSecret(command)
+	secrets, err := readSecrets(command)
+	config.Secret, config.NextSecret, config.SecretFile = secrets.Current, secrets.Next, command.String("secret-file")
 	return err
 }
 
@@ -187,17 +189,16 @@ func newSecretFileFlag() cli.Flag {
 	return newStringSetting("secret-file", "", nil, "`FILE` with the cluster secret; without it, $"+secretVariable+" holds the secret")
 }
 
-// readSecret has no flag for the secret itself, because other users can read a process's arguments.
-func readSecret(command *cli.Command) (string, error) {
-	secret := os.Getenv(secretVariable)
+// readSecrets has no flag for the secret itself, because other users can read a process's arguments.
+func readSecrets(command *cli.Command) (secrets transport.Secrets, err error) {
 	if path := command.String("secret-file"); path != "" {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return "", fmt.Errorf("--secret-file: %w", err)
+		if secrets, err = transport.ReadSecrets(path); err != nil {
+			return secrets, fmt.Errorf("--secret-file: %w", err)
 		}
-		secret = string(data)
-	} else if secret == "" {
-		return "", fmt.Errorf("set --secret-file or %s to the cluster secret; `openssl rand -hex 32` creates one", secretVariable)
+		return secrets, nil
 	}
-	return strings.TrimSpace(strings.TrimPrefix(secret, "\ufeff")), nil
+	if secrets.Current = transport.TrimSecret(os.Getenv(secretVariable)); secrets.Current == "" {
+		return secrets, fmt.Errorf("set --secret-file or %s to the cluster secret; `openssl rand -hex 32` creates one", secretVariable)
+	}
+	return secrets, nil
 }

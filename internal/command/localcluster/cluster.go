@@ -132,7 +132,7 @@ func (c *Cluster) checkNode(ctx context.Context, number int) error {
 }
 
 func (c *Cluster) initializeCluster(ctx context.Context) error {
-	peers, err := transport.New(transport.Config{Secret: c.Secret, Logger: slog.New(slog.DiscardHandler)})
+	peers, err := transport.New(transport.Config{Secrets: transport.Secrets{Current: c.Secret}, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

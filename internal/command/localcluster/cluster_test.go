@@ -162,3 +162,12 @@ func TestSIGTERMFinishesAnUpload(t *testing.T) {
 	require.Contains(t, string(response), "201 Created")
 	require.Equal(t, "body", s.requireSuccess("dedupvol get a -"))
 }
+
+func TestAddedNodeGetsTheRotatedSecret(t *testing.T) {
+	s := newShell(t)
+	s.requireSuccess("dedupvol cluster up --nodes 2 --base-port $PORT; sed s/^/new/ .dedupvol/secret >.dedupvol/secret.next")
+	s.waitForSuccess(`[ $(dedupvol node ls | grep -cE ' [0-9a-f]{8},[0-9a-f]{8}$') = 2 ]`)
+	s.requireSuccess("mv .dedupvol/secret.next .dedupvol/secret")
+	s.waitForSuccess(`[ $(dedupvol node ls | grep -cE ' [0-9a-f]{8}$') = 2 ]`)
+	s.requireSuccess("dedupvol cluster up --nodes 3; grep -q ^new .dedupvol/secret")
+}

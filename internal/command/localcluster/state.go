@@ -21,6 +21,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/transport"
 )
 
 const (
@@ -70,7 +71,14 @@ func (c *Cluster) loadState() error {
 		c.Secret, c.RootToken = rand.Text()+rand.Text(), node.NewRootToken()
 		return nil
 	}
-	return cmp.Or(err, json.Unmarshal(data, c))
+	if err := cmp.Or(err, json.Unmarshal(data, c)); err != nil {
+		return err
+	}
+	// A rotation changes only the secret file. If that is unreadable, saveState replaces it.
+	if secrets, err := transport.ReadSecrets(filepath.Join(c.directory, secretFile)); err == nil {
+		c.Secret = cmp.Or(secrets.Current, c.Secret)
+	}
+	return nil
 }
 
 func (c *Cluster) applyConfig(config Config) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
@@ -56,6 +57,9 @@ func newFrameTypeError(f frame) error { return fmt.Errorf("unexpected frame of t
 type connection struct {
 	socket socket
 	tls    *tls.Conn
+	// key has authenticated the peer, at handshakeTime.
+	key           *peerKey
+	handshakeTime time.Time
 	// close closes the socket, which unblocks the reader and the writer. It never blocks.
 	close      func()
 	recordSize int
@@ -64,12 +68,12 @@ type connection struct {
 	header [headerSize]byte
 }
 
-// newConnection returns a connection that closes when ctx ends. The role is tls.Client or tls.Server.
-func newConnection(ctx context.Context, raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
+// newConnection returns a connection that closes with t. The role is tls.Client or tls.Server.
+func (t *Transport) newConnection(raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, protocols ...string) *connection {
 	c := &connection{socket: socket{Conn: raw}}
 	c.socket.resizeReadBuffer(initialReadBufferSize)
-	c.tls, c.recordSize = role(&c.socket, config), streamRecordSize
-	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	c.tls, c.recordSize = role(&c.socket, t.getKeyring().newTLSConfig(&c.key, protocols...)), streamRecordSize
+	stop := context.AfterFunc(t.ctx, func() { _ = raw.Close() })
 	c.close = func() {
 		stop()
 		_ = raw.Close()

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"strings"
@@ -81,7 +82,7 @@ func runOnPipes(t *testing.T, test func(t *testing.T, network *pipeNetwork, clie
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		network := &pipeNetwork{}
-		test(t, network, newTransport(t, Config{Secret: testSecret, Dial: network.dialServer}), network.startServer(t))
+		test(t, network, newTransport(t, Config{Secrets: Secrets{Current: testSecret}, Dial: network.dialServer}), network.startServer(t))
 	})
 }
 
@@ -241,15 +242,17 @@ func TestSenderFailsAndReadsReplyAfterHandlerReturns(t *testing.T) {
 
 func TestServerRefusesClientWithAnotherSecret(t *testing.T) {
 	_, server := startPair(t)
-	client := newTransport(t, Config{Secret: strings.ToUpper(testSecret)})
-	client.tlsConfig.VerifyConnection = nil
-	_, err := client.Call(t.Context(), server.address, nil)
-	require.Error(t, err)
-
+	genuine := server.getKeyring()[0]
+	other, err := derivePeerKey(strings.ToUpper(testSecret))
+	require.NoError(t, err)
 	// The certificate is public: it must be useless without the private key.
-	client.tlsConfig.Certificates[0].Certificate = server.tlsConfig.Certificates[0].Certificate
-	_, err = client.Call(t.Context(), server.address, nil)
-	require.Error(t, err)
+	copied := tls.Certificate{Certificate: genuine.certificate.Certificate, PrivateKey: other.certificate.PrivateKey}
+	for _, certificate := range []tls.Certificate{other.certificate, copied} {
+		client := newTransport(t, Config{Secrets: Secrets{Current: testSecret}})
+		client.getKeyring()[0].certificate = certificate // The client still accepts the server.
+		_, err = client.Call(t.Context(), server.address, nil)
+		require.Error(t, err)
+	}
 }
 
 func TestRefusedRequestIsNotSent(t *testing.T) {

@@ -107,7 +107,7 @@ func (t *Transport) getLink(address string) *link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.links[address]
-	if l == nil || l.ctx.Err() != nil {
+	if l == nil || l.ctx.Err() != nil || t.retireIfOutdated(l) {
 		l = &link{connected: make(chan struct{}), pending: map[uint64]chan []byte{}}
 		l.queue, l.idleTimeout = newSendQueue(), linkIdleTimeout
 		l.ctx, l.cancel = context.WithCancelCause(t.ctx)

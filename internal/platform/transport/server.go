@@ -60,20 +60,22 @@ func (t *Transport) Serve(listener net.Listener, handler rpc.Handler) error {
 }
 
 func (s *server) serveConnection(raw net.Conn) error {
-	conn := newConnection(s.ctx, raw, tls.Server, s.tlsConfig)
-	defer conn.close()
+	conn := s.newConnection(raw, tls.Server, linkProtocol, streamProtocol)
+	defer func() { conn.close() }() // bindKey replaces conn.close
 	timeout := time.AfterFunc(connectTimeout, conn.close)
 	err := conn.tls.Handshake()
 	if failure, ok := errors.AsType[tls.RecordHeaderError](err); ok && failure.Conn != nil {
 		_, _ = io.WriteString(raw, plainTextResponse)
 	}
 	timeout.Stop()
-	switch protocol := conn.tls.ConnectionState().NegotiatedProtocol; {
-	case err != nil:
+	if err != nil {
 		return err
-	case protocol == linkProtocol:
+	}
+	conn.bindKey()
+	switch conn.tls.ConnectionState().NegotiatedProtocol {
+	case linkProtocol:
 		return s.serveLink(conn)
-	case protocol == streamProtocol:
+	case streamProtocol:
 		return s.serveStreams(conn)
 	}
 	return errors.New("peer named no protocol version")

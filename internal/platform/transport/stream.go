@@ -27,7 +27,10 @@ var errAbandoned = errors.New("stream was closed during a transfer")
 // OpenStream implements rpc.Transport. It returns once the peer has accepted the stream, so a
 // connection that died in the pool never reaches the caller.
 func (t *Transport) OpenStream(ctx context.Context, address string) (rpc.FrameStream, error) {
-	if conn := t.takeIdleConnection(address); conn != nil {
+	if conn := t.takeIdleConnection(address); conn != nil && t.needsRedial(conn) {
+		conn.close()
+		t.closeIdleConnections(address, t.needsRedial)
+	} else if conn != nil {
 		if s, err := t.startStream(ctx, address, conn, reuseTimeout); err == nil {
 			return s, nil
 		}

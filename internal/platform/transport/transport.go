@@ -15,6 +15,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
@@ -37,19 +38,18 @@ const (
 
 // Config configures a Transport.
 type Config struct {
-	// Secret is shared by all nodes of a cluster. It has at least MinSecretLength characters.
-	Secret string
-	Logger *slog.Logger
+	Secrets Secrets
+	Logger  *slog.Logger
 	// Dial opens a connection to address. The default is TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Transport implements rpc.Transport and its server. It is safe for concurrent use.
 type Transport struct {
-	config    Config
-	tlsConfig *tls.Config
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
+	config Config
+	keys   atomic.Pointer[keyring]
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 	// goroutines grows from zero only while mu is held and ctx has not ended.
 	goroutines sync.WaitGroup
 
@@ -61,17 +61,17 @@ type Transport struct {
 
 // New returns a transport without connections.
 func New(config Config) (*Transport, error) {
-	tlsConfig, err := newTLSConfig(config.Secret)
+	keys, err := deriveKeyring(config.Secrets, nil)
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig.NextProtos = []string{linkProtocol, streamProtocol}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{config: config, tlsConfig: tlsConfig, links: map[string]*link{}, idle: map[string][]idleConnection{}}
+	t := &Transport{config: config, links: map[string]*link{}, idle: map[string][]idleConnection{}}
+	t.keys.Store(&keys)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t, nil
 }
@@ -93,9 +93,7 @@ func (t *Transport) openConnection(ctx context.Context, address, protocol string
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig := t.tlsConfig.Clone()
-	tlsConfig.NextProtos = []string{protocol}
-	conn := newConnection(t.ctx, raw, tls.Client, tlsConfig)
+	conn := t.newConnection(raw, tls.Client, protocol)
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		conn.close()
 		if isOtherProtocol(err) {
@@ -103,6 +101,7 @@ func (t *Transport) openConnection(ctx context.Context, address, protocol string
 		}
 		return nil, err
 	}
+	conn.bindKey()
 	return conn, nil
 }
 

@@ -68,7 +68,7 @@ func serveListener(tb testing.TB, listener net.Listener) *testServer {
 	tb.Helper()
 	server := &testServer{echoHandler: echoHandler{make(chan []byte, 1024)}, address: listener.Addr().String()}
 	tb.Cleanup(func() { require.NoError(tb, server.serving.Wait()) })
-	server.Transport = newTransport(tb, Config{Secret: testSecret})
+	server.Transport = newTransport(tb, Config{Secrets: Secrets{Current: testSecret}})
 	server.serving.Go(func() error { return server.Serve(listener, server.echoHandler) })
 	return server
 }
@@ -77,7 +77,7 @@ func startPair(tb testing.TB) (*Transport, *testServer) {
 	tb.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(tb, err)
-	return newTransport(tb, Config{Secret: testSecret}), serveListener(tb, listener)
+	return newTransport(tb, Config{Secrets: Secrets{Current: testSecret}}), serveListener(tb, listener)
 }
 
 func requireEcho(tb testing.TB, stream rpc.FrameStream, kind byte, payload []byte) {
@@ -132,13 +132,13 @@ func TestContextEndsCallAndStream(t *testing.T) {
 }
 
 func TestShortSecretIsRefused(t *testing.T) {
-	_, err := New(Config{Secret: testSecret[1:]})
+	_, err := New(Config{Secrets: Secrets{Current: testSecret[1:]}})
 	require.ErrorIs(t, err, core.ErrInvalid)
 }
 
 func TestClientRefusesServerWithAnotherSecret(t *testing.T) {
 	_, server := startPair(t)
-	_, err := newTransport(t, Config{Secret: strings.ToUpper(testSecret)}).Call(t.Context(), server.address, nil)
+	_, err := newTransport(t, Config{Secrets: Secrets{Current: strings.ToUpper(testSecret)}}).Call(t.Context(), server.address, nil)
 	require.ErrorIs(t, err, rpc.ErrNotSent)
 	require.ErrorContains(t, err, "different cluster secret")
 }

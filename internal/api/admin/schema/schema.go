@@ -51,6 +51,8 @@ type Node struct {
 	URL     string `json:"url"`
 	// Version is that of the node's binary. It is empty if no report of the node is known.
 	Version string `json:"version"`
+	// SecretIDs identifies the cluster secrets that the node accepts, the newest first.
+	SecretIDs []string `json:"secret_ids,omitempty"`
 	// Liveness is "alive", "suspect" or "dead".
 	Liveness string `json:"liveness"`
 	// IsSlow means that the node leads no shard and gets no new data, because of a slow disk or network.
