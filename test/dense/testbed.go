@@ -106,7 +106,8 @@ func mountMemory(directory, size string) error {
 
 func (t *testbed) createDisks(ctx context.Context, isModeled bool) (err error) {
 	images := filepath.Join(t.directory, "images")
-	if err := mountMemory(images, "90%"); err != nil {
+	// Disks that outgrow this limit fail, instead of stalling the whole machine.
+	if err := mountMemory(images, "60%"); err != nil {
 		return err
 	}
 	var imagePaths []string
