@@ -42,7 +42,9 @@ func TestProofOfPossession(t *testing.T) {
 	}
 	pool := generateBytes(3<<20 + 5)
 	small, large := pool[:200<<10+1], pool
-	for path, content := range map[string][]byte{"other/short": pool[:100], "other/small": small, "other/large": large} {
+	for path, content := range map[string][]byte{
+		"other/short": pool[:100], "other/small": small, "other/large": large,
+	} {
 		_, err := root.Put(ctx, path, bytes.NewReader(content), nil)
 		require.NoError(t, err)
 	}
@@ -91,7 +93,8 @@ func TestProofOfPossession(t *testing.T) {
 			_, err := job.Link(ctx, "job/linked", formatSHA256(content), nil)
 			require.ErrorIs(t, err, ErrForbidden)
 		}
-		_, err := job.Put(ctx, "job/declared", bytes.NewReader(pool[1:len(small)+1]), &WriteOptions{SHA256: formatSHA256(small)})
+		otherBytes := bytes.NewReader(pool[1 : len(small)+1])
+		_, err := job.Put(ctx, "job/declared", otherBytes, &WriteOptions{SHA256: formatSHA256(small)})
 		require.ErrorIs(t, err, ErrHashMismatch)
 	})
 }

@@ -74,7 +74,7 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 	return err
 }
 
-// linkBody saves body by hash. If the caller has declared the hash, it reads body for a proof only if the token needs one.
+// linkBody saves body by hash. With a declared hash, it reads body for a proof only if the token needs one.
 func (c *Client) linkBody(ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request) error {
 	sendLink := func() error {
 		link := newRequest()

@@ -130,7 +130,9 @@ func (h *Handler) exchangeToken(r *http.Request) (any, error) {
 
 // authenticateJWT returns the only rule that matches request, and the verified claims. It contacts no issuer that
 // lacks a rule.
-func (h *Handler) authenticateJWT(ctx context.Context, request *schema.ExchangeRequest) (*auth.Token, auth.Claims, error) {
+func (h *Handler) authenticateJWT(
+	ctx context.Context, request *schema.ExchangeRequest,
+) (*auth.Token, auth.Claims, error) {
 	issuer, err := oidc.ParseIssuer(request.JWT)
 	if err != nil {
 		return nil, nil, err

@@ -70,7 +70,8 @@ func formatRule(name, issuerURL, claim string) string {
 
 func TestExchange(t *testing.T) {
 	cluster, issuer, untrusted := nodetest.Start(t, 2), startIssuer(t), startIssuer(t)
-	root, job := &fixture{Cluster: cluster, t: t, bearer: cluster.RootToken.FormatBearer()}, &fixture{Cluster: cluster, t: t}
+	root := &fixture{Cluster: cluster, t: t, bearer: cluster.RootToken.FormatBearer()}
+	job := &fixture{Cluster: cluster, t: t}
 	root.requireCode(http.StatusOK, formatRule("builds", issuer.url, "owner=acme"))
 	root.requireCode(http.StatusPreconditionFailed, formatRule("builds", issuer.url, "owner=other"))
 	root.requireCode(http.StatusBadRequest, formatRule("misspelled", issuer.url+"/x", "owner=acme"))
@@ -88,7 +89,8 @@ func TestExchange(t *testing.T) {
 
 	encode := func(text string) string { return base64.RawURLEncoding.EncodeToString([]byte(text)) }
 	for _, jwt := range []string{
-		"", "a.b.c", untrusted.signClaims(""), issuer.signClaims(`, "exp": 1`), issuer.signClaims(`, "nbf": 9999999999`),
+		"", "a.b.c", untrusted.signClaims(""),
+		issuer.signClaims(`, "exp": 1`), issuer.signClaims(`, "nbf": 9999999999`),
 		oidctest.SignIDToken(untrusted.key, "1", "ES256", issuer.formatClaims("")),
 		encode(`{"alg": "none"}`) + "." + encode(issuer.formatClaims("")) + ".",
 	} {

@@ -23,7 +23,7 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 	}
 	creator := getToken(r)
 	if creator.IsDerived() {
-		return nil, fmt.Errorf("%w: token %s is derived, and a token that it created would survive the revocation of %s",
+		return nil, fmt.Errorf("%w: token %s is derived, so a new token would survive the revocation of %s",
 			core.ErrForbidden, creator.ID, creator.GetStoredID())
 	}
 	if creator.Expires != 0 && (token.Expires == 0 || token.Expires > creator.Expires) {

@@ -55,7 +55,8 @@ func TestDerivedTokensStoreNothingAndEndWithTheirParent(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, f *fixture) {
 		parent := f.CreateToken(auth.AllGrants)
 		f.bearer = parent.FormatBearer()
-		job := fetchJSON[schema.Token](f, `POST /v1/token/derive {"ttl": "1h", "allow": ["admin", "read:a/", "write:b/"]}`)
+		job := fetchJSON[schema.Token](f,
+			`POST /v1/token/derive {"ttl": "1h", "allow": ["admin", "read:a/", "write:b/"]}`)
 		f.bearer = job.Bearer
 		require.Equal(t, []string{"a/"}, fetchJSON[schema.Token](f, "GET /v1/token").Prefixes)
 		f.requireCode(http.StatusForbidden, "GET /v1/usage?prefix=b/")

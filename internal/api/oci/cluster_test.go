@@ -57,7 +57,7 @@ func (c testClient) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // sendRequest takes headers as alternating names and values.
 func (c testClient) sendRequest(method, url string, body []byte, headers ...string) *httptest.ResponseRecorder {
 	request := httptest.NewRequestWithContext(c.t.Context(), method, url, bytes.NewReader(body))
-	request.SetBasicAuth(c.token.ID, c.token.Secret)
+	request.SetBasicAuth(c.token.GetKeyID(), c.token.Secret)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}

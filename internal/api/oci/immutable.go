@@ -61,7 +61,9 @@ func (c *call) runWithTagClaims(ctx context.Context, tags []string, m *manifest,
 	if err := push(plainTags); err != nil {
 		return err
 	}
-	return runParallel(extendedTags, func(_ int, tagFile core.File) error { return c.extendSignatureTag(ctx, tagFile, m) })
+	return runParallel(extendedTags, func(_ int, tagFile core.File) error {
+		return c.extendSignatureTag(ctx, tagFile, m)
+	})
 }
 
 // claimTag waits until it holds the claim on tag or the tag exists. It returns the claim, if it has taken it,
@@ -86,5 +88,6 @@ func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile co
 			break
 		}
 	}
-	return core.File{}, core.File{}, fmt.Errorf("%w: another push of %s:%s is in progress", core.ErrUnavailable, r.name, tag)
+	return core.File{}, core.File{}, fmt.Errorf("%w: another push of %s:%s is in progress",
+		core.ErrUnavailable, r.name, tag)
 }

@@ -70,8 +70,8 @@ func TestImmutableSignatureTagOnlyGainsLayers(t *testing.T) {
 		payload := []byte("payload")
 		c.pushBlob("app", payload)
 		encodeSignatures := func(signatures ...string) []byte {
-			m := imagespec.Manifest{MediaType: imagespec.MediaTypeImageManifest, Config: describeContent([]byte("config 0"))}
-			m.SchemaVersion = 2
+			m := imagespec.Manifest{MediaType: imagespec.MediaTypeImageManifest}
+			m.SchemaVersion, m.Config = 2, describeContent([]byte("config 0"))
 			for _, signature := range signatures {
 				layer := describeContent(payload)
 				layer.Annotations = map[string]string{"signature": signature}

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -108,4 +109,24 @@ func TestPrefixWithinBucket(t *testing.T) {
 	require.Equal(t, []string{"team/key", "private", "AccessDenied"}, []string{*output.Deleted[0].Key, *output.Errors[0].Key, *output.Errors[0].Code})
 	f.requireAbsent("team/key")
 	f.requireObject("private", []byte("private"))
+}
+
+func TestDerivedTokenHasGrantsForEachPrefix(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("builds/app", []byte("app"))
+	scopes, err := auth.ParseScopes([]string{"read:artifacts/builds/", "write:artifacts/releases/", "delete,link:other/"})
+	require.NoError(t, err)
+	derived, err := f.token.Derive(auth.Terms{Name: "job", Scopes: scopes, Expires: math.MaxInt64})
+	require.NoError(t, err)
+	job := f.useToken(*derived)
+	status, body := job.sendSigned(http.MethodPut, "/artifacts/releases/app", "", "X-Amz-Copy-Source", "artifacts/builds/app")
+	require.Equal(t, http.StatusOK, status, body)
+	f.requireObject("releases/app", []byte("app"))
+	for _, request := range []string{
+		"GET /artifacts/releases/app", "PUT /artifacts/builds/app", "DELETE /artifacts/releases/app",
+		"GET /artifacts?prefix=releases/", "GET /artifacts?uploads&prefix=releases/", "POST /artifacts?delete", "PUT /other",
+	} {
+		method, resource, _ := strings.Cut(request, " ")
+		job.requireRefusal("AccessDenied", method, resource, "")
+	}
 }

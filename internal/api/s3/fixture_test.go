@@ -96,7 +96,7 @@ func (f *fixture) newClient(endpoint string, httpClient sdk.HTTPClient) *sdk.Cli
 }
 
 func (f *fixture) getCredentials() aws.Credentials {
-	return aws.Credentials{AccessKeyID: f.token.ID, SecretAccessKey: f.token.Secret}
+	return aws.Credentials{AccessKeyID: f.token.GetKeyID(), SecretAccessKey: f.token.Secret}
 }
 
 func newPutInput(key string, data []byte) *sdk.PutObjectInput {

@@ -18,7 +18,7 @@ const (
 	ProofHeader = "X-Possession-Proof"
 	// OffersProofHeader is "true" with a PrefixChecksumHeader if the client can answer a 428 with a proof.
 	OffersProofHeader = "X-Offers-Proof"
-	// MinProofSize is the size below which a proof is always a miss, so that it cannot confirm a guess of a short secret.
+	// MinProofSize is the size below which a proof always misses, and so cannot confirm a guess of a short secret.
 	MinProofSize = 1024
 
 	proofDomain = "dedupvol proof 1"

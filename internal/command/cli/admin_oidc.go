@@ -15,7 +15,8 @@ import (
 
 func newOIDCCommand() *cli.Command {
 	add := &cli.Command{
-		Name: "add", Usage: "let the jobs of an OIDC issuer exchange their tokens", ArgsUsage: "NAME", Action: addOIDCRule,
+		Name: "add", Usage: "let the jobs of an OIDC issuer exchange their tokens", ArgsUsage: "NAME",
+		Action:                    addOIDCRule,
 		DisableSliceFlagSeparator: true,
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "issuer", Required: true, Usage: "trust the issuer at `URL`"},
@@ -32,7 +33,8 @@ func newOIDCCommand() *cli.Command {
 	remove := &cli.Command{
 		Name: "rm", Usage: "remove a rule and revoke the tokens that it has issued", ArgsUsage: "NAME",
 		Action: func(ctx context.Context, command *cli.Command) error {
-			return callAPI(ctx, command, http.MethodDelete, "/v1/oidc/"+url.PathEscape(command.Args().First()), nil, nil)
+			route := "/v1/oidc/" + url.PathEscape(command.Args().First())
+			return callAPI(ctx, command, http.MethodDelete, route, nil, nil)
 		},
 	}
 	return &cli.Command{

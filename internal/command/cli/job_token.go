@@ -23,7 +23,8 @@ func newDeriveCommand() *cli.Command {
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "ttl", Required: true, Usage: "lifetime as an `AGE` such as 90m or 2d"},
 			&cli.StringSliceFlag{
-				Name: "allow", Required: true, Usage: "permit `GRANTS:PREFIX`, such as read,write:builds/7/, or GRANTS on all paths",
+				Name: "allow", Required: true,
+				Usage: "permit `GRANTS:PREFIX`, such as read,write:builds/7/, or GRANTS on all paths",
 			},
 			newNonEmptyFlag("name", "label the token with `NAME` in logs (default: this token's name)"),
 			newJSONFlag(),
@@ -33,7 +34,8 @@ func newDeriveCommand() *cli.Command {
 
 func newExchangeCommand() *cli.Command {
 	return &cli.Command{
-		Name: "exchange", Usage: "print a short-lived token for the OIDC token on standard input", Action: exchangeToken,
+		Name: "exchange", Usage: "print a short-lived token for the OIDC token on standard input",
+		Action: exchangeToken,
 		Flags: []cli.Flag{
 			newNonEmptyFlag("rule", "use the OIDC rule `NAME`, if the token matches several"),
 			newNonEmptyFlag("ttl", "lifetime as an `AGE` such as 20m (default: the rule's maximum)"),

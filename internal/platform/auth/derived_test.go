@@ -42,7 +42,8 @@ func buildTerms(t *testing.T, lifetime time.Duration, allow ...string) Terms {
 
 func TestDerivedTokenHasGrantsForEachPrefix(t *testing.T) {
 	stored := newTeamToken()
-	issued, err := stored.Derive(buildTerms(t, time.Hour, "read:team/builds/", " Write :team/a,b:c/", "write:team/builds/7/"))
+	terms := buildTerms(t, time.Hour, "read:team/builds/", " Write :team/a,b:c/", "write:team/builds/7/")
+	issued, err := stored.Derive(terms)
 	require.NoError(t, err)
 	require.Regexp(t, `^[\w-]+\.\w+$`, issued.FormatBearer(), "no front end may need to escape it")
 	keyID, secret := SplitBearer(issued.FormatBearer())
@@ -74,7 +75,8 @@ func TestDeriveNeverWidensOrExtends(t *testing.T) {
 	require.Equal(t, stored.ID, step.GetStoredID())
 	_, err = singleSource{stored, testTime.Add(time.Hour)}.LookupToken(t.Context(), step.GetKeyID())
 	require.ErrorContains(t, err, "expired")
-	_, err = stored.Derive(buildTerms(t, time.Hour, "read:team/"+strings.Repeat("a", 900), "read:team/"+strings.Repeat("b", 900)))
+	long := "read:team/" + strings.Repeat("a", 900)
+	_, err = stored.Derive(buildTerms(t, time.Hour, long, long+"b"))
 	require.ErrorIs(t, err, core.ErrInvalid)
 }
 

@@ -95,7 +95,8 @@ func (t *Token) Authorize(grants Grant, path core.Path) error {
 	case !t.HasGrant(grants):
 		return fmt.Errorf("%w: token %s lacks the grant %q", core.ErrForbidden, t.ID, grants&^t.Grants)
 	case t.IsDerived():
-		return fmt.Errorf("%w: token %s lacks %q on path %q; it allows %q", core.ErrForbidden, t.ID, grants, path, t.scopes)
+		return fmt.Errorf("%w: token %s lacks %q on path %q; it allows %q",
+			core.ErrForbidden, t.ID, grants, path, t.scopes)
 	}
 	return fmt.Errorf("%w: path %q is outside the prefixes %q of token %s", core.ErrForbidden, path, t.Prefixes, t.ID)
 }

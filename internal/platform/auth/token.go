@@ -110,7 +110,8 @@ func Authenticate(ctx context.Context, source TokenSource, id, secret string) (*
 // checkExpiry returns core.ErrUnauthenticated if the token has expired at the time now.
 func (t *Token) checkExpiry(now time.Time) error {
 	if t.Expires != 0 && t.Expires <= core.NewTimestamp(now) {
-		return fmt.Errorf("%w: token %s expired at %s", core.ErrUnauthenticated, t.ID, t.Expires.Time().Format(time.RFC3339))
+		return fmt.Errorf("%w: token %s expired at %s",
+			core.ErrUnauthenticated, t.ID, t.Expires.Time().Format(time.RFC3339))
 	}
 	return nil
 }

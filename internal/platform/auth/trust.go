@@ -53,7 +53,7 @@ func (r *TrustRule) Validate() (grants Grant, _ error) {
 	scopes, err := ParseScopes(r.Templates)
 	for _, scope := range scopes {
 		if strings.ContainsAny(placeholderPattern.ReplaceAllString(string(scope.Prefix), ""), "{}") {
-			return 0, fmt.Errorf("%w: allow %q: a placeholder must have the form {CLAIM}/ or {CLAIM:N}/, with the slash",
+			return 0, fmt.Errorf("%w: allow %q: a placeholder must be {CLAIM}/ or {CLAIM:N}/, with the slash",
 				core.ErrInvalid, scope)
 		}
 		grants |= scope.Grants
@@ -80,7 +80,8 @@ func (r *TrustRule) MatchClaims(claims Claims) error {
 	}
 	for _, condition := range r.Conditions {
 		if name, _, _ := strings.Cut(condition, "="); !isMatched[name] {
-			return fmt.Errorf("%w: the claim %s=%.200q does not match", core.ErrForbidden, name, claims.listValues(name))
+			return fmt.Errorf("%w: the claim %s=%.200q does not match",
+				core.ErrForbidden, name, claims.listValues(name))
 		}
 	}
 	return nil
@@ -91,7 +92,8 @@ func (r *TrustRule) MatchClaims(claims Claims) error {
 func (r *TrustRule) ExpandScopes(claims Claims) ([]Scope, error) {
 	scopes, err := ParseScopes(r.Templates)
 	for index := range scopes {
-		expanded := placeholderPattern.ReplaceAllStringFunc(string(scopes[index].Prefix), func(placeholder string) string {
+		template := string(scopes[index].Prefix)
+		expanded := placeholderPattern.ReplaceAllStringFunc(template, func(placeholder string) string {
 			match := placeholderPattern.FindStringSubmatch(placeholder)
 			segmentCount, _ := strconv.Atoi(match[2])
 			value, valueErr := claims.getSegments(match[1], max(segmentCount, 1))
@@ -114,7 +116,8 @@ func (r *TrustRule) ExpandScopes(claims Claims) ([]Scope, error) {
 func (c Claims) getSegments(name string, segmentCount int) (string, error) {
 	value, isScalar := formatScalar(c[name])
 	if !isScalar {
-		return "", fmt.Errorf("%w: the claim %s is missing, or is not a string, number or boolean", core.ErrForbidden, name)
+		return "", fmt.Errorf("%w: the claim %s is missing, or is not a string, number or boolean",
+			core.ErrForbidden, name)
 	}
 	segments := strings.Split(value, "/")
 	isIrregular := func(segment string) bool {
@@ -123,7 +126,7 @@ func (c Claims) getSegments(name string, segmentCount int) (string, error) {
 			strings.ContainsFunc(segment, unicode.IsControl) || strings.ContainsRune(segment, unicode.ReplacementChar)
 	}
 	if slices.ContainsFunc(segments, isIrregular) {
-		return "", fmt.Errorf(`%w: the claim %s=%.200q has a control character, or a segment that is empty, "." or ".."`,
+		return "", fmt.Errorf(`%w: the claim %s=%.200q has a control character, or an empty, "." or ".." segment`,
 			core.ErrForbidden, name, value)
 	}
 	if len(segments) != segmentCount {

@@ -61,7 +61,9 @@ func TestValidateRefusesUnsafeRules(t *testing.T) {
 	for _, template := range []string{"read:a/{b}", "read:{a}-{b}/", "read:{a}{b}/", "read:{}/", "read:{a/", "admin"} {
 		require.ErrorIs(t, validateRule([]string{"owner=acme"}, template), core.ErrInvalid, template)
 	}
-	for _, conditions := range [][]string{nil, {"owner"}, {"owner="}, {"owner=*"}, {"owner=*a"}, {"=a"}, {"aud=store"}} {
+	for _, conditions := range [][]string{
+		nil, {"owner"}, {"owner="}, {"owner=*"}, {"owner=*a"}, {"=a"}, {"aud=store"},
+	} {
 		require.ErrorIs(t, validateRule(conditions, "read"), core.ErrInvalid, conditions)
 	}
 }

@@ -152,7 +152,7 @@ func (t issuerTransport) RoundTrip(request *http.Request) (*http.Response, error
 		return nil, err
 	}
 	if response.StatusCode >= http.StatusBadRequest {
-		return nil, errors.Join(fmt.Errorf("the response has the status %d", response.StatusCode), response.Body.Close())
+		return nil, errors.Join(fmt.Errorf("unexpected status %d", response.StatusCode), response.Body.Close())
 	}
 	response.Body = http.MaxBytesReader(nil, response.Body, maxDocumentBytes)
 	return response, nil

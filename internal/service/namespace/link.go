@@ -24,7 +24,7 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	if current != nil && !isRewrite(current, file) {
 		protection, isOverwrite = findProtection(&tx.Reader, current), isNamedByUser(current)
 	}
-	// The registry names the ref of a signature tag only after it has checked that the new manifest keeps all signatures.
+	// The registry names the ref of a signature tag only if the new manifest keeps all signatures.
 	if protection.ImmutablePolicy != nil && request.Precondition.Ref == current.Ref && current.Path.IsSignatureTag() {
 		protection = core.Protection{}
 	}
