@@ -73,7 +73,7 @@ func listSpaceFigures(status *schema.Status) []schema.Figure {
 	return []schema.Figure{
 		shards.markPartial(schema.Figure{
 			Name: "files", Label: "Files", Value: humanize.Comma(status.FileCount),
-			Note: humanize.Comma(status.ContentCount) + " distinct",
+			Note: humanize.Comma(status.ContentCount) + " contents, deleted included",
 		}),
 		shards.markPartial(describeSize("logical", "Logical", status.LogicalBytes, "")),
 		shards.markPartial(describeSize("distinct", "Distinct", distinctBytes, "")),

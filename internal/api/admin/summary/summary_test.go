@@ -28,7 +28,7 @@ func TestFigures(t *testing.T) {
 		expected map[string]string // "VALUE|NOTE" by label
 	}{
 		"before encoding": {func(*schema.Status) {}, map[string]string{
-			"Files":                  "1,200|3 distinct",
+			"Files":                  "1,200|3 contents, deleted included",
 			"Physical":               "300 B|redundancy included, 1.50x the distinct and deleted bytes",
 			"Saved by deduplication": "600 B|75% of the logical bytes",
 			"Saved by compression":   "100 B|25% of the uncompressed bytes",

@@ -48,7 +48,7 @@ function createMatchName({ path, repository, digest, tags = [] }) {
   return [...tags.map((tag) => `${repository}:${tag}`), `${repository}@${digest}`].join("\n");
 }
 
-/** Returns the scheme and the hosts of a content, or why they are unknown. @param {string} sha256 @param {Access} access */
+/** Returns the scheme and the hosts, or why they are unknown. @param {string} sha256 @param {Access} access */
 async function describeStorage(sha256, access) {
   if (!access.grants.includes("admin")) return [createNote("The scheme and the hosts need the admin grant.")];
   try {

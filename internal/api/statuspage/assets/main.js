@@ -107,11 +107,15 @@ function createForbiddenView(grant, { grants }) {
   return { element: createCard("Forbidden", createElement("p", {}, reason)) };
 }
 
-/** Opens the view in the URL, or without one the first that the token may see. @param {Access} access @param {AbortSignal} signal */
+/**
+ * Opens the view in the URL, or without one the first that the token may see.
+ * @param {Access} access @param {AbortSignal} signal
+ */
 function openView(access, signal) {
   const permitted = VIEWS.filter(({ grant }) => access.grants.includes(grant));
   const [requestedHash, query] = location.hash.split("?");
-  const selected = VIEWS.find(({ hash }) => hash === requestedHash) ?? permitted[0] ?? VIEWS.find(({ grant }) => grant === "read");
+  const selected = VIEWS.find(({ hash }) => hash === requestedHash)
+    ?? permitted[0] ?? VIEWS.find(({ grant }) => grant === "read");
   for (const tab of getElement("tabs").querySelectorAll("a")) {
     tab.ariaCurrent = tab.hash === selected.hash ? "page" : null;
     tab.hidden = !permitted.some(({ hash }) => hash === tab.hash);
@@ -122,7 +126,8 @@ function openView(access, signal) {
   getElement("view").append(view.element);
   view.load?.().catch(showViewError);
   if (view.refresh) pollUntilAborted(() => refreshView(view), view.element, signal);
-  if (access.grants.includes("admin")) pollUntilAborted(() => refreshStatus(view, signal), view.update && view.element, signal);
+  if (!access.grants.includes("admin")) return;
+  pollUntilAborted(() => refreshStatus(view, signal), view.update && view.element, signal);
 }
 
 async function showView() {

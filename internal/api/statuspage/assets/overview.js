@@ -61,7 +61,8 @@ function createSpaceCard({ summary }) {
 
 /** @param {Status} status */
 function createNodeCard({ nodes, summary }) {
-  const versions = summary.filter(({ name }) => name === "version").map(({ label, value }) => createNote(`${label} ${value}`));
+  const versions = summary.filter(({ name }) => name === "version")
+    .map(({ label, value }) => createNote(`${label} ${value}`));
   const cells = nodes.map((node) => {
     const { label, severity } = getNodeState(node);
     return createElement("a", { className: severity, title: `${node.host}: ${label}`, href: formatLocation("nodes", { filter: node.id }), tabIndex: -1 });

@@ -65,7 +65,8 @@ function createTotal(usage) {
 export function createUsageView(parameters, access) {
   const prefix = selectPrefix(parameters, access);
   const scopes = listScopesUnder(prefix, access);
-  const [heading, quotaCard] = [createElement("section", "card"), createElement("section", { className: "card", hidden: true })];
+  const heading = createElement("section", "card");
+  const quotaCard = createElement("section", { className: "card", hidden: true });
   const table = createPagedTable(COLUMNS, parameters, "-Size");
   const breadcrumbs = createBreadcrumbs("usage", getDirectory(prefix));
   heading.append(breadcrumbs);
@@ -74,7 +75,8 @@ export function createUsageView(parameters, access) {
   async function refreshDirectories() {
     const report = scopes.length > 0 ? undefined : await fetchDirectories(prefix);
     const rows = report?.children ?? (await Promise.all(scopes.map((scope) => fetchUsage(scope, ""))));
-    const limitNote = report?.next ? `. Only the first ${formatNumber(rows.length)} directories are listed; dedupvol du lists all.` : "";
+    const limitNote = report?.next
+      ? `. Only the first ${formatNumber(rows.length)} directories are listed; dedupvol du lists all.` : "";
     const note = createElement("p", "muted total", `Measured at ${new Date().toLocaleTimeString()}${limitNote}`);
     updateChildren(heading, breadcrumbs, ...(report ? [createTotal(report)] : []), note);
     table.setRows(rows);
@@ -83,7 +85,8 @@ export function createUsageView(parameters, access) {
 
   async function refreshQuotas() {
     const quotas = (await fetchQuotas()).quotas.sort((first, second) => getQuotaUsage(second) - getQuotaUsage(first));
-    updateChildren(quotaCard, createElement("h2", {}, "All quotas, fullest first"), createTable(COLUMNS, quotas, "No prefix has a quota."));
+    updateChildren(quotaCard, createElement("h2", {}, "All quotas, fullest first"),
+      createTable(COLUMNS, quotas, "No prefix has a quota."));
     quotaCard.hidden = false;
   }
 
