@@ -33,6 +33,8 @@ type Config struct {
 	CheckCertificate func() error
 	// ListSecretIDs, if not nil, identifies the cluster secrets that Transport accepts.
 	ListSecretIDs func() []string
+	// MeasureSchedulingDelay is that of health.Config. It is nil under a simulated clock.
+	MeasureSchedulingDelay func() time.Duration
 	// NewFrontEndTask, if not nil, returns work of the layers above that starts on the leader of every shard.
 	NewFrontEndTask func(*Node) shard.Task
 

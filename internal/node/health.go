@@ -15,6 +15,8 @@ func (n *Node) startHealthMonitor() {
 		CountWrites: func() int64 { return n.Shards.CountLogWrites() + n.Blobs.GetUsage().BlobCount },
 		SetSlow:     n.Control.SetSlow,
 		Logger:      n.config.Logger,
+
+		MeasureSchedulingDelay: n.config.MeasureSchedulingDelay,
 	})
 	n.startLoop(n.Health.Run)
 }

@@ -43,10 +43,11 @@ func saveContinuously(t *testing.T, cluster *nodetest.Cluster, duration time.Dur
 
 func TestSlowHostLosesItsWorkUntilItRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var delay atomic.Int64
+		var delay, schedulingDelay atomic.Int64
 		cluster := nodetest.Start(t, 4, func(config *node.Config) {
 			if config.Address == nodetest.FormatAddress(0) {
 				config.Transport = delayedTransport{config.Transport, func() { time.Sleep(time.Duration(delay.Load())) }}
+				config.MeasureSchedulingDelay = func() time.Duration { return time.Duration(schedulingDelay.Load()) }
 			}
 		})
 		slow := cluster.Nodes[0]
@@ -64,6 +65,11 @@ func TestSlowHostLosesItsWorkUntilItRecovers(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		requireSlow(false)
 		delay.Store(int64(2 * time.Millisecond))
+		// A saturated processor explains the same delay.
+		schedulingDelay.Store(int64(500 * time.Microsecond))
+		saveContinuously(t, cluster, 4*time.Second)
+		requireSlow(false)
+		schedulingDelay.Store(int64(20 * time.Microsecond))
 		saveContinuously(t, cluster, 4*time.Second)
 		requireSlow(true)
 		delay.Store(0)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api/gateway"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -88,6 +89,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	config.Node.FS, config.Node.Transport, config.Node.Clock = vfs.Default, peers, time.Now
 	config.Node.ListSecretIDs = peers.ListSecretIDs
+	config.Node.MeasureSchedulingDelay = new(health.SchedulingMeter).MeasureMeanDelay
 	config.Node.OnFatal = func(err error) {
 		logger.Error("fatal storage error", "error", err)
 		os.Exit(1)

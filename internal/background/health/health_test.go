@@ -1,6 +1,8 @@
 package health
 
 import (
+	"math"
+	"runtime/metrics"
 	"testing"
 	"time"
 
@@ -28,6 +30,17 @@ func TestVerdictNeedsASeriesOfSamples(t *testing.T) {
 		require.Equal(t, isSlow, tested.isSlow, samples)
 		require.False(t, fast.isSlow, samples)
 	}
+}
+
+func TestSchedulingMeterReturnsTheMeanSinceThePreviousCall(t *testing.T) {
+	var meter SchedulingMeter
+	advance := func(counts ...uint64) time.Duration {
+		return meter.advance(&metrics.Float64Histogram{Counts: counts, Buckets: []float64{math.Inf(-1), 0, 1, 4, math.Inf(1)}})
+	}
+	require.Equal(t, 250*time.Millisecond, advance(0, 3, 1, 0))
+	require.Equal(t, 2500*time.Millisecond, advance(0, 3, 2, 1))
+	require.Zero(t, advance(0, 3, 2, 1))
+	require.GreaterOrEqual(t, new(SchedulingMeter).MeasureMeanDelay(), time.Duration(0), "the runtime has the metric")
 }
 
 func TestReferencesAreHealthyOtherHostsOfTheOwnZoneFirst(t *testing.T) {

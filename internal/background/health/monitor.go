@@ -3,6 +3,7 @@
 //
 // A node compares itself with a peer at the same moment and by the same probes, so the verdict needs no
 // absolute threshold, ignores an overload of the whole cluster, and can change while the node gets no work.
+// It subtracts the time that its probes wait for a processor, because that follows the node's load.
 package health
 
 import (
@@ -25,6 +26,9 @@ const (
 	confirmationInterval = 100 * time.Millisecond
 	// membersPerSlowMember bounds the fraction of a cluster that gives up its work.
 	membersPerSlowMember = 8
+	// schedulingDelaysPerProbe bounds a probe's wait for a processor, as a multiple of the mean wait of a goroutine.
+	// A probe passes through several goroutines and the network poller. See journal/slow-hosts.md.
+	schedulingDelaysPerProbe = 16
 )
 
 // Config holds the dependencies of a Monitor.
@@ -35,6 +39,8 @@ type Config struct {
 	SyncDisk func() error
 	// CountWrites returns a number that changes by about one for each durable write.
 	CountWrites func() int64
+	// MeasureSchedulingDelay, if not nil, has the contract of SchedulingMeter.MeasureMeanDelay.
+	MeasureSchedulingDelay func() time.Duration
 	// SetSlow changes the node's member record.
 	SetSlow func(ctx context.Context, isSlow bool) error
 	Logger  *slog.Logger
@@ -78,8 +84,12 @@ func (m *Monitor) updateVerdicts(ctx context.Context) {
 		if !ok {
 			return
 		}
-		m.disk.addSample(taken.own.Sync, taken.reference.Sync)
-		m.network.addSample(taken.own.RoundTrip, taken.reference.RoundTrip)
+		var processorWait time.Duration
+		if m.config.MeasureSchedulingDelay != nil {
+			processorWait = schedulingDelaysPerProbe * m.config.MeasureSchedulingDelay()
+		}
+		m.disk.addSample(taken.own.Sync-processorWait, taken.reference.Sync)
+		m.network.addSample(taken.own.RoundTrip-processorWait, taken.reference.RoundTrip)
 		isClear := m.disk.isSlow || m.network.isSlow || m.disk.score+m.network.score == 0
 		if isClear || !core.Sleep(ctx, confirmationInterval) {
 			return
