@@ -112,6 +112,8 @@ func BenchmarkSlowHost(b *testing.B) {
 			} else {
 				delayPeerTraffic(cluster, leader, 2*time.Millisecond)
 			}
+			time.Sleep(time.Until(slowedAt.Add(reactionTime)))
+			b.ReportMetric(float64(leader.CountLogMatches("much slower than its peers")), "slow-verdicts")
 			saves := load.waitForExit().selectClass("save-")
 			before, after := saves.selectPeriod(start, slowedAt), saves.selectPeriod(slowedAt.Add(reactionTime), time.Now())
 			for _, percent := range []int{50, 99} {
