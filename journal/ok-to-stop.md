@@ -39,3 +39,14 @@ more nodes than the parity pays for that with a scan of keys.
 
 `TestOutageReadsOnlyTheEntriesAtRisk` has 8,192 coded entries in three zones. For two nodes, and for a zone, the check reads
 no entry. After one entry with three fragments in the zone is added, it reads that one.
+
+`go test ./internal/service/index -run '^$' -bench Outage -benchtime 10x` has 100,000 such entries in one shard, on an
+in-memory file system. These are three runs on a 2-core VM:
+
+| Nodes | Keys scanned | Time |
+|---|---|---|
+| Two | 0 | 0.12 to 0.15 ms |
+| A zone of four | 200,000 | 92 to 101 ms |
+
+At that rate, a zone with a third of a billion blobs takes about 170 s of one core, which the index leaders share. That is an
+extrapolation: no cluster of that size was measured, and its keys would come from a disk.

@@ -37,3 +37,4 @@ so a script may write the new secret long before it restarts the nodes, and a pl
 `TestSecretRotationUnderLoad` rotates three processes under the fault tests' workload, one node at a time, and continues
 until the old key is revoked. In one run on a shared 2-core VM, the Go client completed 2,454 operations in that time and
 gave up on none. The history was linearizable, the old secret was refused, and an earlier derived token still worked.
+The clients without retries had no unknown outcome.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"testing"
 
@@ -16,11 +17,11 @@ import (
 
 func (f *fixture) checkStop(ids ...core.NodeID) schema.StopCheck {
 	f.t.Helper()
-	line := "GET /v1/nodes/ok-to-stop?"
+	query := url.Values{}
 	for _, id := range ids {
-		line += "&node=" + id.String()
+		query.Add("node", id.String())
 	}
-	return fetchJSON[schema.StopCheck](f, line)
+	return fetchJSON[schema.StopCheck](f, "GET /v1/nodes/ok-to-stop?"+query.Encode())
 }
 
 func (f *fixture) listNodeIDs() (ids []core.NodeID) {

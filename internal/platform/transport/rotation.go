@@ -22,9 +22,9 @@ const (
 	NextSecretSuffix   = ".next"
 	secretPollInterval = time.Second
 
-	// A client starts nothing on a connection that is older than redialAge and lacks its newest key. Calls and
-	// streams in progress have RevocationDelay to end, after the key is removed or their link is replaced.
-	redialAge       = 5 * time.Second
+	// A client starts nothing on a connection that is older than redialAge and lacks its newest key.
+	redialAge = 5 * time.Second
+	// RevocationDelay is how long calls and streams may continue after their key is removed or their link replaced.
 	RevocationDelay = 30 * time.Second
 )
 
