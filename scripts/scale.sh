@@ -5,7 +5,7 @@
 #   scale.sh idle [SHARD_COUNT]            start-up time, balance, and the cost of an idle node
 #   scale.sh quiet SECONDS [SHARD_COUNT]   latencies at 12 saves a second, in two consecutive periods
 #   scale.sh pull MIB [READ_COUNT]         5,000 reads of one file; the copies that nodes send to peers
-#   scale.sh peak SECONDS [RATE]           the design peak, with the backlog every 20 s
+#   scale.sh peak SECONDS [RATE]           the design peak, with an fsck of the backlog after each pause of 20 s
 #   scale.sh paths COUNT [DELETED_PERCENT] COUNT paths against 200,000, then a mass delete
 #
 # With NODES=0, idle, quiet, peak and paths use the cluster of $DEDUPVOL_TOKEN instead, and measure the nodes
@@ -157,11 +157,11 @@ measure_pull() {
 }
 
 measure_peak() {
-  local cpu
+  local cpu end_second
   start_cluster
-  cpu=$(list_cpu_seconds)
+  cpu=$(list_cpu_seconds) end_second=$((SECONDS + $1))
   "$dedupvol" bench --duration "$1s" --rate "${2:-5000}" peak &
-  for _ in $(seq $(($1 / 20))); do
+  while ((SECONDS + 20 <= end_second)); do # An fsck under this load can take minutes.
     sleep 20
     print_backlog
   done
