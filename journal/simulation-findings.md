@@ -163,3 +163,11 @@ in its start. It now excuses an error that names it, and a panic inside Pebble.
 | | | 7532 | A panic in a failed start | Pebble's known race, from the side that closes the cache. The narrowed excuse covered only the other. | The check |
 | e7ebd6e | 7,800 | None | | | |
 | c757916 | 5,400 | 326 | A row without a durable blob | A clone of the victim had inherited a blob that the rescan after a truncated log had marked corrupt. | The check |
+| 2f01c1a | 3,000 | None | | | |
+
+On 2f01c1a, four mutations survived 700 seeds: `disk-offline-blobs-not-repaired`, `disk-return-not-audited`,
+`trash-unknown-to-forced-recovery` and `extent-records-not-adopted`. The last two had also survived 1,200 seeds on c757916.
+None was given the 5,000 of `make mutations`.
+
+Since requests share their calls, a stall no longer stops a read just after it has resolved its path. The first 300
+seeds resolved a path again only 3 times. With copies that wait at that step, they do 40 times.
