@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"iter"
 	"math"
 
@@ -35,7 +36,7 @@ func serveScan(_ context.Context, reader *Reader, firstKey Key, scan *scanReques
 }
 
 // ScanTable yields a table of all shards of kind in pages, each read linearizably. It ends after
-// an error.
+// an error. A concurrent split can repeat rows of a Partitioned table, and of no other.
 func ScanTable[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
 	return scanShards[Value](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
@@ -85,9 +86,19 @@ func scanRange[Value any](ctx context.Context, router *Router, keys Descriptor, 
 				scan.Lower = append(bytes.Clone(page.Rows[scanPageSize-1].Key), 0)
 			case page.End == "", keys.End != "" && page.End >= keys.End:
 				return
-			default:
+			case bounds.hasSeveralPartitions():
 				header.Key, scan.Lower = page.End, bounds.lower
+			default: // scan.Lower exceeds page.End if the shard has split since the previous page.
+				header.Key = page.End
 			}
 		}
 	}
+}
+
+// hasSeveralPartitions reports whether s, a span of one table, may have rows that are not in the order of their keys.
+func (s span) hasSeveralPartitions() bool {
+	if Table(s.lower[1])&Partitioned == 0 {
+		return false
+	}
+	return binary.BigEndian.Uint64(s.upper[2:])-binary.BigEndian.Uint64(s.lower[2:]) > 1
 }
