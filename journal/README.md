@@ -10,6 +10,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Which clock expires idempotency keys](idempotency-clock.md)
 - [Commits that arrive after a disk is restored](late-commits.md)
 - [Removing a node that can still seal](node-removal.md)
+- [Batched saves](batched-saves.md)
+- [Fewer rows for each save](write-back-table.md)
 
 ## Shards and membership
 
@@ -24,6 +26,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [A node whose metadata disk is full](full-metadata-disk.md)
 - [Detecting a silent node](silence-detection.md)
 - [Slow hosts](slow-hosts.md)
+- [Where we depart from the Raft library](raft-departures.md)
+- [A healthy cluster that refused deletes](outbox-collapse.md)
+- [Audits by sums](audit-sums.md)
 
 ## Blobs and disks
 
@@ -35,6 +40,8 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [One node for several disks](several-disks.md)
 - [I/O on hard disks](disk-scheduling.md)
 - [When to compress](compression-timing.md)
+- [Extents on the disks](extents.md)
+- [New and popular blobs on the SSD](hot-tier.md)
 
 ## Redundancy
 
@@ -48,6 +55,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [The rate of coded reads](coded-reads.md)
 - [The rates of rebuilding and encoding](rebuild-rate.md)
 - [A rolling change of zones](zone-change.md)
+- [Width against space on hard disks](fragment-width.md)
+- [The passes over a large file](byte-passes.md)
+- [The floor and the order of a repair](repair-floor.md)
 
 ## Clients and front ends
 
@@ -65,6 +75,10 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Registry: claims for clients that name the digest last](registry-claims.md)
 - [Registry: keeping layers without transactions](registry-layer-ownership.md)
 - [Registry: an index keeps its children](registry-indexes.md)
+- [Packed batches and trees](packed-batches.md)
+- [Derived tokens and OIDC rules](derived-tokens.md)
+- [Proof of possession](proof-of-possession.md)
+- [Traces of requests](request-traces.md)
 
 ## Policies and administration
 
@@ -74,6 +88,9 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [What counts as logical bytes](logical-bytes.md)
 - [Backup](backup.md)
 - [Cluster-wide figures without a scan](status-page.md)
+- [Which directories `--keep-last` keeps](keep-last.md)
+- [Whether hosts can stop](ok-to-stop.md)
+- [Rotation of the cluster secret](secret-rotation.md)
 
 ## Speed and scale
 
@@ -97,6 +114,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Cold paths in a large, quiet cluster](cold-paths.md)
 - [A measured roofline](roofline.md)
 - [Two regressions of the tail](tail-regressions.md)
+- [Measuring dense hosts without hard disks](dense-measurement.md)
 
 ## Testing
 

@@ -94,3 +94,18 @@ first: `jobs --rate 30` on 12 nodes and an 8-core VM, one run each.
 The second run is not clean: such small shards split 82 times during it, and compactions took 32%. But grouping could save at most the last two
 columns, and the connections also carry Raft's messages and the bytes. The acquisitions of a job still need one log write on each of
 their shards. A call for each host would also let one shard without a leader delay the lookups of its neighbors. We did not build it.
+
+## Bursty traffic on few cores
+
+Four nodes on five cores of an 8-core VM, with the load generator on the other three. Three VMs ran all builds twice, each in another
+order. The bursts of `mixed --rate 150 --size 512KiB` overload those cores.
+
+| Measure | ad0dd7d | 704c5f7 | e8d4cd1 |
+|---|---|---|---|
+| Reads, p99 in ms | 49; 17; 76; 71; 49; 37 | 26; 15; 34; 22; 42; 34 | 18; 21; 40; 57; 50; 36 |
+| Duplicates, p99 in ms | 60; 29; 111; 85; 71; 64 | 41; 22; 63; 31; 60; 50 | 39; 45; 75; 98; 99; 74 |
+| New files, p99 in ms | 76; 43; 161; 105; 105; 96 | 67; 42; 86; 57; 92; 79 | 49; 49; 97; 105; 118; 88 |
+| `headline`, duplicates | 168; 154; 154; 168; 141; 119 | 200; 200; 168; 141; 119; 154 | 200; 154; 141; 130; 141; 130 |
+
+The new build is worse than 704c5f7 in five of six pairs, for all three p99s. We did not find out why. A duplicate no longer overlaps its
+probe, a request may wait up to 20 ms for its lane, and a checkpoint writes seconds of rows at once; each is a suspect.

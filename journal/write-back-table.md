@@ -62,11 +62,25 @@ even when the memtable has the row. A single request pays that price for the fil
 
 We expected the filters to close most of the gap to an empty store. They [did not](../docs/scale.md#a-full-store):
 the rate is 0.76 of that of an empty store, where 704c5f7 had 0.77. Evicting the page cache changes it little, so reads
-from disk are not the cause. We have not found it. Two observations from a smaller run remain to be followed up:
+from disk are not the cause. A smaller run gave two leads:
 
 - The runs begin 30 s after the fill, whose recorded results are pruned minutes later.
 - In one 30 s profile that included a run, scans by the leaders' tasks took 13% of a node's CPU, nearly all in the
   seek to their first row. That suggests the tombstones of earlier outbox rows.
+
+Later profiles of `sustained --size 1KiB --clients 512` on an 8-core VM support neither. With 5 million paths, the rate was 6,393 saves/s
+30 s after the fill, and 5,805 and 6,293 four minutes later, against 9,719 and 9,782 on the empty store. The leaders' tasks took 2%.
+
+| CPU per save in µs | Empty | Full |
+|---|---|---|
+| All | 569 | 958 |
+| The collector's background marking | 11 | 106 |
+| Point reads of shards | 43 | 84 |
+| Compactions | 42 | 71 |
+| HTTP and hashing, whose work is the same | 107 | 159 |
+
+The largest new item is the collector. Once the caches are full, the heap's headroom falls to 64 MiB plus the scanned bytes, so it runs far
+more often. Its assists and write barriers may be what slows the unchanged parts. A larger headroom is the next thing to try.
 
 On two 8-core VMs, `fill` stored 4.3 million paths in 420 s, and 1.8 million in 900 s with 704c5f7. `mixed --rate 500`
 overloads such a VM, so those runs gave no usable latencies.
