@@ -81,9 +81,10 @@ the CPU under load, and 16% with one client. It was restored in cfcd2f1.
 
 ## The final comparison
 
-The [result](../docs/scale.md#64-hosts-against-8) is 72%, with 16 KiB files and c9f98f4. We did not find out how much of
+The [result](scale-measurements.md#replaced-runs) was 72%, with 16 KiB files and c9f98f4. We did not find out how much of
 the difference from 80% is owed to the file size, to the hosts, or to the code that was added in between. A suspect is the
 verdict on slow hosts: the saturated cluster gave it 47 times in three minutes, and each moves leaders.
+[Without those verdicts](slow-hosts.md#a-saturated-processor), the rate was the same.
 
 The same 64 hosts then formed eight clusters of 8. Four of those are discarded, because some of their hosts started early
 and joined the large cluster as it shut down. The others had 480, 436, 409 and 477 saves/s per host. Their hosts had made

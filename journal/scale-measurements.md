@@ -194,6 +194,45 @@ seconds later. Three minutes on, RSS was **613–720 MiB**. The page below start
 | Memory at 20 million paths | The live heap is 290 to 460 MiB. The collector needs 64 MiB more, plus the size of what it scans, and the runtime returns free pages slowly. |
 | List pages | A page asks each emptied shard in turn, at about 6 ms each on that network. Those shards merge once their recorded results expire, after two to three minutes. Before the delete, the metadata was over five times the cache. |
 
+## Replaced runs
+
+These figures were in docs/ until the runs on e8d4cd1. They are from other VMs, whose speeds differ by up to 2x. Times are in ms.
+
+| Measure | Earlier build | ad0dd7d |
+|---|---|---|
+| `storm 60`: p99 wait; p99 of other duplicates before, during | 12; 8, 13 | |
+| `storm 60 30` | 10; 7, 12 | |
+| `storm 1` | 296; 7, 161 | |
+| `storm 1 0.2` | 235; 9, 364 | |
+| Quiet cluster: p99 of new saves on 4 nodes, on 100 | 14, 67 (23–609) | 104 (57–182) on 100 |
+| Saves/s per host among 8, among 64 (c9f98f4) | 450, 325 | |
+| The design peak for 4.5 minutes: p99 of saves, of reads | 103–124, 72–103 | |
+| 400 nodes with 7,300 shards on ten VMs: a leader for every shard; RSS of the median, the largest node | 46 s; 255 MiB, 2 GiB | |
+| Longest save with the leader paused between bursts, at a burst | 170, 211 | 1,551, 985 |
+| The same, killed | 50, 30 | 213, 250 |
+| p99 over the usual with a slow disk, a slow network | 0.9, 1.2 | 3.3, 2.5 |
+| The same beside a storm of 1,250, and with its leader killed | 1.3, 2.7 | 2.2, 44 |
+| False suspicions under overload: elections, repairs, extra attempts | 2, 21, 42 | 2, 47, 11,196 |
+| With delays of up to 100 ms | 0, 1, 24 | 0, 0, 76 |
+| With pauses of up to 200 ms | 3, 17, 135 | 0, 0, 0 |
+| With pauses of up to 700 ms | 8, 104, 479 | 3, 89, 227 |
+
+Several new figures are worse, so both builds then ran alternately, twice on each of three VMs, under one load generator.
+
+| p99 | 704c5f7 | e8d4cd1; for `mixed`, 90bcfe5 with the discount of the scheduling delay |
+|---|---|---|
+| Saves of `mixed --rate 125 --size 512KiB` | 49, 37; 32, 47; 26, 15 | 44, 73; 32, 42; 25, 15 |
+| The same at 500 | 483, 778; 539, 851; 694, 543 | 910, 576; 678, 529; 416, 391 |
+| Other duplicates during `storm 60` | 18, 18; 16, 17; 9, 10 | 34, 37; 22, 20; 10, 40 |
+
+For `mixed`, the VMs explain the difference. The storm is worse. Two traced runs had one stall of 230 to 330 ms, after 40 to 46 s, with
+I/O wait but no extra writes. A separate process then timed an fsync every 30 ms, and counted the layer's files. Its fsyncs took 80 to 160 ms in the
+second before the two whole replicas disappeared, on each of three VMs. The file system is ext4 with `discard`. The encoding
+no longer reads its fragments back, so it probably just ends earlier, within the storm. Unlinking two contiguous files of 256 MiB stalled an fsync
+for only 17 ms. Truncating a blob in steps before its removal might spread the stall. It was not tried, because readers may have the file open.
+
+The design peak was not repeated with 704c5f7, so its higher p99 is unexplained. An `fsck` took about 70 to 160 s in it, and was repeated throughout.
+
 ## Misses and their causes
 
 | Miss | Cause |

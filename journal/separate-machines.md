@@ -22,6 +22,9 @@ has the comparison. These are all runs of the last builds, with the p99 of new s
 | 1e8b8df | 35, 24 | 42, 31 | 34, 26 | 35 | 198 |
 | 1e8b8df | 35, 24 | 44, 28 | 94, 42 | 9 | 162 |
 | c28ccea, with faster small repairs | 34, 22 | 37, 26 | 56, 46 | 13 | 238 |
+| e8d4cd1, on other VMs | 50, 32 | 33, 30 | 72, 47 | 14 | 161 |
+| e8d4cd1 | 33, 28 | 43, 33 | 64, 49 | 14 | 293 |
+| e8d4cd1 | 31, 24 | 33, 24 | 90, 40 | 13 | 178 |
 
 A phase has only 130 to 620 new saves, so its p99 rests on a few requests. The first seconds of a rebuild are its slowest: voters are
 replaced, a node joins and the small blobs are copied. They decide the p99 of a short rebuild.

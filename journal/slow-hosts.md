@@ -36,3 +36,39 @@ injected delay spares the clients' connections. Low bandwidth was not measured.
 
 The probes were meant to measure only the hardware, but they also wait for a CPU. On 64 hosts, a saturated namespace
 leader found itself slow and handed over every 3 to 5 s, so its shard never split. It now splits first (a42bd47).
+
+## A saturated processor
+
+That was not enough. With `scripts/measure-host.sh` on 64 one-core nodes, healthy nodes found themselves slow 28 to 36 times
+in a run. Of the 36, 28 blamed the disk. A traced build logged each sample with three measures of the wait for a processor. On those
+nodes an fsync took 5 to 50 ms against the peer's 0.2 to 5, and a runnable goroutine waited 0.4 to 8 ms on average.
+
+The 18,837 samples of one run were replayed with a discount from the node's own latencies. A verdict needs a score of 10.
+
+| Discount | Slow results, of 37,674 | Resources that reach 10 | Highest score |
+|---|---|---|---|
+| None | 8,398 | 25 | 10 |
+| The time of one `runtime.Gosched` | 6,502 | 1 | 10 |
+| 4 times that | 3,725 | 0 | 6 |
+| 4 times the mean of `/sched/latencies:seconds` since the previous sample | 5,408 | 0 | 9 |
+| 8 times | 3,231 | 0 | 8 |
+| 16 times, chosen (ce20a5a) | 1,184 | 0 | 4 |
+| 32 times | 288 | 0 | 2 |
+
+One yield often took 1 µs on a node whose probes took 10 ms. `/proc/pressure/cpu` was near 0.8 throughout the listed samples, and exists only on
+Linux. The factor 16 is the smallest with a margin of more than two samples. The simulation leaves the measure out, because it is real time.
+
+| Build | Verdicts on 64 hosts | Saves/s per host | Verdicts in 8 clusters of 8 | Saves/s per host |
+|---|---|---|---|---|
+| Without the discount (e8d4cd1; the second run is 41adb78 with the trace) | 36; 28; 34 | 283; 294; 274 | 23 | 362 |
+| With it, on 90bcfe5 | 0; 0 | 264; 290 | 0 | 353 |
+
+The guess that the verdicts cost throughput was wrong: the rates overlap. The false verdicts even had a use, because a slow leader splits
+at once. After 100 s the namespace had 25 shards with them and 13 without, and after 135 s it had 28 in both. Splitting early on the scheduling
+delay would restore that, and was not built.
+
+A host with slow fsyncs or 2 ms of delay still had its verdict within 5 s in 6 of 6 runs. A node whose processor is saturated now notices a slow
+disk only once it exceeds the discount, and a slow processor gets no verdict.
+
+Among 400 nodes on twelve VMs, two still found their network slow in the 3.5 minutes after a restart, and one node stayed slow. Nodes of one VM
+reach each other without the tunnel, so its reference may really have been nearer. That was not checked.
