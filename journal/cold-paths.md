@@ -90,7 +90,7 @@ that split 260 shards into thousands at once stayed at a load average of 500, wi
 | The fence asks for all floors first, 32 shards at a time, with witnesses (b317156) | From the third minute, at 2,600 to 3,300 shards, the VMs were saturated, and still were four minutes later. Replicas were moving too. |
 | One shard every 20 ms (89c91a1), and 3 active ticks after an election instead of 20 (4b64285) | All of 3,400 shards served within about a minute of a restart, and all of 7,300 after 46 s. |
 | The same | Every new leader published at once. In four minutes, 63,000 publications failed and were repeated, and one node reached 2 GiB. |
-| One publication at a time from each node (10b8291) | Not run at this size. |
+| One publication at a time from each node (10b8291) | In a [later run](scale-measurements.md#7390-shards-at-rest), no node exceeded 352 MiB. |
 
 That cluster never became idle, because it was still balancing: the fullest node went from 235 replicas to 112 in
 four minutes. A page over 408 emptied shards took 1.2 to 3.4 s on those saturated VMs. The run ended before the second audit

@@ -233,6 +233,21 @@ for only 17 ms. Truncating a blob in steps before its removal might spread the s
 
 The design peak was not repeated with 704c5f7, so its higher p99 is unexplained. An `fsck` took about 70 to 160 s in it, and was repeated throughout.
 
+## 7,390 shards at rest
+
+400 nodes on twelve 8-core VMs stored 225,280 paths with `--split-rows 100`, on e8d4cd1. Up to 33 of them were found slow at a time, and the fullest
+had 354 replicas. All were then killed and started with the discount of the scheduling delay.
+
+| Minutes after the start | 1 | 3 | 5 | 7 | 9 | 12 | 15 |
+|---|---|---|---|---|---|---|---|
+| % of a core, median node | 13.8 | 7.2 | 8.0 | 10.3 | 2.4 | 1.9 | 1.6 |
+| Its RSS in MiB | 213 | 250 | 257 | 260 | 264 | 248 | 225 |
+| Replicas on the emptiest and the fullest node | 43, 191 | 42, 157 | 41, 142 | 40, 134 | 40, 134 | 39, 134 | 38, 136 |
+
+The second rise is probably the second audit. In the eighth minute, profiles of six nodes gave 22% of their time to the report of a heartbeat,
+and 9% to the balancer. One node's live heap was 44 MiB, so most of the RSS is not live data. The shard count swung between 7,374 and 7,388
+to the end. Why those shards do not settle, and why the fullest and the emptiest node do not converge, was not examined.
+
 ## Misses and their causes
 
 | Miss | Cause |

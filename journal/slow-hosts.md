@@ -70,5 +70,5 @@ delay would restore that, and was not built.
 A host with slow fsyncs or 2 ms of delay still had its verdict within 5 s in 6 of 6 runs. A node whose processor is saturated now notices a slow
 disk only once it exceeds the discount, and a slow processor gets no verdict.
 
-Among 400 nodes on twelve VMs, two still found their network slow in the 3.5 minutes after a restart, and one node stayed slow. Nodes of one VM
+Among 400 nodes on twelve VMs, two still found their network slow in the 15 minutes after a restart, and one of them stayed slow. Nodes of one VM
 reach each other without the tunnel, so its reference may really have been nearer. That was not checked.
