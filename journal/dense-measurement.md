@@ -90,6 +90,16 @@ At 2.5 the nodes of 19eae81 took 16 to 19 cores. The load generator, which produ
 took more. A small save touches no modeled disk, so we attribute its p99 to the cores. At 0.5 it is worse than that of 704c5f7 in all three
 runs. The cause is not known, and a phase has only about 40 such saves.
 
+Then e7566d1 ran alone with `-ssd-size 24G -pool 700 -duration 20s -rates 48,48,48,48`, which is 2.0 saves a second for each disk.
+Commas separate the phases. No request failed. Only the last phase of the first run wrote to the disks, 3.2 MB a save, and it has the
+worst p99. A steady state with moves at this rate is therefore still not measured.
+
+| Seed | % busy | p99 of small new saves, ms | Of small duplicates | GB on SSDs | Wait for the host, s |
+|---|---|---|---|---|---|
+| 1 | 21, 13, 13, 19 | 58, 81, 57, 205 | 35, 40, 59, 88 | 7.7, 10.5, 12.4, 11.3 | 57 |
+| 2 | 22, 14, 15, 12 | 26, 43, 82, 43 | 20, 23, 38, 25 | 6.9, 9.1, 10.5, 12.3 | 12 |
+| 3 | 21, 17, 11, 12 | 23, 71, 52, 49 | 22, 51, 26, 32 | 5.9, 10.2, 10.5, 10.1 | 14 |
+
 One run each on the lighter mix of 5.9 MB, with `-pool 600`. Each cell has the busy share, and the p99 of small new saves.
 
 | Store | 0.5 saves/s for each disk | 1.25 | 2.5 |
@@ -99,7 +109,7 @@ One run each on the lighter mix of 5.9 MB, with `-pool 600`. Each cell has the b
 | MinIO | 60%, 579 ms | 90%, 19 s | Overloaded |
 | SeaweedFS | 8%, 210 ms | 13%, 92 ms | 26%, 104 ms |
 
-SeaweedFS took less disk time there than in the manual's run on 8 cores: about 100 to 160 ms a save, against 480 for files that are
+SeaweedFS took less disk time there than in the manual's run on 8 cores: 120 to 190 ms a save, against 480 for files that are
 1.7 times as large. By disk time, "twice the best other store" thus depends on the run. It met the p99 in none.
 
 Runs on 8-core VMs at 0.25 saves a second for each disk, in disk ms for each phase. Their p99 were 44 to 154 ms for both builds.
