@@ -4,7 +4,7 @@ The code's own tests could share its blind spots. This check was made apart from
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
 separate VMs. A [second](#second-check), a [third](#third-check), a [fourth](#fourth-check), a
-[fifth](#fifth-check) and a [sixth check](#sixth-check) cover later commits.
+[fifth](#fifth-check), a [sixth](#sixth-check) and a [seventh check](#seventh-check) cover later commits.
 
 ## Promises and evidence
 
@@ -492,3 +492,92 @@ retention; tokens and TLS; and separate machines. The disk scan has the limits o
 
 All seven suites passed again on 785a4ef, and on e65ee63. There the first run of the suite with default intervals was stopped
 without a result after about 12 minutes, and its logs were not kept. The second run passed.
+
+## Seventh check
+
+This check adds extents, the hot tier, the shards' write-back table, packed batches, power cuts and the upgrade from `704c5f7`.
+A model that had written none of these wrote a new load generator and checker, which are not in the repository. Each cluster
+had an 8-core VM to itself, and each node one or two `--disk` directories on the file system of `--data`.
+
+### Method of the seventh check
+
+76 clients record each request and its answer. They use the native API, packed batches, `put -r`, `get -r`, `rm -r`, S3 with
+multipart uploads, and the registry. Files have 0 B to 48 MiB, and after the first five runs a few have up to 148 MiB. Keys
+are skewed. Half of the file saves repeat a content that was deleted or overwritten shortly before, at a `--reclaim-delay` of 0 to 5 s.
+Large reads come in bursts of 45 s, so that blobs enter and leave the hot tier. Epochs last 1 s, except with default intervals.
+
+| Faults, which prefer shard leaders | Kinds |
+|---|---|
+| Processes | `SIGKILL` of one, two or all nodes; `SIGTERM`; pauses of 0.1 to 24 s; a kill during a pause |
+| Network | An isolated node, a one-way partition, and 2 to 5 nodes cut off |
+| Disks of one host | An erased host, `--data` or `metadata/`; an old image of the host, `--data` or the disks; truncated or overwritten extents |
+| Others | A drain and removal; a power cut of all nodes; the upgrade after a kill of all nodes |
+
+| Promise | Check |
+|---|---|
+| P1 | An isolated node acknowledges no save. Acknowledged files remain readable after power cuts and erased hosts. |
+| P2 | The checker hashes each body, and compares ranges byte by byte. No response has status 500. |
+| P3, listings, atomic conditions, refusals without effect | Each key's history is linearizable (Porcupine), with the final reads. |
+| P4 | Every key can be read after the faults. A manifest's layer is never missing. |
+| P5 | `fsck --verify` passes. Contents carry their seed, and a scan of the disks finds none without a path (not in the first five runs). No blob file remains once all paths are deleted. |
+| P6 | Two hosts are destroyed at once. All keys are read and one file is saved immediately. All keys are read again after the rebuild. |
+
+### Can the seventh check fail?
+
+| Planted defect | Result |
+|---|---|
+| 30,011 falsified records: wrong bytes, a false 404, a stale read, an applied refusal | All were rejected. |
+| A build that does not sync extents, and one power cut | A read got 500, and `status` reported lost content. The run was stopped there. |
+| A build that punches no holes | The scan found 618 contents without a path, after `fsck --verify` had passed. |
+
+### Results of the seventh check
+
+No run violated P1 to P6. Each of the last five had 8 minutes of load on `e330aa9`. *Promotions* counts blob files that
+left `--data` and returned, also with an old image. *Clean* is the time from the end of the load until `fsck` passed.
+
+| Run | Faults | Operations | Promotions | Clean | Clean after the loss of two hosts |
+|---|---|---|---|---|---|
+| 13 hosts, processes and network | 52 | 280,164 | 1,322 | 15 s | 30 s |
+| 12 hosts, disks | 30 | 410,247 | 263 | 30 s | 32 s |
+| 12 hosts in three zones, upgraded under load | 34 | 282,086 | 718 | 20 s | 16 s |
+| 12 hosts with default intervals | 45 | 311,105 | 0 | 64 s | 55 s |
+| 12 hosts, 6 power cuts | 61 | 235,701 | 71 | 19 s | 16 s |
+| Five earlier runs on `72ac173`, with 3 power cuts | 225 | 1,385,671 | | 12 to 63 s | 15 to 54 s |
+| Five on `d119264`, with 3 power cuts, one of them with 22 hosts and `rs(16,4)` | 177 | 1,342,062 | | 9 to 28 s | 14 to 33 s |
+
+Each file of a batch or listing is one operation. No final read needed a second attempt. In the last run with disk faults, the
+first `fsck --verify` found 9 damaged blobs on the two hosts whose extents had been overwritten last. They were then repaired.
+
+### Finding of the seventh check
+
+**`fsck` reported damage that did not exist.** In one run it listed 114 `wrong_ref_counts`, "has a ref and no entry", on an idle
+cluster, and passed 11 s later. The hashes were adjacent, and the first was the key at which an index shard had just split.
+The first guess was that the scan of the entries had skipped rows. In fact the scan of the refs had repeated them: after a split
+between two pages, it restarted at the split key. `704c5f7` has the same code. `80bdae7` keeps the cursor, and
+`TestSplitBetweenPagesRepeatsNoRow` fails without it. A scan over several partitions can still repeat rows.
+
+Two errors of the checker were corrected on the way. The first runs recorded "no files under" from `rm -r` as an unknown outcome,
+and not as a read of absent files. Seven runs also had about half of their file system free, probably too little for promotions.
+
+### Second reading for the seventh check
+
+The existing tests that changed since `704c5f7` were compared with their old versions, except for the benchmarks, the
+simulation, and the moved tests of placement and pacing. No fault test became less strict.
+
+| Change | Verdict |
+|---|---|
+| `test/faults`: address, claim, command, repair, step and the zone test | Stricter. They wait for the state that a sleep had assumed, and keep their assertions. |
+| `test/faults`: bulk disks, disks, encoding steps | As strict. They find blobs in extents, and the new breakpoint still follows the seal. |
+| `index/testdata/floor` | As strict. The repeat gets its true result, because its ref exists. The state is unchanged, and the repeat for a released ref still gets "outcome unknown". |
+| `TestContentSurvivesTwoPairsOfLostHosts` (`97f3355`) | Slightly less strict. It accepts one report with queued content and any tolerance, if the tolerance is exactly 2 after 10 ms of virtual time. A lasting error still fails. |
+| `TestOldCatalogFindsMovedBlobs` | Less strict. A moved blob was present at once, and is now only not lost until the adoption has ended. |
+| `TestUploadOverlapsHash` | Lost its case of a token without `link`, with the proofs of possession. |
+| `TestGetReadsMoreSmallFilesAtOnceThanLargeOnes` | Removed with the batches. No test was found for the default of 16 concurrent requests. |
+| `TestDamageIsDetected`, `TestRebuildRunsOnASourceIfItsTargetIsBusy`, the record cache's test | Assertions went with the read-back, the rule for congestion and the cache. Two new tests cover wrong parity and a host that stores other bytes. |
+
+### Not covered by the seventh check
+
+Separate machines and real hard disks; a power cut of only some nodes; full, slow or hung disks; wrong clocks; forced recovery;
+a second fault during the repair of a disk; the hot tier with default intervals; retention, trash and quotas; tokens other than
+the first, and so proofs of possession; and TLS. `--audit-interval` was at most a minute in seven runs, but no damage was planted for the audits.
+The scan exempts registry layers and contents of up to 96 bytes. It finds contents without a path, and leaves surplus copies to `fsck`.
