@@ -35,6 +35,10 @@ func (x *extentSet) rescanExtent(ctx context.Context, extent uint64) error {
 	case err != nil:
 		return err
 	case usage == extentUsage{} && length == 0:
+		// An unreadable file has length 0 too, and may hold records. The next comparison tries it again.
+		if info, err := m.fs.Stat(m.getExtentPath(extent)); isDamage(err) || err == nil && info.Size() > 0 {
+			return nil
+		}
 		x.active.CompareAndSwap(extent, 0)
 		return m.removeExtents([]uint64{extent})
 	case usage.matchesLength(length):

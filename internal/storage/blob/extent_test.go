@@ -542,3 +542,19 @@ func TestFileThatCompressionShrinksMovesIntoAnExtent(t *testing.T) {
 		require.True(t, f.getRow(key).isInDiskExtent())
 	})
 }
+
+func TestFailedStatRemovesNoExtentWithoutRow(t *testing.T) {
+	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+		keys := f.addPackedBlobs(3)
+		path := f.listExtentPaths()[0]
+		f.restartWithCatalog(vfs.NewMem(), func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpStat && op.Path == path {
+				return syscall.EIO
+			}
+			return nil
+		})
+		require.NoError(t, f.WaitForAdoption(t.Context()))
+		f.setInterceptor(nil)
+		f.requireSettled(keys)
+	})
+}
