@@ -407,3 +407,21 @@ func TestCanceledDrainKeepsEveryBlob(t *testing.T) {
 		require.Equal(t, []Key{key}, f.requireConsistent())
 	})
 }
+
+// A run that selected its target before the drain starts after the check for blobs, while the registry is synced.
+func TestQueuedRunMovesNoBlobToRemovedDisk(t *testing.T) {
+	for name, size := range map[string]int{"extent": largeSize, "file": unpackedSize} {
+		t.Run(name, func(t *testing.T) {
+			runWithOneDisk(t, func(t *testing.T, f *fixture) {
+				key, id := f.addBlob(size), f.getDisk(diskA).ID
+				target, run := f.findMount(id), []storedBlob{{key, f.getRow(key)}}
+				require.NoError(t, f.SetDiskDraining(id, true))
+				require.NoError(t, f.disks.Remove(id, func(isOnline bool) error {
+					require.NoError(t, f.checkDiskIsEmpty(id, isOnline))
+					return target.receiveBlobs(t.Context(), f.data, run)
+				}))
+				f.requireReadable(key)
+			})
+		})
+	}
+}

@@ -88,6 +88,9 @@ func (x *extentSet) packBlobs(ctx context.Context, source *mount, blobs []stored
 func (x *extentSet) appendBlobs(ctx context.Context, source *mount, blobs []storedBlob) error {
 	x.isAppending.Store(true)
 	defer x.isAppending.Store(false)
+	if x.mount.isDraining() { // RemoveDisk may have found the disk empty and idle since it was selected.
+		return nil
+	}
 	blobs, release, err := source.claimBlobs(blobs)
 	defer release()
 	if err != nil || len(blobs) == 0 {

@@ -68,6 +68,9 @@ func (m *mount) moveToFile(ctx context.Context, source *mount, b storedBlob) err
 		return err
 	}
 	defer copied.Close()
+	if m.isDraining() { // RemoveDisk may have found the disk empty and idle since it was selected.
+		return nil
+	}
 	err = copied.fillPrefix(size, func(block []byte, offset int64) error {
 		_, err := fileReader{ctx, reader}.ReadAt(block, offset)
 		return err
