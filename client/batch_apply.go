@@ -100,7 +100,8 @@ func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]
 			isOverloaded = isOverloaded || results[position].Status == http.StatusTooManyRequests
 		}
 	}
-	if *queue = append(repeated, remaining...); isOverloaded {
+	repeated = append(repeated, remaining...)
+	if *queue = repeated; isOverloaded {
 		return sleep(ctx, batchRetryDelay)
 	}
 	return nil

@@ -109,3 +109,12 @@ order. The bursts of `mixed --rate 150 --size 512KiB` overload those cores.
 
 The new build is worse than 704c5f7 in five of six pairs, for all three p99s. We did not find out why. A duplicate no longer overlaps its
 probe, a request may wait up to 20 ms for its lane, and a checkpoint writes seconds of rows at once; each is a suspect.
+
+Twelve more runs of each variant, on three other VMs, confirm the regression of duplicates and clear the lanes:
+
+| Build; running batches of a lane | Duplicates, p99 in ms | Median | Reads, median p99 |
+|---|---|---|---|
+| 704c5f7 | 41; 14; 18; 26; 30; 29; 71; 51; 32; 26; 32; 23 | 30 | 17 |
+| d1ed69b; 2 | 30; 24; 31; 36; 71; 82; 32; 85; 41; 78; 40; 26 | 38 | 19 |
+| 8 | 32; 25; 41; 77; 57; 37; 19; 53; 66; 29; 30; 47 | 39 | 21 |
+| 64 | 81; 20; 37; 38; 75; 52; 88; 64; 74; 103; 45; 37 | 58 | 33 |

@@ -171,3 +171,11 @@ None was given the 5,000 of `make mutations`.
 
 Since requests share their calls, a stall no longer stops a read just after it has resolved its path. The first 300
 seeds resolved a path again only 3 times. With copies that wait at that step, they do 40 times.
+
+## Seed 4547: two forced recoveries of one shard
+
+Of seeds 1 to 8,000 on e330aa9, one fails, and it is not fixed. A namespace shard splits, its new half gains a replica, and a majority of
+its voters is destroyed. `recover declare-lost` then restarts it twice within 18 ms: on the new replica from index 9 with three survivors,
+and on a lagging one from index 3 with two. The second wins the election, so the recovery keeps less than the longest surviving log.
+By reading, the lagging replica's descriptor does not list the new one, so its survey never asks it. The repair is probably to rank the
+survivors of the newest descriptor that any node holds. We did not check whether 704c5f7 has the same fault.

@@ -144,10 +144,12 @@ func TestQuotaOnAllFrontEnds(t *testing.T) {
 		f.team.requireRefusal(status, "DENIED", "PUT /v2/team/app/manifests/v2", formatManifest("second"))
 		f.team.requireSuccess("PUT /v2/team/app/manifests/stable", formatManifest("first"))
 
+		inherited := fmt.Sprintf(`[{"prefix": "team/", "logical_bytes": %d, "quota_bytes": %[1]d}]`, imageBytes+3)
 		require.JSONEq(t, fmt.Sprintf(`{"prefix": "team/", "file_count": 1, "logical_bytes": %d, "quota_bytes": %[1]d,
 			"upload_bytes": 7, "children": [
-			{"prefix": "team/app/", "file_count": 0, "logical_bytes": %d},
-			{"prefix": "team/logs/", "file_count": 1, "logical_bytes": 3}]}`, imageBytes+3, imageBytes),
+			{"prefix": "team/app/", "file_count": 0, "logical_bytes": %d, "inherited_quotas": %s},
+			{"prefix": "team/logs/", "file_count": 1, "logical_bytes": 3, "inherited_quotas": %[3]s}]}`,
+			imageBytes+3, imageBytes, inherited),
 			f.team.requireSuccess("GET /v1/usage?prefix=team/", ""))
 		require.Contains(t, f.team.requireSuccess("GET /v1/usage/metrics?prefix=team/", ""), `dedupvol_prefix_logical_bytes{prefix="team/logs/"} 3`)
 		f.root.requireSuccess("PUT /v1/quotas?prefix=team/logs/&quota_bytes=999", "")

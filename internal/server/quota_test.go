@@ -52,7 +52,7 @@ func TestUsageListsInheritedQuotas(t *testing.T) {
 }
 
 func TestQuotaBoundsParts(t *testing.T) {
-	runPolicyTest(t, func(t *testing.T, f policyFixture) {
+	runPolicyTest(t, func(_ *testing.T, f policyFixture) {
 		f.setQuota(100)
 		first, completion := f.team.uploadPart("/team/a", strings.Repeat("a", 60))
 		f.team.requireSuccess("PUT "+first+"&partNumber=1", strings.Repeat("a", 60)) // a retry replaces the part

@@ -64,7 +64,8 @@ func (t *testbed) startServer(node int, environment []string, arguments ...strin
 	defer log.Close()
 	command := exec.Command(t.server, arguments...)
 	command.Dir, command.Stdout, command.Stderr = t.getNodePath(node, ""), log, log
-	command.Env = append(environment, "HOME="+command.Dir, "AWS_EC2_METADATA_DISABLED=true")
+	environment = append(environment, "HOME="+command.Dir, "AWS_EC2_METADATA_DISABLED=true")
+	command.Env = environment
 	return command.Start()
 }
 

@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -122,20 +123,30 @@ func TestWaitersReplaceFailedClaimHolder(t *testing.T) {
 // This test is not parallel, because a claim holder that gets no CPU time is rightly replaced.
 func TestClaimSurvivesIndexFailover(t *testing.T) {
 	cluster := startCluster(t, 4)
-	claim := takeClaim(t, cluster, "failover", 32<<20)
-	wait := claim.startWaiters()
-	for index := range 30 {
-		if index >= 5 && index < 15 && claim.indexLeader.IsRunning() && claim.areAllWaiting() {
-			claim.indexLeader.Kill()
+	var claim *heldClaim
+	var wait func() int64
+	var contents [][]byte
+	// The balancer of a new cluster may move the index leader before the saves wait, which ends the claim.
+	testcluster.WaitUntil(t, func() error {
+		claim = takeClaim(t, cluster, fmt.Sprint("failover-", len(contents)), 32<<20)
+		wait, contents = claim.startWaiters(), append(contents, claim.content)
+		for index := 0; index < 30 && (!claim.indexLeader.IsRunning() || len(claim.waitersResult) == 0); index++ {
+			if index >= 5 && index < 15 && claim.indexLeader.IsRunning() && claim.areAllWaiting() {
+				claim.indexLeader.Kill()
+			}
+			require.NoError(t, claim.holder.sendBytes(1<<20))
+			time.Sleep(200 * time.Millisecond)
 		}
-		require.NoError(t, claim.holder.sendBytes(1<<20))
-		time.Sleep(200 * time.Millisecond)
-	}
-	require.False(t, claim.indexLeader.IsRunning(), "the saves never waited all at once")
-	require.NoError(t, claim.holder.finishBody())
+		require.NoError(t, claim.holder.finishBody())
+		if claim.indexLeader.IsRunning() {
+			wait()
+			return errors.New("the saves never waited all at once")
+		}
+		return nil
+	})
 	uploadCount := wait()
 	t.Logf("%d of %d waiters uploaded", uploadCount, waiterCount)
 	require.LessOrEqual(t, uploadCount, int64(1), "only a waiter that reaches the new leader before the holder may upload")
 	cluster.StartNodes()
-	require.EqualValues(t, waiterCount+1, cluster.RequireContents(claim.content).LinkCount)
+	require.EqualValues(t, len(contents)*(waiterCount+1), cluster.RequireContents(contents...).LinkCount)
 }

@@ -103,7 +103,10 @@ func (j *job) runBatches(
 		slices.Values(files)(func(file *client.File) bool { return yield(file, nil) })
 	}
 	var batches [][]*client.File
-	for batch := range paging.GroupBySize(items, func(file *client.File) int64 { return file.Size }) {
+	for batch, err := range paging.GroupBySize(items, func(file *client.File) int64 { return file.Size }) {
+		if err != nil {
+			return err
+		}
 		batches = append(batches, batch)
 	}
 	return j.runParallel(ctx, len(batches), func(ctx context.Context, index int) error {

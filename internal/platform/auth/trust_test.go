@@ -21,7 +21,9 @@ func TestClaimCannotWidenAPrefix(t *testing.T) {
 		require.Equal(t, []Scope{{Read, "shared/"}, {Write, "builds/" + expected + "/acme/app/"}}, scopes)
 	}
 	for _, value := range []any{
-		nil, "", ".", "..", "/", "a/", "/a", "a/b", "../b", "a\x00", "a\n", "\ufffd", []any{"a"}, map[string]any{},
+		nil, "", ".", "..", "/", "a/", "/a", "a/b", "../b", "a\x00", "a\n", "\ufffd",
+		[]any{"a"},
+		map[string]any{},
 		strings.Repeat("a", core.MaxPathLength),
 	} {
 		_, err := rule.ExpandScopes(Claims{"project": value, "repository": "acme/app"})

@@ -9,7 +9,7 @@ import (
 const (
 	// SpareCapacity lets a block with its proof, or a frame with its header, stay in the size class of its content.
 	SpareCapacity = 72
-	// From MinAlignedSize on, the runtime starts a buffer at a page, so that it suits direct I/O.
+	// MinAlignedSize is the size from which the runtime starts a buffer at a page, so that it suits direct I/O.
 	MinAlignedSize = 32 << 10
 )
 

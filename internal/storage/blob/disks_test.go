@@ -8,11 +8,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -424,4 +426,34 @@ func TestQueuedRunMovesNoBlobToRemovedDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunThatFailsBetweenTransactionsRemovesItsMovedSources(t *testing.T) {
+	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+		keys := f.addBlobs(maxTransactionKeys+2, largeSize)
+		slices.SortFunc(keys, Key.Compare)
+		var run []storedBlob
+		var sourcePaths []string
+		for _, key := range keys {
+			path, _ := f.locateBlob(key)
+			run, sourcePaths = append(run, storedBlob{key, f.getRow(key)}), append(sourcePaths, path)
+		}
+		last := run[len(run)-1]
+		lastRowKey := encodeRowKey(tableBlobs, last.key)
+		f.interceptDiskA(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "extents/") {
+				return f.config.DB.Set(lastRowKey, []byte("unreadable"), pebble.NoSync)
+			}
+			return nil
+		})
+		require.Error(t, f.findMount(f.getDisk(diskA).ID).receiveBlobs(t.Context(), f.data, run))
+		f.setInterceptor(nil)
+		require.NoError(t, f.config.DB.Set(lastRowKey, codec.Encode(&last.record), pebble.NoSync))
+
+		for index, path := range sourcePaths {
+			_, err := f.memory.Stat(path)
+			require.Equal(t, index < maxTransactionKeys, err != nil, "source %d is removed", index)
+		}
+		f.requireReadable(keys...)
+	})
 }

@@ -108,7 +108,7 @@ func (x *extentSet) appendBlobs(ctx context.Context, source *mount, blobs []stor
 	}
 	if err != nil {
 		x.abandonExtent(extent)
-		return err
+		return errors.Join(err, x.mount.mounts.removeSurplus(surplus))
 	}
 	if x.getUsage(extent) == (extentUsage{}) { // No source was readable, and the rescan removes the empty file.
 		x.abandonExtent(extent)
@@ -160,7 +160,7 @@ func (x *extentSet) commitRun(r *run) (surplus []storedBlob, _ error) {
 			x.mount.getExtentPath(r.extent.number), length, r.end)
 	}
 	if surplus, err = x.mount.switchRows(r.copies); err != nil {
-		return nil, err
+		return surplus, err
 	}
 	return surplus, x.recordLength(r.extent.number, length)
 }

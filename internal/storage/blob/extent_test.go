@@ -170,7 +170,7 @@ func (f *fixture) captureEveryStep(operation func()) (images []*vfs.MemFS) {
 		images = append(images, f.captureDisk())
 		percent := []int{0, 50, 100}[len(images)/2%3]
 		err := f.syncCatalog()
-		image := f.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+		image := cloneFiles(f.memory, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 		images = append(images, image)
 		return err
 	})
@@ -504,7 +504,7 @@ func TestFailedAppendsAndSourcesLeaveNoGarbage(t *testing.T) {
 }
 
 func TestExtentRemovedDuringAppendLosesNoNewBlob(t *testing.T) {
-	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+	runWithOneDisk(t, func(_ *testing.T, f *fixture) {
 		keys := f.addConfirmedBlobs(3)
 		f.setInterceptor(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWriteAt {

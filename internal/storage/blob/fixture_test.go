@@ -80,7 +80,7 @@ func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
 }
 
 func (f *fixture) open() {
-	t, memory := f.t, f.memory
+	t, memory := f.t, cloneableFS{f.memory}
 	db, err := database.Open(database.Config{
 		FS: memory, Directory: "/db", MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Error(err) },
 	})
@@ -114,7 +114,7 @@ func (f *fixture) restart(memory *vfs.MemFS) {
 }
 
 // captureDisk returns what a power cut would leave.
-func (f *fixture) captureDisk() *vfs.MemFS { return f.memory.CrashClone(vfs.CrashCloneCfg{}) }
+func (f *fixture) captureDisk() *vfs.MemFS { return cloneFiles(f.memory, vfs.CrashCloneCfg{}) }
 
 func (f *fixture) readLog() string {
 	synctest.Wait()

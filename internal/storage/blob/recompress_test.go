@@ -56,7 +56,7 @@ func TestBackgroundCompressionSurvivesCrashesAndRestores(t *testing.T) {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				mu.Lock()
 				defer mu.Unlock()
-				killed := f.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRandom()})
+				killed := cloneFiles(f.memory, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRandom()})
 				images = append(images, f.captureDisk(), killed)
 			}
 			return nil

@@ -49,7 +49,7 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 					mu.Lock()
 					defer mu.Unlock()
 					update()
-					images = append(images, crashImage{f.memory.CrashClone(cloneConfig), slices.Clone(live), slices.Clone(deleted)})
+					images = append(images, crashImage{cloneFiles(f.memory, cloneConfig), slices.Clone(live), slices.Clone(deleted)})
 				}
 				compactionCount, erasureCount := 0, 0
 				f.setInterceptor(func(op errorfs.Op) (err error) {
@@ -98,7 +98,7 @@ func TestReplaySkipsDamagedRecord(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := f.addBlobs(3, smallSize)
 		f.flipBit(keys[0], 0)
-		recovered := openFixture(t, f.memory.CrashClone(vfs.CrashCloneCfg{}))
+		recovered := openFixture(t, cloneFiles(f.memory, vfs.CrashCloneCfg{}))
 		defer recovered.close()
 		require.ElementsMatch(t, keys[1:], recovered.requireConsistent())
 		recovered.requireErasure()

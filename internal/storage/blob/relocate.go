@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
@@ -103,25 +104,32 @@ func (m *mount) takeOverBlob(r relocation) error {
 	return m.mounts.removeSurplus(surplus)
 }
 
-// switchRows points rows at durable copies in m, and returns the copies that no row names anymore. The caller has
-// their keys in changingBlobs exclusively until it has removed those.
+// switchRows points rows at durable copies in m, and returns the copies that no row names anymore. After a failure, those
+// are the copies of the transactions that were committed. The caller has their keys in changingBlobs exclusively until it
+// has removed them.
 func (m *mount) switchRows(copies []relocation) (surplus []storedBlob, _ error) {
-	err := updateEach(m.catalog, copies, func(t *transaction, r relocation) error {
-		if m.isOffline() { // The disk may have been removed.
-			return m.disk.Err()
+	for chunk := range slices.Chunk(copies, maxTransactionKeys) {
+		committedCount := len(surplus)
+		err := updateEach(m.catalog, chunk, func(t *transaction, r relocation) error {
+			if m.isOffline() { // The disk may have been removed.
+				return m.disk.Err()
+			}
+			if r.copy.Extent != 0 {
+				t.addGarbage(r.copy.getExtentID(), r.copy.getSpan().Size)
+			}
+			isMoved, err := t.relocateBlob(r)
+			if isMoved {
+				surplus = append(surplus, r.source)
+			} else {
+				surplus = append(surplus, storedBlob{r.source.key, r.copy})
+			}
+			return err
+		})
+		if err != nil {
+			return surplus[:committedCount], err
 		}
-		if r.copy.Extent != 0 {
-			t.addGarbage(r.copy.getExtentID(), r.copy.getSpan().Size)
-		}
-		isMoved, err := t.relocateBlob(r)
-		if isMoved {
-			surplus = append(surplus, r.source)
-		} else {
-			surplus = append(surplus, storedBlob{r.source.key, r.copy})
-		}
-		return err
-	})
-	return surplus, err
+	}
+	return surplus, nil
 }
 
 // removeSurplus unlinks those of copies that are files, and leaves the others to the collectors.

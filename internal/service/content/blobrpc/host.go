@@ -18,9 +18,9 @@ import (
 const (
 	// ProgressTimeout ends a call, or a transfer in which no block arrives.
 	ProgressTimeout = 10 * time.Second
-	// A host drops the upload or the pin of a peer that is silent for IdleTimeout. A live peer
-	// sends a frame every KeepaliveInterval.
-	IdleTimeout       = 30 * time.Second
+	// IdleTimeout is the silence after which a host drops the upload or the pin of a peer.
+	IdleTimeout = 30 * time.Second
+	// KeepaliveInterval is how often a live peer sends a frame.
 	KeepaliveInterval = 5 * time.Second
 )
 
