@@ -174,8 +174,8 @@ seeds resolved a path again only 3 times. With copies that wait at that step, th
 
 ## Seed 4547: two forced recoveries of one shard
 
-Of seeds 1 to 8,000 on e330aa9, one fails, and it is not fixed. A namespace shard splits, its new half gains a replica, and a majority of
+Of seeds 1 to 8,000 on e330aa9, one failed. A namespace shard splits, its new half gains a replica, and a majority of
 its voters is destroyed. `recover declare-lost` then restarts it twice within 18 ms: on the new replica from index 9 with three survivors,
 and on a lagging one from index 3 with two. The second wins the election, so the recovery keeps less than the longest surviving log.
-By reading, the lagging replica's descriptor does not list the new one, so its survey never asks it. The repair is probably to rank the
-survivors of the newest descriptor that any node holds. We did not check whether 704c5f7 has the same fault.
+The lagging replica's descriptor did not list the new one, so its survey never asked it. The command now sends every node the surviving
+descriptors first. With only that change, the seed reaches the same incident and restarts the shard once, from index 9.

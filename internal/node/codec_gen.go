@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0001 := range z.Lost {
 		o, err = z.Lost[za0001].MarshalMsg(o)
@@ -27,6 +27,14 @@ func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.SplitParents[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "SplitParents", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Surviving)))
+	for za0003 := range z.Surviving {
+		o, err = z.Surviving[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Surviving", za0003)
 			return
 		}
 	}
@@ -92,6 +100,27 @@ func (z *declareLostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Surviving")
+			return
+		}
+		if cap(z.Surviving) >= int(zb0004) {
+			z.Surviving = (z.Surviving)[:zb0004]
+		} else {
+			z.Surviving = make([]shard.Descriptor, zb0004)
+		}
+		for za0003 := range z.Surviving {
+			bts, err = z.Surviving[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Surviving", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -113,6 +142,10 @@ func (z *declareLostRequest) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0002 := range z.SplitParents {
 		s += z.SplitParents[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Surviving {
+		s += z.Surviving[za0003].Msgsize()
 	}
 	return
 }

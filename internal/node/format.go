@@ -40,6 +40,9 @@ type declareLostRequest struct {
 	RestartsShards bool
 	// SplitParents is the result of shard.Store.FindSplitParents.
 	SplitParents []shard.Descriptor
+	// Surviving has the descriptors of the surviving replicas that lack a quorum. Without them, a replica that lags
+	// behind a membership change would not ask the new member, and would restart the shard from its own, shorter log.
+	Surviving []shard.Descriptor
 }
 
 type declareLostResponse struct {

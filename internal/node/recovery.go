@@ -38,6 +38,7 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 	}
 	parents := n.Shards.FindSplitParents(descriptors, slices.Concat(survivors, lost))
 	request := &declareLostRequest{Lost: lost, RestartsShards: true, SplitParents: parents}
+	request.Surviving = slices.DeleteFunc(descriptors, func(d shard.Descriptor) bool { return d.HasQuorumWithout(lost) })
 	for failedCount := 0; ; {
 		_, total, err := n.broadcastLoss(ctx, survivors, request, restartTimeout)
 		restartedCount += total.RestartedCount
@@ -124,6 +125,9 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 	}
 	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
+	for _, descriptor := range request.Surviving {
+		n.Router.Map().Update(descriptor)
+	}
 	forced, err := n.Shards.DeclareLost(ctx, request.Lost, request.SplitParents...)
 	return &declareLostResponse{
 		RestartedCount: forced.RestartedCount, DeferredCount: forced.DeferredCount, Failure: core.NewFailure(err),

@@ -110,7 +110,7 @@ func (s *Store) findOwner(local *Descriptor) Descriptor {
 		return owner
 	}
 	if r := s.findReplica(local.ID); r != nil {
-		if lost := r.view.Load().state.LostAtSplit; len(lost) > 0 && !owner.hasQuorumWithout(lost) {
+		if lost := r.view.Load().state.LostAtSplit; len(lost) > 0 && !owner.HasQuorumWithout(lost) {
 			return *local
 		}
 	}
@@ -122,14 +122,15 @@ func (d *Descriptor) listReplicasExcept(lost []core.NodeID) []Replica {
 	return slices.DeleteFunc(slices.Clone(d.Replicas), isLost)
 }
 
-func (d *Descriptor) hasQuorumWithout(lost []core.NodeID) bool {
+// HasQuorumWithout reports whether a majority of the voters is on other nodes than lost.
+func (d *Descriptor) HasQuorumWithout(lost []core.NodeID) bool {
 	remaining := Descriptor{Replicas: d.listReplicasExcept(lost)}
 	return remaining.CountVoters() > d.CountVoters()/2
 }
 
 // rankSurvivors returns the remaining replicas, longest log first, or none if they form a quorum.
 func (s *survey) rankSurvivors(parents []Descriptor) ([]Replica, error) {
-	if s.descriptor.hasQuorumWithout(s.lost) {
+	if s.descriptor.HasQuorumWithout(s.lost) {
 		return nil, nil
 	}
 	var survivors []Replica

@@ -94,7 +94,7 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	left.Counters.Subtract(right.Counters)
 	store := a.replica.store
 	right.LostAtSplit = slices.Concat(store.config.UnrecordedLosses, store.listLostNodes())
-	if right.Descriptor.hasQuorumWithout(right.LostAtSplit) {
+	if right.Descriptor.HasQuorumWithout(right.LostAtSplit) {
 		right.LostAtSplit = nil
 	}
 	a.copySetting(key)
