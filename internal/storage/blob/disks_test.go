@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -455,5 +456,71 @@ func TestRunThatFailsBetweenTransactionsRemovesItsMovedSources(t *testing.T) {
 			require.Equal(t, index < maxTransactionKeys, err != nil, "source %d is removed", index)
 		}
 		f.requireReadable(keys...)
+	})
+}
+
+// The upload selects its disk before the drain, and continues after the check for blobs, while the registry is synced.
+func TestPausedUploadAvoidsRemovedDisk(t *testing.T) {
+	for name, isRedirected := range map[string]bool{"created on the disk": false, "redirected to the disk": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithOneDisk(t, func(t *testing.T, f *fixture) {
+				if !isRedirected {
+					f.usedPercents.Store(testDirectory, 95)
+				}
+				id, resumed, uploadResult := f.getDisk(diskA).ID, make(chan struct{}), make(chan error)
+				f.interceptDiskA(func(errorfs.Op) error {
+					<-resumed
+					return nil
+				})
+				key, data := f.generateBlob(unpackedSize)
+				go func() {
+					writer, err := f.CreateWriter(unpackedSize)
+					if err == nil {
+						writer.RedirectToDisk(disk.Background)
+						appendErr := appendBlocks(writer, data)
+						_, sealErr := writer.Seal(key, unpackedSize)
+						err = errors.Join(appendErr, sealErr, writer.Close())
+					}
+					uploadResult <- err
+				}()
+				synctest.Wait()
+				require.NoError(t, f.SetDiskDraining(id, true))
+				require.NoError(t, f.disks.Remove(id, func(isOnline bool) error {
+					require.NoError(t, f.checkDiskIsEmpty(id, isOnline))
+					close(resumed)
+					return <-uploadResult
+				}))
+				f.requireReadable(key)
+				require.Equal(t, []Key{key}, f.requireConsistent())
+			})
+		})
+	}
+}
+
+func TestSealAddsNoRowForDiskThatFailedAndWasRemoved(t *testing.T) {
+	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+		f.usedPercents.Store(testDirectory, 95)
+		id, uploadResult := f.getDisk(diskA).ID, make(chan error)
+		key, data := f.generateBlob(largeSize)
+		f.catalogLock.acquire()
+		go func() { uploadResult <- writeBlob(f.Store, key, data) }()
+		synctest.Wait()
+		f.interceptDiskA(func(errorfs.Op) error { return syscall.EIO })
+		waitForDisks()
+		require.NoError(t, f.RemoveDisk(id))
+		f.catalogLock.release()
+		require.ErrorIs(t, <-uploadResult, disk.ErrOffline)
+		require.Zero(t, f.GetUsage().BlobCount)
+	})
+}
+
+func TestMoverFindsBlobWhoseRowIsCommittedAfterAScan(t *testing.T) {
+	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+		f.catalogLock.acquire()
+		time.AfterFunc(3*moveInterval, f.catalogLock.release)
+		key := f.addFragment(largeSize)
+		require.NoError(t, f.Confirm([]Key{key}))
+		waitForDisks()
+		require.True(t, f.isInDirectory(key, diskA))
 	})
 }

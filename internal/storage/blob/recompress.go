@@ -73,8 +73,8 @@ func (c *compressor) compressFiles(ctx context.Context) (fileCount int, lastErr 
 
 // movesBeforeCompression reports whether the file of row should leave m as it is.
 func (m *mount) movesBeforeCompression(row record) bool {
-	isLeaving := m.isDraining() || m.disk == nil && !m.config.fitsExtent(row) || m.mounts.HasDisks() && m.isShortOfSpace()
-	return isLeaving && m.canMove(row)
+	isLeaving := m.disk == nil && !m.config.fitsExtent(row) || m.mounts.HasDisks() && m.isShortOfSpace()
+	return m.isDraining() || isLeaving && m.canMove(row)
 }
 
 // compressFile makes the blob key final, if its file is in m.

@@ -65,13 +65,13 @@ func (m *mount) moveToFile(ctx context.Context, source *mount, b storedBlob) err
 	defer reader.Close()
 	size := m.config.getFileSize(reader.row)
 	copied, err := m.createUploadFile(size, disk.Background)
+	if errors.Is(err, errDraining) { // The next round selects another target.
+		return nil
+	}
 	if err != nil {
 		return err
 	}
 	defer copied.Close()
-	if m.isDraining() { // RemoveDisk may have found the disk empty and idle since it was selected.
-		return nil
-	}
 	err = copied.fillPrefix(size, func(block []byte, offset int64) error {
 		_, err := fileReader{ctx, reader}.ReadAt(block, offset)
 		return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // A resident fragment belongs to small content, and never moves to a disk, so that no access to such content waits for
@@ -28,8 +27,7 @@ func (w *Writer) appendResidentBlock(block StoredBlock, end Checkpoint) error {
 		w.mounts.unsealedBytes.Add(w.storedSize)
 		return nil
 	}
-	size := w.storedSize + int64(len(block.Data))
-	file, err := w.mounts.selectUploadMount(size).createUploadFile(size, disk.Foreground)
+	file, err := w.mounts.placeUploadFile(w.storedSize + int64(len(block.Data)))
 	if err != nil {
 		return err
 	}

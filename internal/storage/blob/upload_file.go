@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,7 +22,9 @@ type uploadFile struct {
 	writebackSize int64
 }
 
-// createUploadFile returns an empty file if the mount has space for expectedSize bytes.
+var errDraining = fmt.Errorf("%w: the disk is draining", core.ErrUnavailable)
+
+// createUploadFile returns an empty file if the mount has space for expectedSize bytes, and is not draining.
 func (m *mount) createUploadFile(expectedSize int64, priority disk.Priority) (*uploadFile, error) {
 	if err := m.admitWrite(expectedSize); err != nil {
 		return nil, err
@@ -30,11 +33,26 @@ func (m *mount) createUploadFile(expectedSize int64, priority disk.Priority) (*u
 	m.mounts.mu.Lock()
 	m.mounts.uploads[f.name] = m
 	m.mounts.mu.Unlock()
+	// RemoveDisk requires a drain, so either it counts this upload or this check fails.
+	if m.isDraining() {
+		f.unregisterName()
+		return nil, errDraining
+	}
 	var err error
 	if f.File, err = m.fs.Create(f.getPath(), writeCategory); err != nil {
 		return nil, errors.Join(classifyWriteError(err), f.removeName())
 	}
 	return f, nil
+}
+
+// placeUploadFile is createUploadFile on the result of selectUploadMount.
+func (t *mountTable) placeUploadFile(expectedSize int64) (*uploadFile, error) {
+	for {
+		file, err := t.selectUploadMount(expectedSize).createUploadFile(expectedSize, disk.Foreground)
+		if !errors.Is(err, errDraining) {
+			return file, err
+		}
+	}
 }
 
 func (f *uploadFile) getPath() string { return f.mount.joinPath(uploadDirectory, f.name) }
@@ -120,10 +138,13 @@ func (f *uploadFile) linkBlob(key Key) error {
 func (f *uploadFile) Close() error { return errors.Join(f.File.Close(), f.removeName()) }
 
 func (f *uploadFile) removeName() error {
-	err := f.mount.removeFile(f.getPath())
+	defer f.unregisterName()
+	return f.mount.removeFile(f.getPath())
+}
+
+func (f *uploadFile) unregisterName() {
 	mounts := f.mount.mounts
 	mounts.mu.Lock()
 	defer mounts.mu.Unlock()
 	delete(mounts.uploads, f.name)
-	return err
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/directio"
-	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
@@ -46,8 +45,7 @@ type Writer struct {
 
 // CreateWriter starts a large blob of expectedSize bytes, which may be core.UnknownSize.
 func (t *mountTable) CreateWriter(expectedSize int64) (*Writer, error) {
-	size := max(expectedSize, 1)
-	file, err := t.selectUploadMount(size).createUploadFile(size, disk.Foreground)
+	file, err := t.placeUploadFile(max(expectedSize, 1))
 	if err != nil {
 		return nil, err
 	}
@@ -191,6 +189,9 @@ func (w *Writer) sealFile(key Key, layout Layout, flags encodingFlags) (core.Epo
 		row.SavedBytes = w.fragmentSaving
 	}
 	err := m.catalog.updateCatalog(func(t *transaction) error {
+		if m.isOffline() { // The disk may have been removed.
+			return m.disk.Err()
+		}
 		t.replaceRecord(key, nil, &row)
 		return nil
 	})
