@@ -70,12 +70,13 @@ func (a *auditor) auditMount(ctx context.Context, m *mount, verify bool) error {
 	if err := a.auditExtents(ctx, m); err != nil {
 		return err
 	}
+	hotWindow := m.computeHotWindow()
 	auditCopy := func(b storedBlob) error {
 		err := a.mounts.CheckPresence(b.key)
 		if err == nil && verify {
 			err = a.mounts.verifyBlob(ctx, b.key, func(storedBlob, int) error { return nil })
 		}
-		if err == nil && m.canMove(b.record) {
+		if err == nil && m.canMove(b.record) && !hotWindow.contains(a.mounts.hotTier.getLastUse(b)) {
 			a.report.UnmovedBlobs++
 		}
 		return errors.Join(ignoreFinding(err), ctx.Err())

@@ -114,12 +114,29 @@ func (h *hotTier) computeHotPeriod() core.Epoch {
 	return core.Epoch(hotEpochs * surplusPercent / percentRange)
 }
 
-// isHot takes the result of computeHotPeriod.
-func (h *hotTier) isHot(b storedBlob, period core.Epoch) bool {
+// hotWindow is the last period epochs up to now. A blob whose last use is in it is hot.
+type hotWindow struct {
+	period, now core.Epoch
+}
+
+func (w hotWindow) contains(lastUse core.Epoch) bool {
+	return w.period > 0 && lastUse != UnknownEpoch && lastUse+w.period > w.now
+}
+
+// computeHotWindow returns an empty window for a disk.
+func (m *mount) computeHotWindow() hotWindow {
+	if m.disk != nil {
+		return hotWindow{}
+	}
+	return hotWindow{period: m.mounts.hotTier.computeHotPeriod(), now: m.config.Epochs.Now()}
+}
+
+// getLastUse returns the epoch of the seal or the last read of b.
+func (h *hotTier) getLastUse(b storedBlob) core.Epoch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	history, _ := h.histories.Peek(b.key)
-	return period > 0 && max(b.Epoch, history.lastEpoch)+period > h.mounts.config.Epochs.Now()
+	return max(b.Epoch, history.lastEpoch)
 }
 
 // promoteBlobs moves the queued records to Config.Directory, unless that would displace a hot blob.

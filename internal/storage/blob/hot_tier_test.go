@@ -48,9 +48,29 @@ func TestNewAndPopularBlobsStayOffTheDisksOnlyUnderReads(t *testing.T) {
 		require.True(t, f.isInDirectory(unread, testDirectory))
 		f.readForEpochs(popular, disk.Foreground, 10, 10)
 		require.True(t, f.isInDirectory(unread, diskA) && f.isInDirectory(popular, testDirectory))
-		require.EqualValues(t, 1, f.CountQueuedMoves())
+		require.Zero(t, f.CountQueuedMoves())
 
 		f.requireSettled([]Key{popular, unread})
+		require.Zero(t, f.sumFileSizes())
+	})
+}
+
+func TestHotBlobsAreNoBacklogAndNeedNoScan(t *testing.T) {
+	runWithHotTier(t, func(t *testing.T, f *fixture) {
+		popular := f.addPackedBlobs(1)[0]
+		f.readForEpochs(popular, disk.Foreground, 10, 20)
+		observer := &mover{source: f.data}
+		require.NoError(t, observer.moveDueFiles(t.Context()))
+		keys := append(f.addConfirmedBlobs(3), popular)
+		require.Zero(t, f.CountQueuedMoves())
+		f.readForEpochs(popular, disk.Foreground, 10, 20)
+		require.False(t, observer.needsScan())
+		report, err := f.Audit(t.Context(), false)
+		require.NoError(t, err)
+		require.Zero(t, report.UnmovedBlobs)
+		require.True(t, f.isInDirectory(keys[0], testDirectory))
+
+		f.requireSettled(keys)
 		require.Zero(t, f.sumFileSizes())
 	})
 }

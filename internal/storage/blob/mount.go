@@ -47,8 +47,10 @@ type mount struct {
 	extentLock ioLock
 	// garbageAdded wakes the collector.
 	garbageAdded chan struct{}
-	// queuedMoveCount is the number of files that the mover has yet to take. It may briefly be too high.
+	// queuedMoveCount is the number of files that the mover has yet to take. It may be too high until its next scan.
 	queuedMoveCount atomic.Int64
+	// hasHotFiles covers the files that queuedMoveCount omits because they are hot.
+	hasHotFiles atomic.Bool
 }
 
 func (t *mountTable) newMount(files disk.FS, directory string) *mount {

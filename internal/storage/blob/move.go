@@ -12,18 +12,22 @@ import (
 
 const (
 	moveInterval = 2 * time.Second
-	// A scan that finds nothing due is followed by a pause of idleScanSpacing times its duration. The limit
+	// A scan that starts no move is followed by a pause of idleScanSpacing times its duration. The limit
 	// applies to a scan that a stall of the process or of the catalog has prolonged.
 	idleScanSpacing  = 20
 	maxIdleScanPause = 30 * time.Second
+	// maxListedFiles bounds the due files that a scan retains. Any further ones are read again.
+	maxListedFiles = 4096
 )
 
 // mover takes the blobs from one mount that belong elsewhere. The files in Config.Directory go into extents on the
 // disks, and those on a disk into its own extents. A draining disk gives up all its blobs.
 type mover struct {
 	source *mount
-	// hasFiles means that the last scan found files that should move, now or later.
-	hasFiles bool
+	// hasColdFiles means that the last scan found files that should move, now or later, and are not hot.
+	hasColdFiles bool
+	// oldestUse is the epoch of the last scan, or the earliest last use of the hot files that it found.
+	oldestUse core.Epoch
 	// dueSince is when the oldest blob that waits for a run became due.
 	dueSince time.Time
 }
@@ -39,12 +43,17 @@ func (m *mount) shouldMove(row record) bool {
 
 // queueMove tells the mover of a new file. Its row must be committed, or a scan in between would reset the count.
 func (m *mount) queueMove(row record) {
-	if m.shouldMove(row) {
+	switch {
+	case !m.shouldMove(row):
+	case m.computeHotWindow().contains(row.Epoch):
+		m.hasHotFiles.Store(true)
+	default:
 		m.queuedMoveCount.Add(1)
 	}
 }
 
 // CountQueuedMoves returns the number of blobs that have yet to move to a disk or into an extent, and have space there.
+// It omits the hot ones.
 func (t *mountTable) CountQueuedMoves() (count int64) {
 	for _, m := range t.listMounts() {
 		count += m.queuedMoveCount.Load()
@@ -97,13 +106,13 @@ func (m *mount) isShortOfSpace() bool {
 
 func (v *mover) run(ctx context.Context) {
 	m := v.source
-	for v.hasFiles = true; ctx.Err() == nil; core.Sleep(ctx, core.ComputeTickDelay(moveInterval)) {
+	for v.hasColdFiles = true; ctx.Err() == nil; core.Sleep(ctx, core.ComputeTickDelay(moveInterval)) {
 		var err error
 		if m.isDraining() {
-			v.hasFiles = true
+			v.hasColdFiles = true
 			m.queuedMoveCount.Store(0)
 			err = v.drainDisk(ctx)
-		} else if v.hasFiles || m.queuedMoveCount.Load() > 0 {
+		} else if v.needsScan() {
 			err = v.moveDueFiles(ctx)
 		}
 		if m.disk == nil {
@@ -132,68 +141,114 @@ func (v *mover) drainDisk(ctx context.Context) error {
 	return errors.Join(ignoreStop(err), runs.wait(ctx))
 }
 
+// needsScan reports whether a file may be due.
+func (v *mover) needsScan() bool {
+	m := v.source
+	hasCooledFiles := m.hasHotFiles.Load() && !m.computeHotWindow().contains(v.oldestUse)
+	return v.hasColdFiles || hasCooledFiles || m.queuedMoveCount.Load() > 0
+}
+
 // moveDueFiles moves the files that are due, once they fill half a run or have waited for the batch delay.
 func (v *mover) moveDueFiles(ctx context.Context) error {
-	m, isUrgent := v.source, v.source.isShortOfSpace()
-	hotPeriod := m.mounts.hotTier.computeHotPeriod()
-	isDue := func(b storedBlob) bool {
-		// A blob is compressed before it becomes a record, which cannot shrink.
-		isReady := !b.awaitsCompression() || !m.config.fitsExtent(b.record)
-		isHot := m.disk == nil && m.mounts.hotTier.isHot(b, hotPeriod)
-		return isUrgent || isReady && !isHot && m.config.IsDueForMove(b.getInfo(b.key))
-	}
-	dueBytes, err := v.countFiles(ctx, isDue)
-	if err != nil || dueBytes == 0 {
-		v.dueSince = time.Time{}
+	m, start := v.source, time.Now()
+	scan := &fileScan{source: m, hotWindow: m.computeHotWindow(), isUrgent: m.isShortOfSpace()}
+	if err := v.scanFiles(ctx, scan); err != nil {
 		return err
 	}
-	if v.dueSince.IsZero() {
+	if scan.dueBytes == 0 {
+		v.dueSince = time.Time{}
+	} else if v.dueSince.IsZero() {
 		v.dueSince = time.Now()
 	}
-	if dueBytes < m.config.getMaxRunSize()/2 && time.Since(v.dueSince) < m.config.getBatchDelay() {
+	isOverdue := scan.dueBytes > 0 && time.Since(v.dueSince) >= m.config.getBatchDelay()
+	if !isOverdue && scan.dueBytes < m.config.getMaxRunSize()/2 {
+		core.Sleep(ctx, min(idleScanSpacing*time.Since(start), maxIdleScanPause))
 		return nil
 	}
 	v.dueSince = time.Time{}
-	runs := newRunQueue(m, 1)
-	if m.disk == nil {
-		runs = newRunQueue(m, max(len(m.mounts.listActiveMounts()), 1))
-	}
-	err = m.catalog.visitBlobs(tableFiles.appendDisk(m.id), Key{}, func(b storedBlob) error {
-		if m.isDraining() {
-			return errStopScan
-		}
-		if m.shouldMove(b.record) && isDue(b) {
-			runs.addBlob(ctx, b)
-		}
-		return ctx.Err()
-	})
-	err = errors.Join(ignoreStop(err), runs.wait(ctx))
-	_, countErr := v.countFiles(ctx, isDue)
-	return errors.Join(err, countErr)
+	return scan.moveFiles(ctx)
 }
 
-// countFiles updates hasFiles and queuedMoveCount, and returns the size of the files that are due and can move.
-func (v *mover) countFiles(ctx context.Context, isDue func(storedBlob) bool) (dueBytes int64, _ error) {
-	m, start := v.source, time.Now()
-	previousCount, count, hasFiles := m.queuedMoveCount.Load(), int64(0), false
+// scanFiles adds the files that are due and can move to scan, and updates queuedMoveCount and the inputs of needsScan.
+func (v *mover) scanFiles(ctx context.Context, scan *fileScan) error {
+	m := v.source
+	previousCount, count := m.queuedMoveCount.Load(), int64(0)
+	v.hasColdFiles, v.oldestUse = false, m.config.Epochs.Now()
+	m.hasHotFiles.Store(false)
 	err := m.catalog.visitBlobs(tableFiles.appendDisk(m.id), Key{}, func(b storedBlob) error {
-		hasFiles = hasFiles || m.shouldMove(b.record)
-		if m.canMove(b.record) {
-			if count++; isDue(b) {
-				dueBytes += b.StoredSize
+		switch lastUse := m.mounts.hotTier.getLastUse(b); {
+		case !m.shouldMove(b.record):
+		case scan.hotWindow.contains(lastUse):
+			v.oldestUse = min(v.oldestUse, lastUse)
+			m.hasHotFiles.Store(true)
+		default:
+			if v.hasColdFiles = true; m.canMove(b.record) {
+				count++
+				scan.addIfDue(b)
 			}
 		}
 		return ctx.Err()
 	})
 	if err != nil {
-		return 0, err
+		v.hasColdFiles = true
+		return err
 	}
-	v.hasFiles = hasFiles
 	m.queuedMoveCount.Add(count - previousCount) // keeps the files that were sealed meanwhile
-	if dueBytes == 0 {
-		core.Sleep(ctx, min(idleScanSpacing*time.Since(start), maxIdleScanPause))
+	return nil
+}
+
+// fileScan is one pass over the files of a mount.
+type fileScan struct {
+	source    *mount
+	hotWindow hotWindow
+	isUrgent  bool
+
+	// dueFiles has the first maxListedFiles of the files that dueBytes covers.
+	dueFiles []storedBlob
+	dueBytes int64
+}
+
+func (s *fileScan) isDue(b storedBlob) bool {
+	m := s.source
+	// A blob is compressed before it becomes a record, which cannot shrink.
+	isReady := !b.awaitsCompression() || !m.config.fitsExtent(b.record)
+	isHot := s.hotWindow.contains(m.mounts.hotTier.getLastUse(b))
+	return s.isUrgent || isReady && !isHot && m.config.IsDueForMove(b.getInfo(b.key))
+}
+
+func (s *fileScan) addIfDue(b storedBlob) {
+	if !s.isDue(b) {
+		return
 	}
-	return dueBytes, nil
+	if s.dueBytes += b.StoredSize; len(s.dueFiles) < maxListedFiles {
+		s.dueFiles = append(s.dueFiles, b)
+	}
+}
+
+func (s *fileScan) moveFiles(ctx context.Context) (err error) {
+	m, concurrency := s.source, 1
+	if m.disk == nil {
+		concurrency = max(len(m.mounts.listActiveMounts()), 1)
+	}
+	runs := newRunQueue(m, concurrency)
+	addFile := func(b storedBlob) error {
+		if m.isDraining() {
+			return errStopScan
+		}
+		if m.shouldMove(b.record) && s.isDue(b) {
+			runs.addBlob(ctx, b)
+		}
+		return ctx.Err()
+	}
+	for _, b := range s.dueFiles {
+		if err = addFile(b); err != nil {
+			break
+		}
+	}
+	if err == nil && len(s.dueFiles) == maxListedFiles {
+		err = m.catalog.visitBlobs(tableFiles.appendDisk(m.id), s.dueFiles[maxListedFiles-1].key, addFile)
+	}
+	return errors.Join(ignoreStop(err), runs.wait(ctx))
 }
 
 // runQueue groups blobs into runs, and moves several runs at a time. It continues after a failure.

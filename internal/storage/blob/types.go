@@ -79,7 +79,7 @@ type AuditReport struct {
 	MissingBlobs  int64
 	CorruptBlobs  int64
 	OrphanedFiles int64
-	// UnmovedBlobs have yet to move to a disk, into an extent, or off a draining disk.
+	// UnmovedBlobs have yet to move to a disk, into an extent, or off a draining disk, and are not hot.
 	UnmovedBlobs int64
 	// Examples describes the first few differences.
 	Examples []string
