@@ -149,11 +149,10 @@ func (m *mount) removeFile(path string) error {
 func (m *mount) unlinkFiles(keys ...Key) error {
 	directories := map[string]struct{}{}
 	for _, key := range keys {
-		path := m.getFilePath(key)
-		if err := m.removeFile(path); err != nil {
+		if err := m.removeBlobFile(key); err != nil {
 			return err
 		}
-		directories[m.config.FS.PathDir(path)] = struct{}{}
+		directories[m.config.FS.PathDir(m.getFilePath(key))] = struct{}{}
 	}
 	// Without this sync, a crash could restore a file, and the deleted blob would be adopted.
 	for directory := range directories {

@@ -35,6 +35,7 @@ type mountTable struct {
 	diskMounts atomic.Pointer[[]*mount]
 
 	hotTier       *hotTier
+	releaser      *releaser
 	bulkSlots     ioLock // admits bulkQueueDepth holders
 	unsealedBytes atomic.Int64
 	// changingBlobs are being sealed, moved, adopted or deleted, so their files may differ from their rows.
@@ -53,6 +54,7 @@ func openMountTable(c *catalog, startDisk func(*mount)) (*mountTable, error) {
 	t := &mountTable{
 		config:       config,
 		catalog:      c,
+		releaser:     newReleaser(),
 		bulkSlots:    make(ioLock, bulkQueueDepth),
 		uploads:      map[string]*mount{},
 		diskReturned: make(chan struct{}),

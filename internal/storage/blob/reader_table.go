@@ -7,15 +7,15 @@ import (
 // readerTable holds the open Readers, one for each blob.
 type readerTable struct {
 	mounts *mountTable
-	// openingBlobs may have been looked up for a Reader that is not in readers yet.
-	openingBlobs keySet
+	// openingBlobs is that of the releaser.
+	openingBlobs *keySet
 
 	mu      sync.Mutex
 	readers map[Key]*Reader
 }
 
 func newReaderTable(mounts *mountTable) *readerTable {
-	return &readerTable{mounts: mounts, readers: map[Key]*Reader{}}
+	return &readerTable{mounts: mounts, openingBlobs: &mounts.releaser.openingBlobs, readers: map[Key]*Reader{}}
 }
 
 // OpenReader returns a Reader, which the caller must close once, or core.ErrContentMissing. It

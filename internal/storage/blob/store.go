@@ -9,6 +9,7 @@
 //	segmentSet, extentSet                     appends to extents, and their recovery, on either kind of mount
 //	readerTable, Reader, Writer               the open blobs
 //	hotTier                                   the reads that keep blobs off the disks
+//	releaser                                  the unlinked files whose blocks are being freed
 //	collector, mover, scrubber, compressor    the background work
 //
 // The invariants are:
@@ -173,6 +174,7 @@ func (s *Store) Close() error {
 	s.cancel()
 	s.disks.Close()
 	s.background.Wait()
+	s.releaser.group.Close()
 	return s.segments.close()
 }
 

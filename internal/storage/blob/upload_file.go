@@ -20,6 +20,8 @@ type uploadFile struct {
 	priority disk.Priority
 	// writebackSize is the offset at which writeBack continues.
 	writebackSize int64
+	// linkedKey is the argument of the last linkBlob.
+	linkedKey Key
 }
 
 var errDraining = fmt.Errorf("%w: the disk is draining", core.ErrUnavailable)
@@ -123,6 +125,7 @@ func (f *uploadFile) syncContents(end int64) error {
 // linkBlob durably makes this the file of key, which must be in changingBlobs. syncContents must come
 // first, so that adoption need not verify a file that it finds.
 func (f *uploadFile) linkBlob(key Key) error {
+	f.linkedKey = key
 	m, path := f.mount, f.mount.getFilePath(key)
 	err := m.fs.Link(f.getPath(), path)
 	if err == nil {
@@ -135,7 +138,13 @@ func (f *uploadFile) linkBlob(key Key) error {
 }
 
 // Close removes the file. The links that linkBlob has made remain.
-func (f *uploadFile) Close() error { return errors.Join(f.File.Close(), f.removeName()) }
+func (f *uploadFile) Close() error {
+	if f.mount.disk != nil || f.writebackSize <= releaseStepSize {
+		return errors.Join(f.File.Close(), f.removeName())
+	}
+	defer f.mount.mounts.releaser.releaseFile(f.File, f.linkedKey)
+	return f.removeName()
+}
 
 func (f *uploadFile) removeName() error {
 	defer f.unregisterName()
