@@ -94,3 +94,22 @@ func TestEncodingFailsIfAHostStoresOtherBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondSealOfSmallFragmentIsReadBack(t *testing.T) {
+	runWithCluster(t, 10, func(t *testing.T, c *testCluster) {
+		c.preferSecondNode()
+		content, target := c.saveData(c.generateData(smallSize)), c.nodes[4]
+		c.readDelay.Store(int64(target.Endpoint.Epochs().Interval() / 3))
+		go func() {
+			for target.Store.GetUsage().BlobCount < 2 {
+				time.Sleep(time.Millisecond)
+			}
+			sealed, _ := target.Store.Scan(blob.Key{}, 2)
+			first, _ := target.Store.GetPosition(sealed[0].Key)
+			second, _ := target.Store.GetPosition(sealed[1].Key)
+			target.corruptFiles(t, max(first.Offset, second.Offset))
+		}()
+		_, _, err := c.nodes[9].Encode(t.Context(), content, testScheme, listTargets(testScheme))
+		require.ErrorContains(t, err, "does not match its hash")
+	})
+}

@@ -24,9 +24,10 @@ const progressBlockCount = 4
 
 // FragmentWriter streams some fragments of one encoding to their hosts. None of its errors is a loss of content.
 type FragmentWriter struct {
-	epochs        *core.EpochClock
-	fragmentCount int
-	uploads       []*fragmentUpload
+	epochs         *core.EpochClock
+	fragmentCount  int
+	isSmallContent bool
+	uploads        []*fragmentUpload
 }
 
 type fragmentUpload struct {
@@ -44,8 +45,8 @@ type fragmentUpload struct {
 func (u *Uploader) OpenFragmentWriter(
 	ctx context.Context, targets []core.NodeID, contentSize, size int64,
 ) (*FragmentWriter, error) {
-	w := &FragmentWriter{epochs: u.Endpoint.Epochs(), fragmentCount: len(targets)}
-	request := uploadRequest{ExpectedSize: size, IsFragment: true, IsSmallContent: u.IsSmall(contentSize)}
+	w := &FragmentWriter{epochs: u.Endpoint.Epochs(), fragmentCount: len(targets), isSmallContent: u.IsSmall(contentSize)}
+	request := uploadRequest{ExpectedSize: size, IsFragment: true, IsSmallContent: w.isSmallContent}
 	for fragment, node := range targets {
 		if node != 0 {
 			w.uploads = append(w.uploads, &fragmentUpload{fragment: fragment, node: node, digest: sha256.New()})
@@ -103,18 +104,22 @@ func (w *FragmentWriter) SealFragments(
 	ctx context.Context, content core.Content, layout erasure.Layout,
 ) ([]core.Location, core.Epoch, error) {
 	seal := func(upload *fragmentUpload) error { return upload.sealBlob(ctx, content, layout) }
-	start := time.Now()
-	err := w.forEachUpload(func(upload *fragmentUpload) error {
+	sealAndVerify := func(upload *fragmentUpload) error {
 		if err := seal(upload); err != nil {
 			return err
 		}
 		command := uploadCommand{Kind: commandVerifyFragment, Key: upload.key, Digest: upload.getDigest()}
 		_, err := upload.session.callCommand(ctx, command)
 		return err
-	})
-	// The index fences a pending blob after an epoch, so a long verification is followed by new blobs, which
-	// have the same stored bytes.
-	if err == nil && time.Since(start) > w.epochs.Interval()/2 {
+	}
+	start := time.Now()
+	err := w.forEachUpload(sealAndVerify)
+	// The index fences a pending blob after an epoch, so a long verification is followed by new blobs.
+	switch {
+	case err != nil || time.Since(start) <= w.epochs.Interval()/2:
+	case w.isSmallContent: // Each seal writes another record.
+		err = w.forEachUpload(sealAndVerify)
+	default: // Each seal links the verified file.
 		err = w.forEachUpload(seal)
 	}
 	locations, epoch := make([]core.Location, w.fragmentCount), core.Epoch(math.MaxUint64)
