@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -48,24 +49,35 @@ func (r *Repairer) runPass(
 		}
 	}
 	startedCount := 0
-	for index, current := range batches {
-		if index == 0 {
-			r.prefetchBatch(ctx, current)
+	for target := range r.iterateGoals(ctx, batches, &running) {
+		if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
+			break
 		}
-		if index+1 < len(batches) {
-			running.Go(func() { r.prefetchBatch(ctx, batches[index+1]) })
-		}
-		for _, content := range current.candidates {
-			if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
-				return isDone
-			}
-			target := goal{fingerprint: content.fingerprint, evacuated: evacuated, sourceSeed: current.sourceSeed}
-			position := startedCount
-			running.Go(func() { runRepair(target, position) })
-			startedCount++
-		}
+		target.evacuated = evacuated
+		position := startedCount
+		running.Go(func() { runRepair(target, position) })
+		startedCount++
 	}
 	return isDone
+}
+
+// iterateGoals yields the contents of batches in order, and prefetches the next batch as a member of running.
+func (r *Repairer) iterateGoals(ctx context.Context, batches []batch, running *sync.WaitGroup) iter.Seq[goal] {
+	return func(yield func(goal) bool) {
+		for index, current := range batches {
+			if index == 0 {
+				r.prefetchBatch(ctx, current)
+			}
+			if index+1 < len(batches) {
+				running.Go(func() { r.prefetchBatch(ctx, batches[index+1]) })
+			}
+			for _, content := range current.candidates {
+				if !yield(goal{fingerprint: content.fingerprint, sourceSeed: current.sourceSeed}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // listDepartingNodes returns the dead or removed members, and the draining ones that still run.

@@ -41,6 +41,8 @@ type batch struct {
 	candidates []candidate
 	// sourceSeed is that of content.Service.Rebuild.
 	sourceSeed uint64
+	// isRequested means that a node has reported the contents, and only a probe tells which fragments are lost.
+	isRequested bool
 }
 
 func countCandidates(batches []batch) (count int) {
@@ -53,23 +55,33 @@ func countCandidates(batches []batch) (count int) {
 // listContentOnNodes returns the content of the leader's shard that has a blob on one of nodes.
 func (r *Repairer) listContentOnNodes(ctx context.Context, leader *shard.Leader, nodes []core.NodeID) ([]batch, error) {
 	var candidates []candidate
-	topology, blockSize := r.GetTopology(), int64(r.config.BlockSize)
+	topology := r.GetTopology()
 	err := leader.Read(func(reader *shard.Reader) {
 		for fingerprint, entry := range index.ScanEntriesOnNodes(reader, nodes) {
-			stored := entry.ToContent(fingerprint)
-			added := candidate{fingerprint: fingerprint, refCount: entry.RefCount}
-			added.tolerance = redundancy.PredictProbe(topology, stored).CountToleratedFailures(topology)
-			if encoding := stored.Encoding; encoding != nil && r.config.Content.IsOnDisks(stored.Size) {
-				added.fragmentSize = encoding.StoredSize / int64(encoding.Scheme.DataCount)
-				if added.fragmentSize <= maxShortBlockCount*blockSize {
-					added.anchor = r.chooseAnchor(encoding.Fragments, nodes)
-				}
-			}
-			candidates = append(candidates, added)
+			candidates = append(candidates, r.newCandidate(topology, fingerprint, entry, nodes))
 		}
 	})
+	return r.orderCandidates(ctx, candidates), err
+}
+
+func (r *Repairer) newCandidate(
+	topology *redundancy.Topology, fingerprint core.Fingerprint, entry *index.Entry, departing []core.NodeID,
+) candidate {
+	stored := entry.ToContent(fingerprint)
+	added := candidate{fingerprint: fingerprint, refCount: entry.RefCount}
+	added.tolerance = redundancy.PredictProbe(topology, stored).CountToleratedFailures(topology)
+	if encoding := stored.Encoding; encoding != nil && r.config.Content.IsOnDisks(stored.Size) {
+		added.fragmentSize = encoding.StoredSize / int64(encoding.Scheme.DataCount)
+		if added.fragmentSize <= maxShortBlockCount*int64(r.config.BlockSize) {
+			added.anchor = r.chooseAnchor(encoding.Fragments, departing)
+		}
+	}
+	return added
+}
+
+func (r *Repairer) orderCandidates(ctx context.Context, candidates []candidate) []batch {
 	r.fetchPositions(ctx, candidates)
-	return groupIntoBatches(candidates, maxBatchBlockCount*blockSize), err
+	return groupIntoBatches(candidates, maxBatchBlockCount*int64(r.config.BlockSize))
 }
 
 // chooseAnchor prefers a fragment that will be copied. Otherwise the lowest node makes the choice the same for
@@ -166,7 +178,12 @@ func (r *Repairer) prefetchBatch(ctx context.Context, upcoming batch) {
 			contents = append(contents, answer.Entry.ToContent(fingerprints[position]))
 		}
 	}
+	// The first content stands for all. If its disk has returned, nothing is loaded.
+	var damaged []core.NodeID
+	if upcoming.isRequested && len(contents) > 0 {
+		damaged = core.ListNodes(r.verifyBlobs(ctx, contents[0], false).SelectLocations(core.Missing))
+	}
 	members, _ := r.config.Members.ListMembers()
 	lost, draining := listDepartingNodes(members)
-	r.config.Content.PrefetchSources(ctx, contents, slices.Concat(lost, draining), upcoming.sourceSeed)
+	r.config.Content.PrefetchSources(ctx, contents, slices.Concat(lost, draining), damaged, upcoming.sourceSeed)
 }

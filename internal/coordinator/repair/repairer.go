@@ -55,7 +55,7 @@ type Repairer struct {
 	// active has the core.Fingerprint of each background repair in progress.
 	active             sync.Map
 	conversionFailures *conversionFailures
-	// isPassFailing holds from a failed repair of runPass until a successful one. Each retry would otherwise
+	// isPassFailing holds from a failed repair of a batch until a successful one. Each retry would otherwise
 	// prefetch all sources again.
 	isPassFailing atomic.Bool
 	// measurements maps the *shard.Leader of each led index shard to its last measurement.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,22 +32,60 @@ type requestWorker struct {
 func (r *Repairer) repairRequested(ctx context.Context, leader *shard.Leader) {
 	worker := &requestWorker{Repairer: r, warning: rate.Sometimes{Interval: retryInterval}}
 	defer worker.running.Wait()
-	index.NewRepairTask(worker.startRequests)(ctx, leader)
+	// The requests of a failed disk share seeks only if a whole pass is ordered together.
+	var requests []index.RepairRequest
+	queue := index.NewRepairQueue(func(_ context.Context, page []index.RepairRequest) {
+		requests = append(requests, slices.DeleteFunc(page, worker.isStarted)...)
+	})
+	queue.FinishPass = func() {
+		worker.startRequests(ctx, requests)
+		requests = nil
+	}
+	queue.Run(ctx, leader)
 }
 
-// startRequests blocks only while all background slots are taken.
-func (w *requestWorker) startRequests(ctx context.Context, requests []index.RepairRequest) {
-	for _, request := range requests {
-		if _, isStarted := w.started.LoadOrStore(request.Fingerprint, nil); isStarted {
-			continue
+func (w *requestWorker) isStarted(request index.RepairRequest) bool {
+	_, isStarted := w.started.Load(request.Fingerprint)
+	return isStarted
+}
+
+// orderRequests puts the content whose entry it cannot get first, each in a batch of its own.
+func (w *requestWorker) orderRequests(ctx context.Context, fingerprints []core.Fingerprint) []batch {
+	var candidates []candidate
+	topology := w.GetTopology()
+	for page := range slices.Chunk(fingerprints, maxBatchLength) {
+		for position, answer := range w.index.LookupEach(ctx, page) {
+			added := candidate{fingerprint: page[position]}
+			if answer.Err == nil {
+				added = w.newCandidate(topology, page[position], &answer.Entry, nil)
+			}
+			candidates = append(candidates, added)
 		}
+	}
+	batches := w.orderCandidates(ctx, candidates)
+	for position := range batches {
+		batches[position].isRequested = true
+	}
+	return batches
+}
+
+// startRequests blocks only while it orders requests, and while all background slots are taken.
+func (w *requestWorker) startRequests(ctx context.Context, requests []index.RepairRequest) {
+	var fingerprints []core.Fingerprint
+	byFingerprint := map[core.Fingerprint]index.RepairRequest{}
+	for _, request := range requests {
+		fingerprints, byFingerprint[request.Fingerprint] = append(fingerprints, request.Fingerprint), request
+	}
+	for target := range w.iterateGoals(ctx, w.orderRequests(ctx, fingerprints), &w.running) {
+		request := byFingerprint[target.fingerprint]
+		w.started.Store(request.Fingerprint, nil)
 		if w.backgroundSlots.Acquire(ctx, 1) != nil {
 			return
 		}
 		w.startedCount.Add(1)
 		w.Progress.QueuedCount.Add(1)
 		w.running.Go(func() {
-			w.runRequest(ctx, request)
+			w.runRequest(ctx, request, target)
 			w.Progress.QueuedCount.Add(-1)
 			w.startedCount.Add(-1)
 			w.started.Delete(request.Fingerprint)
@@ -55,9 +94,10 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 }
 
 // runRequest takes over a background slot, and holds none between attempts.
-func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequest) {
+func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequest, target goal) {
 	for {
-		_, err := w.repairContent(ctx, goal{fingerprint: request.Fingerprint})
+		_, err := w.repairContent(ctx, target)
+		w.isPassFailing.Store(err != nil)
 		w.backgroundSlots.Release(1)
 		if ctx.Err() != nil {
 			return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ type cachingFS struct {
 	vfs.FS
 	missCount   *atomic.Int64
 	cachedPages sync.Map
+	isUnmounted atomic.Bool
 }
 
 type cachedFile struct {
@@ -42,6 +44,9 @@ type cachedFile struct {
 }
 
 func (f *cachingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.isUnmounted.Load() && strings.HasPrefix(path, diskDirectory) {
+		return nil, fs.ErrNotExist
+	}
 	file, err := f.FS.Open(path, options...)
 	if err != nil || !strings.HasPrefix(path, diskDirectory) {
 		return file, err
@@ -77,40 +82,52 @@ func saveFilesInFirstShard(t *testing.T, n *node.Node, count, size int) (fingerp
 }
 
 func TestRepairReadsSeveralFragmentsForEachSeek(t *testing.T) {
+	t.Run("dead node", func(t *testing.T) { checkRepairSeeks(t, false) })
+	t.Run("failed disk", func(t *testing.T) { checkRepairSeeks(t, true) })
+}
+
+func checkRepairSeeks(t *testing.T, isDiskFailure bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockSize, fileCount, dataCount = 32 << 10, 100, 4
 		var missCount atomic.Int64
+		var lastFS *cachingFS
 		c := nodetest.Start(t, 8, func(config *node.Config) {
 			config.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
-			config.FS = &cachingFS{FS: config.FS, missCount: &missCount}
+			lastFS = &cachingFS{FS: config.FS, missCount: &missCount}
+			config.FS = lastFS
 			config.EpochInterval, config.DeadTimeout = time.Second, 10*time.Second
 			config.Blob.BlockSize, config.Blob.Disks.Directories = blockSize, []string{diskDirectory}
 		})
 		fingerprints := saveFilesInFirstShard(t, c.Nodes[0], fileCount, blockSize+1)
-		countOnNode := func(holder core.NodeID) (codedCount, heldCount int) {
+		listBlobsOnNode := func(lost core.NodeID) (locations []core.Location, err error) {
 			for _, answer := range index.NewClient(c.Nodes[0].Router).LookupEach(t.Context(), fingerprints) {
-				if answer.Entry.Encoding != nil {
-					codedCount++
+				if answer.Err != nil {
+					return nil, answer.Err
 				}
-				if answer.Err != nil || slices.Contains(core.ListNodes(answer.Entry.ListLocations()), holder) {
-					heldCount++
-				}
+				require.NotNil(t, answer.Entry.Encoding)
+				locations = append(locations, answer.Entry.ListLocations()...)
 			}
-			return codedCount, heldCount
+			return slices.DeleteFunc(locations, func(location core.Location) bool { return location.Node != lost }), nil
 		}
 		lost := c.Nodes[7].ID()
 		time.Sleep(30 * time.Second) // for the encodings and the moves
-		codedCount, lostCount := countOnNode(lost)
-		require.Equal(t, fileCount, codedCount)
+		lostBlobs, err := listBlobsOnNode(lost)
+		require.NoError(t, err)
+		lostCount := len(lostBlobs)
 
 		missCount.Store(0)
-		c.StopNode(7)
+		if isDiskFailure {
+			lastFS.isUnmounted.Store(true)
+		} else {
+			c.StopNode(7)
+		}
 		c.WaitUntil(func() error {
-			if _, remainingCount := countOnNode(lost); remainingCount > 0 {
+			listed, err := listBlobsOnNode(lost)
+			if replacedCount := len(core.SubtractLocations(lostBlobs, listed)); replacedCount < lostCount {
 				time.Sleep(time.Second)
-				return fmt.Errorf("%d contents still list node %s", remainingCount, lost)
+				return fmt.Errorf("%d of %d blobs of node %s are replaced", replacedCount, lostCount, lost)
 			}
-			return nil
+			return err
 		})
 		t.Logf("%d seeks for %d fragments", missCount.Load(), dataCount*lostCount)
 		require.Positive(t, missCount.Load())

@@ -20,8 +20,8 @@ type RepairRequest struct {
 	id          core.CommandID
 }
 
-// NewRepairTask returns a task that passes the queued requests to process, until FinishRepair.
-func NewRepairTask(process func(context.Context, []RepairRequest)) shard.Task {
+// NewRepairQueue returns a queue that passes the requests to process, until FinishRepair.
+func NewRepairQueue(process func(context.Context, []RepairRequest)) shard.Queue[RepairRequest] {
 	return shard.Queue[RepairRequest]{
 		Table: repairTable, Process: process, IsSerial: true,
 		Decode: func(reader *shard.Reader, row shard.Row, value []byte) RepairRequest {
@@ -29,7 +29,7 @@ func NewRepairTask(process func(context.Context, []RepairRequest)) shard.Task {
 			reader.Decode(value, &request.id)
 			return request
 		},
-	}.Run
+	}
 }
 
 // FinishRepair dequeues request, unless the entry has a newer one. After a failure it stays queued.

@@ -30,18 +30,20 @@ func canCopy(fragments *fragment.Set, required []int) bool {
 }
 
 // PrefetchSources has the disks load what Rebuild with sourceSeed will read, to replace the fragments of contents
-// that are on departing nodes. It reports no error, because a failure costs only seeks.
+// that are on departing nodes, or that damaged nodes have lost. A failure costs only seeks, and is not reported.
 func (c *Coder) PrefetchSources(
-	ctx context.Context, contents []core.Content, departing []core.NodeID, sourceSeed uint64,
+	ctx context.Context, contents []core.Content, departing, damaged []core.NodeID, sourceSeed uint64,
 ) {
 	keysByNode := map[core.NodeID][]blob.Key{}
 	for _, content := range contents {
 		fragments := c.fragments.NewSet(content, content.Encoding)
+		isLost := func(fragment int) bool { return slices.Contains(damaged, fragments.Locations[fragment].Node) }
 		sources := slices.DeleteFunc(fragments.ListFragments(), func(fragment int) bool {
-			return !slices.Contains(departing, fragments.Locations[fragment].Node)
+			return !slices.Contains(departing, fragments.Locations[fragment].Node) && !isLost(fragment)
 		})
-		if !canCopy(fragments, sources) {
-			sources = fragments.SortByHealth(rankSources(fragments, sourceSeed))[:fragments.Layout.DataCount]
+		if !canCopy(fragments, sources) || slices.ContainsFunc(sources, isLost) {
+			sources = fragments.SortByHealth(slices.DeleteFunc(rankSources(fragments, sourceSeed), isLost))
+			sources = sources[:min(len(sources), fragments.Layout.DataCount)]
 		}
 		for _, source := range sources {
 			node := fragments.Locations[source].Node
