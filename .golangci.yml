@@ -28,7 +28,7 @@ linters:
     presets: [std-error-handling]
   settings:
     depguard:
-      # One rule for each layer of docs/architecture.md keeps it out of all the layers below it.
+      # One rule for each layer of docs/internals/architecture.md keeps it out of all the layers below it.
       rules:
         below-testsupport:
           files: ["**/internal/{core,platform,storage,service,coordinator,background,node,api,server,command}/**", "!$test", "!**/internal/server/faultinject.go"]

@@ -127,7 +127,7 @@ compare: build
 test-s3-clients test-registry-clients test-cache-clients: build
 	scripts/$@ $(TESTS)
 
-# See docs/simulation.md.
+# See docs/internals/simulation.md.
 SIMULATE := go run ./internal/testsupport/simulation/simulate -first $(or $(SEED),1)
 
 .PHONY: simulate replay mutations
@@ -143,4 +143,4 @@ mutations:
 # Requires lychee.
 .PHONY: check-links
 check-links:
-	lychee --offline --include-fragments --no-progress *.md docs/*.md journal/*.md
+	lychee --offline --include-fragments --no-progress *.md docs/*.md docs/internals/*.md journal/*.md

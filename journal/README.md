@@ -115,6 +115,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [A measured roofline](roofline.md)
 - [Two regressions of the tail](tail-regressions.md)
 - [Measuring dense hosts without hard disks](dense-measurement.md)
+- Goals and earlier figures: [small saves](goals-small-saves.md), [dense hosts](goals-dense-hosts.md), [scale and failures](goals-scale.md)
 
 ## Testing
 

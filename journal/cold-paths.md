@@ -4,7 +4,7 @@
 
 With 400 hosts and 46 saves a second, two nodes talk once in minutes, and most shards are idle when a request arrives.
 The goal is a p99 on 100 nodes with 256 shards within 1.25 times that of 4 nodes, at the same 12 saves a second.
-The current figures are in [docs/scale.md](../docs/scale.md#a-large-quiet-cluster).
+The current figures are in [Goals and figures](goals-scale.md#a-large-quiet-cluster).
 
 All nodes shared one 8-core VM. The workload has bursts at ten times its rate, in which 100 nodes saturate that VM, so
 CPU time anywhere shows as latency. The VM's speed also drifted: the median save on 4 nodes took 4 ms in one run and

@@ -3,7 +3,7 @@
 ## Problem
 
 A read seeks once for each data fragment. On 24 hosts every file of 1 MiB or more had `rs(16,4)`, so a cold read of 5 MB took
-16 seeks of 8 ms for 25 ms of transfer. The goal is 5 seeks, without exceeding the [space goals](../docs/space.md).
+16 seeks of 8 ms for 25 ms of transfer. The goal is 5 seeks, without exceeding the [space goals](goals-dense-hosts.md#disk-space).
 
 ## The model
 

@@ -8,7 +8,7 @@ those that the leader had proposed itself. A new leader therefore hid the commit
 follower campaigned on a configuration that was two changes old.
 
 We had treated the commit index as news that may come late. In this library it is also what keeps a candidate's
-configuration within one change of its log. So we listed [every departure](../docs/shards.md#departures-from-the-raft-library),
+configuration within one change of its log. So we listed [every departure](../docs/internals/shards.md#departures-from-the-raft-library),
 and read each against the source of v3.7.0.
 
 ## Options for the split brain

@@ -34,7 +34,7 @@ Uploads from peers have memory of their own, because two full nodes would otherw
 
 ## Results
 
-On a 2-core VM with a load average of 15 to 24 from other jobs. [The page on scale](../docs/scale.md#stalled-requests)
+On a 2-core VM with a load average of 15 to 24 from other jobs. [The page on scale](goals-scale.md#stalled-requests)
 has the current figures. The memory was then at most 1,045 MiB with 5,000 stalled requests.
 
 | One 256 MiB file through curl, three alternating runs | ad0dd7d | With admission |

@@ -6,7 +6,7 @@ Eight nodes on one 32-core VM reach 57% of the design peak and 28,000 batched sa
 share one disk, one kernel and the cores with the load generator. That cannot show whether throughput
 per host holds from 8 to 64 hosts, whether 128 cores hold the peak, nor how fast many disks repair one.
 
-The answers, with their method, are in [docs/scale.md](../docs/scale.md). Unless stated otherwise,
+The answers, with their method, are in [Goals and figures](goals-scale.md#scale). Unless stated otherwise,
 each figure here is from one run. The 32-core runs and the 20 million paths used 06f44e6,
 and the design peak and the 8 one-core hosts 7fe94f9. The other results include the fixes to the split
 rate and the ticker.

@@ -12,7 +12,7 @@ Erasure coding and five voters need eight hosts, so the smallest cluster with eq
 
 ## Answers
 
-[Pacing](background-pacing.md) answers the first question, and [the manual](../docs/background-work.md#measurements-in-three-zones)
+[Pacing](background-pacing.md) answers the first question, and [the manual](goals-scale.md#three-zones)
 has the comparison. These are all runs of the last builds, with the p99 of new saves and of duplicates in ms.
 
 | Build | Before | Encoding | Rebuild | Its duration, s | Longest request from the failure on |
@@ -31,7 +31,7 @@ replaced, a node joins and the small blobs are copied. They decide the p99 of a 
 
 ## What one VM had not shown
 
-- Before [failure detection](../docs/failure-detection.md) was changed, the longest wait was 0.8 to 1.1 s, and 2 s after a split vote.
+- Before [failure detection](../docs/internals/failure-detection.md) was changed, the longest wait was 0.8 to 1.1 s, and 2 s after a split vote.
 - Nearly all rebuilds of a host go to one target, the next node of its zone on the one ring of `rs(4,2)`.
 - That ring also gave the hosts of one run 13 to 35 fragments each. Only the limit on utilization evens that out.
 - Large uploads of clients are not paced. While all hosts took them in for 3 to 9 s, small requests waited up to 1.1 s.

@@ -60,7 +60,7 @@ even when the memtable has the row. A single request pays that price for the fil
 
 ## A full store is still slower
 
-We expected the filters to close most of the gap to an empty store. They [did not](../docs/scale.md#a-full-store):
+We expected the filters to close most of the gap to an empty store. They [did not](goals-scale.md#a-full-store):
 the rate is 0.76 of that of an empty store, where 704c5f7 had 0.77. Evicting the page cache changes it little, so reads
 from disk are not the cause. A smaller run gave two leads:
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares a local cluster of 4 nodes that holds many paths with an empty one. See docs/scale.md.
+# Compares a local cluster of 4 nodes that holds many paths with an empty one. See docs/performance.md.
 #
 #   full-store.sh DEDUPVOL...
 #

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the saves per second of one host of a new cluster, for docs/scale.md. Start it on all
+# Measures the saves per second of one host of a new cluster, for docs/performance.md. Start it on all
 # hosts at once. Each runs a node and a load generator, which then reads back every file.
 #
 #   measure-host.sh FIRST_HOST OWN_HOST START_TIME WARMUP_SECONDS SECONDS [BENCH_FLAG...]

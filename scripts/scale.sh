@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Takes the measurements of docs/scale.md. Each subcommand starts an empty local cluster.
+# Takes the measurements of docs/performance.md. Each subcommand starts an empty local cluster.
 #
 #   scale.sh storm SECONDS [KILL_SECOND]   5,000 saves of one layer; kills its index leader
 #   scale.sh idle [SHARD_COUNT]            start-up time, balance, and the cost of an idle node

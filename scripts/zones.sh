@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures small saves and reads on separate hosts in three zones, while large files are encoded and while
-# a host is destroyed and rebuilt. See docs/background-work.md.
+# a host is destroyed and rebuilt. See docs/performance.md.
 #
 #   zones.sh host INDEX START_TIME ADDRESSES SYSTEM...   on the host at INDEX of ADDRESSES, as root
 #   zones.sh client START_TIME ADDRESSES SYSTEM...       on one further machine

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command dense measures a store whose nodes have their own disks: ext4 on loop devices, which can be given the
-// speed of hard disks. docs/dense-hosts.md has the method and the results.
+// speed of hard disks. docs/performance.md has the method and the results.
 //
 //	dense [OPTION...] cost|mix|metadata SERVER [SERVE_FLAG...]
 //

@@ -16,7 +16,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/database"
 )
 
-// The first two bytes of the keys that are counted; docs/formats.md has the layout.
+// The first two bytes of the keys that are counted; docs/internals/formats.md has the layout.
 const (
 	namespacePrefix, indexPrefix, catalogPrefix = 0x02, 0x03, 'b'
 	// The tables from firstResultTable on hold the results of commands, which expire.

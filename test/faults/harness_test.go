@@ -1,4 +1,4 @@
-// Package faults_test injects faults into clusters of real processes. docs/fault-testing.md
+// Package faults_test injects faults into clusters of real processes. docs/internals/fault-testing.md
 // describes the faults and the checks.
 package faults_test
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 )
 
-// These describe the records of extents and segments, as docs/blob-store.md does.
+// These describe the records of extents and segments, as docs/internals/blob-store.md does.
 const (
 	recordAlignment   = 4096
 	recordHeaderSize  = 72

@@ -17,7 +17,7 @@ import (
 )
 
 // This file uses only those parts of the client that every release has. Built in the tree of an earlier release, it
-// measures that release's batches (docs/benchmarking.md).
+// measures that release's batches (docs/internals/benchmarking.md).
 
 const (
 	jobClass = "job"

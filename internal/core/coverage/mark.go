@@ -1,6 +1,6 @@
 //go:build !simulation
 
-// Package coverage names the rare branches that the simulation must reach. See docs/simulation.md.
+// Package coverage names the rare branches that the simulation must reach. See docs/internals/simulation.md.
 package coverage
 
 // IsEnabled is true only in the simulation, which can afford to check more invariants.

@@ -2,7 +2,7 @@
 //
 // Most blobs are records in an extent: an append-only file that many share. The extents in Config.Directory are
 // called segments, and hold the small blobs. A large blob is sealed as a file of its own, and then moves into an extent
-// on one of Config.Disks, if there are any. docs/blob-store.md has the formats.
+// on one of Config.Disks, if there are any. docs/internals/blob-store.md has the formats.
 //
 //	catalog                                   the rows in Pebble that map each Key to its bytes
 //	mountTable, mount                         the directories, their free space, and the files of large blobs

@@ -1,9 +1,9 @@
 // Package simulation runs a cluster of whole nodes on a simulated network, disks and clock, injects
-// faults under load, and checks the promises of docs/architecture.md.
+// faults under load, and checks the promises of docs/internals/architecture.md.
 //
 // It needs the runtime of package scheduler, under which a seed determines everything. Only one
 // goroutine runs at a time, and those of this package give way only when they block, so they share
-// state without locks. See docs/simulation.md.
+// state without locks. See docs/internals/simulation.md.
 package simulation
 
 import (

@@ -1,4 +1,4 @@
-// Command simulate runs seeds of the deterministic simulation. See docs/simulation.md.
+// Command simulate runs seeds of the deterministic simulation. See docs/internals/simulation.md.
 //
 // Built normally, it builds a copy of itself with the patches in this directory, and runs that. The
 // copy needs neither the source nor Go, and starts one process for each seed.
