@@ -34,6 +34,7 @@ var (
 	enqueueCommand   = NewCommand[core.RefID, codec.Empty](Namespace, 2)
 	counterQuery     = NewQuery[codec.Empty, counter](Namespace, 3)
 	deleteCommand    = NewCommand[codec.Empty, counter](Namespace, 4)
+	partitionCommand = NewCommand[counter, codec.Empty](Namespace, 5)
 	testOutbox       = NewOutbox[core.RefID](Namespace, OutboxTable)
 )
 
@@ -55,6 +56,10 @@ func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 		tx.Delete(Row{Table: counterTable, Key: key})
 		tx.Counters().Rows--
 		return 0, nil
+	})
+	partitionCommand.Handle(machine, func(tx *Transaction, key Key, partition *counter) (codec.Empty, error) {
+		tx.Set(Row{Table: partitionedTable, Partition: uint64(*partition), Key: key}, partition)
+		return codec.Empty{}, nil
 	})
 	enqueueCommand.Handle(machine, func(tx *Transaction, key Key, id *core.RefID) (codec.Empty, error) {
 		testOutbox.Enqueue(tx, key, *id, id)

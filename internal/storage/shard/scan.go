@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"iter"
 	"math"
 
@@ -36,7 +35,7 @@ func serveScan(_ context.Context, reader *Reader, firstKey Key, scan *scanReques
 }
 
 // ScanTable yields a table of all shards of kind in pages, each read linearizably. It ends after
-// an error. A concurrent split can repeat rows of a Partitioned table, and of no other.
+// an error. A row that exists throughout is yielded exactly once, also if shards split or merge meanwhile.
 func ScanTable[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
 	return scanShards[Value](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
@@ -65,40 +64,51 @@ func scanShards[Value any](ctx context.Context, router *Router, kind Kind, bound
 	}
 }
 
-// scanRange reads bounds from each shard that overlaps keys.
+// scanCursor is an unread part of a scan: the rows with a key in keys, from the Pebble key lower on.
+type scanCursor struct {
+	keys  Descriptor
+	lower []byte
+}
+
+// scanRange reads bounds from each shard that overlaps keys. Rows of several partitions are not in key order, so
+// a position is valid only for the range of the shard that gave it, and a split or a merge must not extend that range.
 func scanRange[Value any](ctx context.Context, router *Router, keys Descriptor, bounds span) iter.Seq2[[]Record[Value], error] {
 	return func(yield func([]Record[Value], error) bool) {
-		header, scan := Header{Key: keys.Start}, scanRequest{Lower: bounds.lower, Upper: bounds.upper}
-		for {
-			page, err := newScanQuery(keys.Kind).Call(ctx, router, header, &scan)
-			records := make([]Record[Value], len(page.Rows))
-			for index := 0; index < len(records) && err == nil; index++ {
-				records[index].Row = parseRow(page.Rows[index].Key)
-				err = codec.Decode(page.Rows[index].Value, codec.AsMessage(&records[index].Value))
-			}
-			switch {
-			case err != nil:
+		for stack := []scanCursor{{keys, bounds.lower}}; len(stack) > 0; {
+			cursor := stack[len(stack)-1]
+			stack = stack[:len(stack)-1]
+			scan := scanRequest{Lower: cursor.lower, Upper: bounds.upper}
+			page, err := newScanQuery(keys.Kind).Call(ctx, router, Header{Key: cursor.keys.Start}, &scan)
+			if err != nil {
 				yield(nil, err)
 				return
-			case !yield(records, nil):
+			}
+			if page.End != "" && cursor.keys.Contains(page.End) {
+				remainder := cursor
+				cursor.keys.End, remainder.keys.Start = page.End, page.End
+				stack = append(stack, remainder)
+			}
+			if len(page.Rows) == scanPageSize {
+				cursor.lower = append(bytes.Clone(page.Rows[scanPageSize-1].Key), 0)
+				stack = append(stack, cursor)
+			}
+			if records, err := decodeRecords[Value](page.Rows, &cursor.keys); !yield(records, err) || err != nil {
 				return
-			case len(records) == scanPageSize:
-				scan.Lower = append(bytes.Clone(page.Rows[scanPageSize-1].Key), 0)
-			case page.End == "", keys.End != "" && page.End >= keys.End:
-				return
-			case bounds.hasSeveralPartitions():
-				header.Key, scan.Lower = page.End, bounds.lower
-			default: // scan.Lower exceeds page.End if the shard has split since the previous page.
-				header.Key = page.End
 			}
 		}
 	}
 }
 
-// hasSeveralPartitions reports whether s, a span of one table, may have rows that are not in the order of their keys.
-func (s span) hasSeveralPartitions() bool {
-	if Table(s.lower[1])&Partitioned == 0 {
-		return false
+// decodeRecords omits the rows outside keys, which a page has after a merge.
+func decodeRecords[Value any](rows []rawRow, keys *Descriptor) ([]Record[Value], error) {
+	records := make([]Record[Value], 0, len(rows))
+	for _, raw := range rows {
+		if row := parseRow(raw.Key); keys.Contains(row.Key) {
+			records = append(records, Record[Value]{Row: row})
+			if err := codec.Decode(raw.Value, codec.AsMessage(&records[len(records)-1].Value)); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return binary.BigEndian.Uint64(s.upper[2:])-binary.BigEndian.Uint64(s.lower[2:]) > 1
+	return records, nil
 }
