@@ -148,9 +148,15 @@ func (h *harness) holdFault() {
 	time.Sleep(time.Duration(seconds[h.random.IntN(len(seconds))]) * time.Second)
 }
 
-func findLeader(t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key string) (leader *testcluster.Node) {
+func findLeader(t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key string) *testcluster.Node {
+	leader, _ := findLeaderAndTerm(t, cluster, kind, key)
+	return leader
+}
+
+func findLeaderAndTerm(
+	t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key string,
+) (leader *testcluster.Node, term uint64) {
 	testcluster.WaitUntil(t, func() error {
-		var term uint64
 		for _, node := range cluster.ListRunningNodes() {
 			for _, status := range node.GetReport().Shards {
 				if status.IsLeader && status.Term > term && status.Descriptor.Kind == kind && status.Descriptor.Contains(shard.Key(key)) {
@@ -160,7 +166,7 @@ func findLeader(t testing.TB, cluster *testcluster.Cluster, kind shard.Kind, key
 		}
 		return testcluster.Checkf(leader != nil, "the %s shard of key %q has no leader", kind, key)
 	})
-	return leader
+	return leader, term
 }
 
 func hasVoterCount(count int) func(schema.Status) bool {
