@@ -5,6 +5,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 
 ## The save protocol
 
+- [Whole files or chunks](whole-files.md)
 - [Saving with one log write](link-first.md)
 - [Fewer round trips for a save and a read](round-trips.md)
 - [Which clock expires idempotency keys](idempotency-clock.md)

@@ -6,7 +6,7 @@ misses. "Current" means the build of that time.
 
 ## Dense hosts
 
-A *dense host* has one SSD and several large [hard disks](../docs/configuration.md#several-disks). A hard disk gives about 125 seeks a second whatever
+A *dense host* has one SSD and several large [hard disks](../docs/configuration.md#hard-disks). A hard disk gives about 125 seeks a second whatever
 its size, so seeks limit such a cluster before bytes do. [Sizing](../docs/sizing.md) turns these figures into hosts and SSDs.
 
 **No real hard disk was measured.** All runs have 24 nodes on one VM, and incompressible files. Figures in **bold** miss their
@@ -81,7 +81,7 @@ VM. The SSDs are memory, so a save waits for no fsync.
 | 2.5 | 704c5f7 | 66% (56–74) | 130 (56–161) | 92 (36–154) | 9 to 11 GB |
 | 2.5 | dedupvol | 25% (19–29) | **71** (44–83) | 46 (26–57) | **16 GB**, and growing |
 
-Under these reads, dedupvol [keeps new fragments on the SSDs](../docs/configuration.md#what-is-stored-where) for longer than a run lasts. Its disks
+Under these reads, dedupvol [keeps new fragments on the SSDs](../docs/internals/blob-store.md#ssd-and-hard-disks) for longer than a run lasts. Its disks
 therefore wrote nothing. The fragments would add a calculated 5 points at 2.5 saves a second.
 
 Three runs of 80 s at 2.0 saves a second had `-ssd-size 24G -pool 700`. The disks were 15% (11–22) busy, and the p99 of small new saves
@@ -155,7 +155,7 @@ Three mechanisms decide how much disk a cluster needs.
 | Deduplication keeps identical files once. | *Distinct bytes* | The share of duplicates |
 | [Compression](../docs/internals/blob-store.md#compression) shrinks them, and [redundancy](../docs/sizing.md#redundancy) adds replicas or parity. | *Physical bytes* | The data, and the number of hosts and zones |
 
-`dedupvol status` shows all three. [Sizing](../docs/sizing.md#disks) turns them into disk counts.
+`dedupvol status` shows all three. [Sizing](../docs/sizing.md#disks-and-hosts) turns them into disk counts.
 
 ### Against other stores
 
@@ -204,7 +204,7 @@ bytes per **distinct** byte, from one run.
 | Random 32 MiB files | 24 | 1.27 | 1.253 | 1.261 |
 | Random 32 MiB files | 24, with `--disk` | 1.27 | 1.254 | 1.267 |
 
-With [hard disks](../docs/configuration.md#several-disks), content below 6 MiB gets a narrower code, which takes more space and fewer seeks.
+With [hard disks](../docs/configuration.md#hard-disks), content below 6 MiB gets a narrower code, which takes more space and fewer seeks.
 
 ### Many small files
 

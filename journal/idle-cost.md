@@ -68,7 +68,7 @@ flat profile.
 
 A few dozen shards never settled. Their row counters were too high by more than the 100 rows of the
 limit, so they split off single rows, which merged back. 1133a85 did not end that. f7af83b splits such a
-shard in its real middle, and was not run at this scale. The figures in docs/scale.md include that churn.
+shard in its real middle, and was not run at this scale. [The figures](scale-measurements.md) include that churn.
 
 ## Connections
 
