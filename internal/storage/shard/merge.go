@@ -23,7 +23,8 @@ import (
 
 const (
 	maxMergeBytes = 2 << 20
-	// maxEntriesBeforeFreeze keeps the rows of a frozen shard within one rpc.MaxFrameSize.
+	// maxEntriesBeforeFreeze keeps the rows of a frozen shard within one rpc.MaxFrameSize. These entries, and that of
+	// the freeze, each have at most maxProposalBytes plus maxRequestBytes.
 	maxEntriesBeforeFreeze = 2
 )
 

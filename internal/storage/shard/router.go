@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -21,6 +21,9 @@ const (
 	attemptTimeout    = 4 * time.Second
 	maxRetryDelay     = 50 * time.Millisecond
 	maxParallelShards = 32
+	// maxRequestBytes bounds the keys and payloads of a request with several operations. It keeps a request within
+	// rpc.MaxFrameSize, and a log entry small enough for maxEntriesBeforeFreeze.
+	maxRequestBytes = maxProposalBytes / 2
 )
 
 var errNoLeader = errors.New("no replica accepts requests as the leader")
@@ -56,6 +59,8 @@ type routedCall struct {
 	unreachable core.NodeID
 }
 
+func (c *routedCall) getSize() int64 { return int64(len(c.operation.Key) + len(c.operation.Payload)) }
+
 func (c *routedCall) decodeResult(response codec.Message) error {
 	if err := c.result.Failure.Err(); err != nil {
 		return err
@@ -81,7 +86,7 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind Kind
 		}
 		target := r.shards.findRoute(kind, calls[0].operation.Key)
 		switch {
-		case slices.ContainsFunc(calls[1:], func(c *routedCall) bool { return r.shards.findRoute(kind, c.operation.Key) != target }):
+		case !r.fitsOneRequest(kind, target, calls):
 			r.executeByShard(ctx, deadline, kind, calls)
 			return
 		case target == nil:
@@ -92,6 +97,18 @@ func (r *Router) executeUntil(ctx context.Context, deadline time.Time, kind Kind
 	}
 }
 
+// fitsOneRequest takes the route of the first of calls.
+func (r *Router) fitsOneRequest(kind Kind, target *route, calls []*routedCall) bool {
+	size := calls[0].getSize()
+	for _, call := range calls[1:] {
+		if size += call.getSize(); size > maxRequestBytes || r.shards.findRoute(kind, call.operation.Key) != target {
+			return false
+		}
+	}
+	return true
+}
+
+// executeByShard sends the requests for one shard in turn, so that the calls for one key keep their order.
 func (r *Router) executeByShard(ctx context.Context, deadline time.Time, kind Kind, calls []*routedCall) {
 	callsByRoute := map[*route][]*routedCall{}
 	for _, call := range calls {
@@ -102,7 +119,9 @@ func (r *Router) executeByShard(ctx context.Context, deadline time.Time, kind Ki
 	group.SetLimit(maxParallelShards)
 	for _, shardCalls := range callsByRoute {
 		group.Go(func() error {
-			r.executeUntil(ctx, deadline, kind, shardCalls)
+			for part := range batching.SplitBySize(shardCalls, maxRequestBytes, (*routedCall).getSize) {
+				r.executeUntil(ctx, deadline, kind, part)
+			}
 			return nil
 		})
 	}
