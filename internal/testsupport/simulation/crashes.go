@@ -87,12 +87,11 @@ func (i *instance) checkReplayDurability() {
 		return infos
 	}
 	for _, info := range listBlobs() {
-		mayBeDamaged := i == i.victim || info.Corrupt && i.hasDamagedFiles // a clone inherits the victim's damage
-		if info.Size > blockSize || info.Fragment || info.Epoch == blob.UnknownEpoch || mayBeDamaged {
+		if info.Size > blockSize || info.Fragment || info.Epoch == blob.UnknownEpoch {
 			continue
 		}
 		isDurable := len(i.recoverBlobs(files.CrashClone(vfs.CrashCloneCfg{}), info.Key.Fingerprint)) > 0
-		if !isDurable && slices.Contains(listBlobs(), info) {
+		if !isDurable && slices.Contains(listBlobs(), info) && !i.disk.isInDamagedFile(info.Key.ID) {
 			i.reportViolation("a power cut would remove a blob that has a row: %s on %s", info.Key, i.name)
 		}
 	}

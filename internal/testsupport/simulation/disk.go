@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -45,6 +46,27 @@ type disk struct {
 	mayBeDisabled bool
 	// hasDamagedMetadata excuses a refusal to start, until a start succeeds.
 	hasDamagedMetadata bool
+	// damagedFiles have had bit rot, or were truncated or removed. A clone inherits them.
+	damagedFiles []damagedFile
+}
+
+type damagedFile struct {
+	path string
+	// original is the file's content before the damage.
+	original []byte
+}
+
+// recordDamage precedes the damage of the file at path.
+func (d *disk) recordDamage(path string) {
+	d.damagedFiles = append(d.damagedFiles, damagedFile{path, bytes.Clone(must(d.files.UnsafeGetFileDataBuffer(path)))})
+}
+
+// isInDamagedFile reports whether a damaged file held or holds a record or a row of the blob with id.
+func (d *disk) isInDamagedFile(id core.BlobID) bool {
+	return slices.ContainsFunc(d.damagedFiles, func(file damagedFile) bool {
+		current, _ := d.files.UnsafeGetFileDataBuffer(file.path) // A removed file holds nothing.
+		return bytes.Contains(file.original, id[:]) || bytes.Contains(current, id[:])
+	})
 }
 
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
@@ -146,7 +168,14 @@ func (d *disk) saveImage() *vfs.MemFS {
 	return image
 }
 
-func (d *disk) removeMetadata() { must(0, d.files.RemoveAll(metadataDirectory)) }
+func (d *disk) removeMetadata() {
+	d.visitTree(metadataDirectory, func(path string, info vfs.FileInfo) {
+		if !info.IsDir() {
+			d.recordDamage(path)
+		}
+	})
+	must(0, d.files.RemoveAll(metadataDirectory))
+}
 
 // truncateNewestLog durably cuts the metadata store's newest write-ahead log at a random offset.
 func (d *disk) truncateNewestLog() {
@@ -159,6 +188,7 @@ func (d *disk) truncateNewestLog() {
 	if newest == "" {
 		return
 	}
+	d.recordDamage(newest)
 	data := must(d.files.UnsafeGetFileDataBuffer(newest))
 	data = bytes.Clone(bytes.TrimRight(data, "\x00")) // A log may be padded with zeros.
 	file := must(d.files.Create(newest, vfs.WriteCategoryUnspecified))
@@ -195,6 +225,7 @@ func (d *disk) listBlobFiles() (paths []string) {
 
 // flipBit durably damages the file at path.
 func (d *disk) flipBit(path string) {
+	d.recordDamage(path)
 	data := must(d.files.UnsafeGetFileDataBuffer(path))
 	data[rand.IntN(len(data))] ^= 1 << rand.IntN(8)
 	d.syncPath(path)

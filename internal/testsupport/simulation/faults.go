@@ -360,7 +360,7 @@ func corruptBlobs(i *instance) {
 	for _, path := range i.disk.listBlobFiles() {
 		if drawBool(0.5) {
 			i.disk.flipBit(path)
-			i.hasBitRot, i.hasDamagedFiles = true, true
+			i.hasBitRot = true
 		}
 	}
 }

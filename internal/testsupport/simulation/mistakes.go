@@ -110,6 +110,7 @@ func (s *simulation) runTwins(disturb func(original, clone *instance)) {
 		return
 	}
 	copied := &disk{files: original.disk.files.CrashClone(vfs.CrashCloneCfg{}), node: original.disk.node}
+	copied.damagedFiles = slices.Clone(original.disk.damagedFiles)
 	original.disk.isCloned, copied.isCloned = true, true
 	clone := s.addInstance(s.allocateName("address"), copied)
 	original.twin, clone.twin = clone, original
@@ -198,7 +199,6 @@ func unmountDisk(i *instance) {
 // damageMetadata drops the disk's images, because damage may remove the node ID.
 func (i *instance) damageMetadata(damage func()) {
 	i.disk.images, i.disk.hasDamagedMetadata, i.lastLossAt = nil, true, time.Now()
-	i.hasDamagedFiles = true
 	i.reconfigure(damage)
 }
 

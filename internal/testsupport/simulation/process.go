@@ -13,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/scheduler"
+	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/stall"
 )
 
 // callTimeout bounds the calls that the checks and the operator make.
@@ -197,7 +198,7 @@ func (i *instance) offerStep() {
 
 // passStep runs before and after each call.
 func (p *process) passStep(ctx context.Context) {
-	waitIfStalled(ctx)
+	stall.PassStep(ctx)
 	p.instance.offerStep()
 }
 

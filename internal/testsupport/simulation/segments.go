@@ -21,7 +21,7 @@ const residentHeaderPrefix = "DV\x01\x0e\x00\x00"
 // checkRescan requires that crashes alone never make the blob catalog differ from the segments. A
 // rescan would repair the difference, and so hide a missing fsync.
 func (i *instance) checkRescan(opened *node.Node) {
-	if opened.Blobs.IsRescanning() && !i.hasDamagedFiles {
+	if opened.Blobs.IsRescanning() && len(i.disk.damagedFiles) == 0 {
 		i.reportViolation("a node rescans its segments without cause: %s", i.name)
 	}
 }

@@ -56,8 +56,6 @@ type simulation struct {
 	nameCounts            map[string]int
 	joinCount, writeCount int
 	hasClockJumped        bool
-	// hasDamagedFiles is set once any disk has had bit rot or has lost metadata.
-	hasDamagedFiles bool
 	// twoHostsLostAt is when two hosts, neither of which need be the victim, were last destroyed.
 	twoHostsLostAt time.Time
 }

@@ -15,36 +15,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/history"
+	"github.com/wutong-build/dedupvol/internal/testsupport/simulation/stall"
 )
 
 const (
 	stalledSaveCount = 6
 	stalledReadCount = 3
-	// maxStepsBeforeStall covers the first three calls of a request.
-	maxStepsBeforeStall = 6
 )
-
-// stall suspends the goroutines of one request, as a scheduler may, while the rest of its node runs.
-// It counts the request's calls and does not inspect them, so it assumes no order of a save's steps.
-type stall struct {
-	remainingStepCount int
-	released           <-chan struct{}
-}
-
-type stallKey struct{}
-
-// withStall makes the request of ctx wait at a random step until released is closed.
-func withStall(ctx context.Context, released <-chan struct{}) context.Context {
-	return context.WithValue(ctx, stallKey{}, &stall{rand.IntN(maxStepsBeforeStall), released})
-}
-
-func waitIfStalled(ctx context.Context) {
-	if s, ok := ctx.Value(stallKey{}).(*stall); ok {
-		if s.remainingStepCount--; s.remainingStepCount < 0 {
-			<-s.released
-		}
-	}
-}
 
 // save is one operation of the history. With an idempotency key, it may be sent more than once.
 type save struct {
@@ -101,7 +78,7 @@ func (s *simulation) stallSavesDuring(keyLifetime time.Duration, event func([]*s
 			stalled.target.Idempotency.Expires = core.NewTimestamp(time.Now().Add(keyLifetime))
 		}
 		saves = append(saves, stalled)
-		running.Go(func() { s.sendSave(withStall(context.Background(), released), stalled) })
+		running.Go(func() { s.sendSave(stall.NewContext(context.Background(), released), stalled) })
 	}
 	time.Sleep(200 * time.Millisecond)
 	event(saves)
@@ -127,7 +104,7 @@ func overwriteDuringReads(i *instance) {
 	for range stalledReadCount {
 		running.Go(func() {
 			_ = i.runRead(path, func(ctx context.Context, n *node.Node) (core.File, error) {
-				return i.downloadFile(withStall(ctx, released), n, path)
+				return i.downloadFile(stall.NewContext(ctx, released), n, path)
 			})
 		})
 		running.Go(func() { i.runStalledCopy(path, released) })
@@ -139,7 +116,7 @@ func overwriteDuringReads(i *instance) {
 	running.Wait()
 }
 
-// runStalledCopy waits after it has resolved source. A stall cannot stop it there, because requests share that call.
+// runStalledCopy waits just after it has resolved source, a step that a random stall seldom draws.
 func (s *simulation) runStalledCopy(source core.Path, released <-chan struct{}) {
 	copyFile := func(ctx context.Context, n *node.Node) error {
 		request, finish := s.beginCopy(choose(s.paths...))
@@ -160,7 +137,7 @@ func reclaimDuringSaves(i *instance) {
 	var running sync.WaitGroup
 	for range stalledSaveCount {
 		stalled := i.beginSave(path, content)
-		running.Go(func() { i.sendSave(withStall(context.Background(), released), stalled) })
+		running.Go(func() { i.sendSave(stall.NewContext(context.Background(), released), stalled) })
 	}
 	time.Sleep(100 * time.Millisecond)
 	i.sendSave(context.Background(), i.beginSave(path, i.createContent(1+rand.IntN(blockSize))))
@@ -186,7 +163,7 @@ func moveReplicasConcurrently(i *instance) {
 		var stalled sync.WaitGroup
 		defer stalled.Wait()
 		defer close(released)
-		stalled.Go(func() { n.Repairer.RepairAll(withStall(ctx, released), fingerprints, locations[0].Node) })
+		stalled.Go(func() { n.Repairer.RepairAll(stall.NewContext(ctx, released), fingerprints, locations[0].Node) })
 		time.Sleep(100 * time.Millisecond)
 		n.Repairer.RepairAll(ctx, fingerprints, locations[1].Node)
 		return nil

@@ -24,6 +24,8 @@ func skipIf(isSkipped bool, function func() error) error { if isSkipped { return
 var (
 	//go:embed patches/runtime.patch
 	runtimePatch string
+	//go:embed patches/stall.patch
+	stallPatch string
 	// Each section of these files breaks the product in one way, which some seed must catch.
 	// MUTATED is true only in the runs of that section.
 	//go:embed patches/mutations/*.patch
@@ -57,7 +59,7 @@ func listMutations() (parsed []mutation) {
 }
 
 func listHunks(withMutations bool) []overlay.Hunk {
-	hunks := overlay.ParsePatch(runtimePatch)
+	hunks := overlay.ParsePatch(runtimePatch + stallPatch)
 	if withMutations {
 		for _, mutation := range listMutations() {
 			hunks = append(hunks, mutation.hunks...)
