@@ -3,7 +3,9 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -76,6 +79,73 @@ func TestForcedRecoveryWaitsForGrowingLogs(t *testing.T) {
 		forcedCount, err := cluster.Nodes[0].ForceRecovery(t.Context(), lost)
 		require.NoError(t, err)
 		require.Len(t, cluster.Nodes[0].Shards.ListStatuses(), forcedCount)
+	})
+}
+
+func TestForcedRecoveryAsksAVoterThatALaggingSurvivorLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var namespaceLeader atomic.Pointer[shard.Leader]
+		cluster := nodetest.Start(t, 4, func(config *node.Config) {
+			config.Shard.Tasks = []shard.Task{func(_ context.Context, leader *shard.Leader) {
+				if leader.GetStatus().Descriptor.Kind == shard.Namespace {
+					namespaceLeader.Store(leader)
+				}
+			}}
+		})
+		time.Sleep(time.Minute)
+		leader := namespaceLeader.Load()
+		before := leader.GetStatus()
+		isVoter := func(member *node.Node) bool {
+			_, isFound := before.Descriptor.FindReplica(member.ID())
+			return isFound
+		}
+		added := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n *node.Node) bool { return !isVoter(n) })]
+		laggingIndex := slices.IndexFunc(cluster.Nodes, func(n *node.Node) bool {
+			return isVoter(n) && n.ID() != before.Leader
+		})
+		lagging := cluster.Nodes[laggingIndex]
+		for _, address := range cluster.Addresses {
+			cluster.Network.SetBlocked(address, cluster.Addresses[laggingIndex], true)
+		}
+		require.NoError(t, leader.AddLearner(t.Context(), before.Descriptor.Generation, added.ID()))
+		cluster.WaitUntil(func() error {
+			descriptor := leader.GetStatus().Descriptor
+			learner, _ := descriptor.FindReplica(added.ID())
+			if current, _ := leader.ListCurrentReplicas(t.Context()); !slices.Contains(current, learner) {
+				return errors.New("the learner has not caught up")
+			}
+			if !learner.IsLearner { // The balancer has promoted it.
+				return nil
+			}
+			return leader.PromoteLearner(t.Context(), descriptor.Generation, learner)
+		})
+		saveFiles(t, added, "a")
+		var lost []core.NodeID
+		for index, member := range cluster.Nodes {
+			if member != added && member != lagging {
+				lost = append(lost, member.ID())
+				cluster.StopNode(index)
+			}
+		}
+		cluster.Network.Heal()
+		known, _ := lagging.Router.Map().Lookup(shard.Namespace, "")
+		require.Equal(t, before.Descriptor, known)
+
+		expectedCount := 0
+		for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
+			for _, descriptor := range added.Router.Map().List(kind) {
+				if !descriptor.HasQuorumWithout(lost) {
+					expectedCount++
+				}
+			}
+		}
+		restartedCount, err := lagging.ForceRecovery(t.Context(), lost)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, restartedCount)
+		for _, survivor := range []*node.Node{lagging, added} {
+			_, err := survivor.Volume.Stat(t.Context(), "a/0")
+			require.NoError(t, err)
+		}
 	})
 }
 
