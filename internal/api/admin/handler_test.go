@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -39,13 +40,18 @@ func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *fixture)
 
 // sendRequest takes a method, a target and an optional body, separated by spaces.
 func (f *fixture) sendRequest(line string) *httptest.ResponseRecorder {
-	parts, first := append(strings.SplitN(line, " ", 3), ""), f.Nodes[0]
+	parts := append(strings.SplitN(line, " ", 3), "")
 	request, response := httptest.NewRequestWithContext(f.t.Context(), parts[0], parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+f.bearer)
-	config := admin.Config{Operations: first, Control: first.Control, Mirror: first.Mirror, Router: first.Router, Fsck: first.Fsck, Volume: first.Volume}
-	config.Logger = slog.New(slog.NewTextHandler(&f.log, nil))
-	admin.NewHandler(config).ServeHTTP(response, request)
+	f.newHandler(f.Nodes[0]).ServeHTTP(response, request)
 	return response
+}
+
+func (f *fixture) newHandler(local *node.Node) *admin.Handler {
+	return admin.NewHandler(admin.Config{
+		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router, Fsck: local.Fsck,
+		Volume: local.Volume, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
+	})
 }
 
 func (f *fixture) requireCode(expected int, line string) string {

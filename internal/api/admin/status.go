@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -26,30 +25,52 @@ const (
 	measurementDelay = 100 * time.Millisecond
 )
 
+// leaderProbes tells for each shard that was called whether it has answered.
+type leaderProbes map[shard.ID]bool
+
 func (h *Handler) getStatus(r *http.Request) (any, error) {
-	built := h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
-	if h.waitForLeaders(r.Context(), built.leaderless) && core.Sleep(r.Context(), measurementDelay) {
-		built = h.buildStatus(h.config.Control.CollectSurvey(r.Context()))
+	ctx, probes := r.Context(), leaderProbes{}
+	built, hasNewLeader := h.buildProbedStatus(ctx, h.config.Control.CollectSurvey(ctx), probes)
+	if hasNewLeader && core.Sleep(ctx, measurementDelay) {
+		built, _ = h.buildProbedStatus(ctx, h.config.Control.CollectSurvey(ctx), probes)
 	}
 	built.Summary = summary.ListFigures(&built.Status)
 	return built.Status, nil
 }
 
-// waitForLeaders reports whether any of the shards answers. The call also wakes an idle one.
-func (h *Handler) waitForLeaders(ctx context.Context, descriptors []shard.Descriptor) bool {
+// buildProbedStatus calls each shard that seems to lack a leader before it reports that. A survey is not atomic, so it
+// misses the leader of a shard that splits, merges or hands over meanwhile.
+func (h *Handler) buildProbedStatus(
+	ctx context.Context, survey *control.Survey, probes leaderProbes,
+) (built *statusBuilder, hasNewLeader bool) {
+	built = h.buildStatus(survey, probes)
+	if !h.probeLeaders(ctx, built.leaderless, probes) {
+		return built, false
+	}
+	return h.buildStatus(survey, probes), true
+}
+
+// probeLeaders adds to probes the shards that it lacks, and reports whether any of those answers. The call also
+// wakes an idle shard.
+func (h *Handler) probeLeaders(ctx context.Context, descriptors []shard.Descriptor, probes leaderProbes) bool {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
-	var hasAnswer atomic.Bool
+	hasAnswered := make([]bool, len(descriptors))
 	var calls sync.WaitGroup
-	for _, descriptor := range descriptors {
+	for index, descriptor := range descriptors {
+		if _, wasProbed := probes[descriptor.ID]; wasProbed {
+			continue
+		}
 		calls.Go(func() {
-			if _, err := h.config.Router.Describe(ctx, descriptor.Kind, descriptor.Start); err == nil {
-				hasAnswer.Store(true)
-			}
+			_, err := h.config.Router.Describe(ctx, descriptor.Kind, descriptor.Start)
+			hasAnswered[index] = err == nil
 		})
 	}
 	calls.Wait()
-	return hasAnswer.Load()
+	for index, descriptor := range descriptors {
+		probes[descriptor.ID] = hasAnswered[index]
+	}
+	return slices.Contains(hasAnswered, true)
 }
 
 // statusBuilder combines a survey with the local mirror.
@@ -78,7 +99,7 @@ type statusBuilder struct {
 	awaited map[core.NodeID]bool
 }
 
-func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
+func (h *Handler) buildStatus(survey *control.Survey, probes leaderProbes) *statusBuilder {
 	b := &statusBuilder{
 		Status: schema.Status{ClusterID: h.config.Router.Endpoint().Cluster().String(), Problems: []schema.Problem{}},
 		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{}, dataFreePercents: map[string]int64{},
@@ -95,7 +116,7 @@ func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
 	}
 	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
 		for _, descriptor := range shards.List(kind) {
-			b.addShard(descriptor)
+			b.addShard(descriptor, probes[descriptor.ID])
 		}
 	}
 	b.ReclaimableBytes = min(b.ReclaimableBytes, b.DistinctBytes) // it is measured less often
@@ -190,7 +211,7 @@ func (b *statusBuilder) addDamage() {
 	}
 }
 
-func (b *statusBuilder) addShard(descriptor shard.Descriptor) {
+func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) {
 	described := schema.Shard{ID: descriptor.ID.String(), Kind: descriptor.Kind.String(), Start: string(descriptor.Start)}
 	var newest control.ReplicaReport
 	var silentVoters, awaited []core.NodeID
@@ -220,7 +241,7 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor) {
 		}
 	}
 	// An idle leader takes a while to notice that it has lost its quorum.
-	isLeaderless := described.Leader == "" || 2*len(silentVoters) >= len(described.Voters)
+	isLeaderless := described.Leader == "" && !hasAnswered || 2*len(silentVoters) >= len(described.Voters)
 	if isLeaderless {
 		b.leaderless = append(b.leaderless, descriptor)
 	} else if isDegraded {
@@ -244,12 +265,13 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor) {
 	b.Shards = append(b.Shards, described)
 }
 
-// GetHeartbeatStatus returns the status as of the last heartbeats, without any call to a peer. It
-// returns nil unless this node leads the control shard.
+// GetHeartbeatStatus returns the status as of the last heartbeats, and calls only the shards that lack a leader in
+// them. It returns nil unless this node leads the control shard.
 func (h *Handler) GetHeartbeatStatus() *schema.Status {
 	survey := h.config.Control.GetHeartbeatSurvey()
 	if survey == nil {
 		return nil
 	}
-	return &h.buildStatus(survey).Status
+	built, _ := h.buildProbedStatus(context.Background(), survey, leaderProbes{})
+	return &built.Status
 }
