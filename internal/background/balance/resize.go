@@ -68,7 +68,7 @@ func (p *resizePlanner) planResize(m measurement) resize {
 	if rate >= splitRate && len(keys) > 0 {
 		p.candidate = keys[len(keys)/2]
 	}
-	if p.quietCheckCount++; p.isBusy || m.rowCount > min(maxMergeRows, p.SplitRows/8) {
+	if p.quietCheckCount++; p.isBusy || m.rowCount > p.getMergeRows() {
 		p.quietCheckCount = 0
 	}
 	leftCount, _ := slices.BinarySearch(keys, previous)
@@ -84,6 +84,9 @@ func (p *resizePlanner) planResize(m measurement) resize {
 	}
 	return resize{}
 }
+
+// getMergeRows returns the size up to which a quiet shard merges.
+func (p *resizePlanner) getMergeRows() int64 { return min(maxMergeRows, p.SplitRows/8) }
 
 // computeRate returns the operations per second since the last call of planResize.
 func (p *resizePlanner) computeRate(m measurement) float64 {

@@ -237,7 +237,8 @@ func (t *task) resizeShard(ctx context.Context) error {
 	planned := t.resizer.planResize(current)
 	var err error
 	if planned.splitsAtMedian {
-		planned.splitKey, err = t.leader.FindMedianKey()
+		// The refs of one content can exceed SplitRows. The few keys beside it must not split off and merge back.
+		planned.splitKey, err = t.leader.FindMedianKey(t.resizer.getMergeRows())
 	}
 	switch {
 	case err != nil:

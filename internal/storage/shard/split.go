@@ -14,35 +14,37 @@ import (
 // replica added later always begins with a snapshot.
 var initialPosition = Position{Term: 1, Index: 1}
 
-// FindMedianKey returns the key that divides the shard's rows in half, or the empty key if the
-// shard has fewer than two keys.
-func (l *Leader) FindMedianKey() (Key, error) {
+// FindMedianKey returns a key near the middle of the shard's rows that leaves more than minRowCount of them on each
+// side. It returns the empty key if it finds none, as in a shard whose rows nearly all belong to one key.
+func (l *Leader) FindMedianKey(minRowCount int64) (Key, error) {
 	expectedCount := max(l.GetStatus().Counters.Rows/2, 1)
-	median, rowCount, err := l.skipRows(expectedCount)
+	median, rowCount, err := l.findBoundary(expectedCount, minRowCount)
 	if err == nil && rowCount < expectedCount { // the counter is far too high
-		median, _, err = l.skipRows(max(rowCount/2, 1))
+		median, _, err = l.findBoundary(max(rowCount/2, 1), minRowCount)
 	}
 	return median, err
 }
 
-// skipRows returns the key after the first limit rows, or the last key, and the rows that it passed.
-// It never returns the first key.
-func (l *Leader) skipRows(limit int64) (key Key, rowCount int64, err error) {
+// findBoundary divides the keys into runs of more than minRowCount rows. It returns the start of the first run after
+// limit rows, or else of the last run, and the number of rows that it read. The first run starts at the empty key.
+func (l *Leader) findBoundary(limit, minRowCount int64) (boundary Key, rowCount int64, err error) {
 	machine := l.replica.machine
 	err = l.Read(func(reader *Reader) {
-		isFirst := true
+		var runStart Key
+		var runOffset int64
 		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable, Key: reader.descriptor.Start}) {
-			if !isFirst {
-				key = row.Key
+			if rowCount-runOffset > minRowCount {
+				runStart, runOffset = row.Key, rowCount
 			}
-			if rowCount >= limit {
+			if rowCount += machine.Measure(reader, row.Key, value).Rows; rowCount-runOffset <= minRowCount {
+				continue
+			}
+			if boundary = runStart; runOffset >= limit {
 				return
 			}
-			isFirst = false
-			rowCount += machine.Measure(reader, row.Key, value).Rows
 		}
 	})
-	return key, rowCount, err
+	return boundary, rowCount, err
 }
 
 // HasMoreRows reports whether the shard has more than limit rows, or cannot be read. Its counters

@@ -40,7 +40,7 @@ func TestRowsAndResultsFollowSplitAndMerge(t *testing.T) {
 			}
 		}
 		repeatCalls()
-		median, err := c.findLeader("").FindMedianKey()
+		median, err := c.findLeader("").FindMedianKey(0)
 		require.NoError(c, err)
 		require.Equal(c, formatKey(5), median)
 		require.NoError(c, c.findLeader("").Split(c.Context(), median))

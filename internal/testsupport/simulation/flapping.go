@@ -148,7 +148,7 @@ func (s *simulation) changeShard(id shard.ID) {
 		case draw < 9:
 			return leader.MergeLeft(ctx)
 		}
-		key, err := leader.FindMedianKey()
+		key, err := leader.FindMedianKey(0)
 		if err != nil || key == "" {
 			return err
 		}
