@@ -179,3 +179,24 @@ its voters is destroyed. `recover declare-lost` then restarts it twice within 18
 and on a lagging one from index 3 with two. The second wins the election, so the recovery keeps less than the longest surviving log.
 The lagging replica's descriptor did not list the new one, so its survey never asked it. The command now sends every node the surviving
 descriptors first. With only that change, the seed reaches the same incident and restarts the shard once, from index 9.
+
+`TestForcedRecoveryAsksAVoterThatALaggingSurvivorLacks` builds the case. Without the fix it fails 20 of 20 runs: 12 end in an error, and
+8 in a wrong count of restarted shards. A first version only read an acknowledged path back, which was lost in 15 of 20: the longer log can win the election.
+
+## Two weakened checks
+
+Batches had cost the simulation some of its strength.
+
+| Check | Weakness | Options | Choice |
+|---|---|---|---|
+| Stalled requests | A call for several requests runs in a new context, so it ignored their stalls. | Inherit the first request's values in the product, which would pass one caller's state to others. Or patch the simulation's build. | `stall.patch`. A coverage mark requires that some stalled request shares a call. |
+| Durability of a replay | It excused every blob of the victim, and corrupt blobs on all disks once any file was damaged. | A flag for each disk, or the damaged files themselves. | A disk keeps each damaged file's earlier content, and a clone inherits it. Only a blob whose ID is in such a file is excused. |
+
+## Scans across splits and merges
+
+A scan of a partitioned table continued from its last Pebble key in whatever shard then held its first key. The repeated rows after a split
+were known (1,236 for 1,152 in the test). The same test with a merge showed a worse fault: it skipped the right shard's rows in the partitions
+that it had passed (1,068). No seed could find either, because the only such scan is `fsck`'s, of the pending refs of format 1.
+
+Scanning one partition at a time would take a call for each pair of partition and shard. The scan instead keeps a stack of key ranges, each
+with its own position. A split divides the top one, and after a merge it ignores the rows beyond it. That also removed the special case for partitions.
