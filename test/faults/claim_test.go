@@ -1,7 +1,6 @@
 package faults_test
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -22,6 +21,7 @@ type heldClaim struct {
 	cluster                  *testcluster.Cluster
 	name                     string
 	content                  []byte
+	indexKey                 string
 	holder                   *upload
 	coordinator, indexLeader *testcluster.Node
 	// waitersResult has a value once all waiters have finished.
@@ -31,12 +31,17 @@ type heldClaim struct {
 func takeClaim(t testing.TB, cluster *testcluster.Cluster, name string, size int) *heldClaim {
 	c := &heldClaim{t: t, cluster: cluster, name: name, content: testcluster.GenerateContent(name, size)}
 	fingerprint := testcluster.HashContent(c.content)
-	c.indexLeader = findLeader(t, cluster, shard.Index, string(fingerprint[:]))
+	c.indexKey = string(fingerprint[:])
+	c.indexLeader = c.findIndexLeader()
 	c.coordinator = cluster.ListRunningNodes(c.indexLeader)[0]
 	// The node asks for the body only once it has the claim.
 	c.holder = startUpload(t, c.coordinator, name+"/holder", c.content, testcluster.ChecksumHeader, fingerprint.String(), "Expect", "100-continue")
 	require.NoError(t, c.holder.sendBytes(1<<20))
 	return c
+}
+
+func (c *heldClaim) findIndexLeader() *testcluster.Node {
+	return findLeader(c.t, c.cluster, shard.Index, c.indexKey)
 }
 
 // startWaiters saves the content digest-first through the nodes that no test fails.
@@ -123,30 +128,27 @@ func TestWaitersReplaceFailedClaimHolder(t *testing.T) {
 // This test is not parallel, because a claim holder that gets no CPU time is rightly replaced.
 func TestClaimSurvivesIndexFailover(t *testing.T) {
 	cluster := startCluster(t, 4)
-	var claim *heldClaim
-	var wait func() int64
 	var contents [][]byte
 	// The balancer of a new cluster may move the index leader before the saves wait, which ends the claim.
 	testcluster.WaitUntil(t, func() error {
-		claim = takeClaim(t, cluster, fmt.Sprint("failover-", len(contents)), 32<<20)
-		wait, contents = claim.startWaiters(), append(contents, claim.content)
+		claim := takeClaim(t, cluster, fmt.Sprint("failover-", len(contents)), 32<<20)
+		wait := claim.startWaiters()
+		contents = append(contents, claim.content)
 		for index := 0; index < 30 && (!claim.indexLeader.IsRunning() || len(claim.waitersResult) == 0); index++ {
-			if index >= 5 && index < 15 && claim.indexLeader.IsRunning() && claim.areAllWaiting() {
+			isKillDue := index >= 5 && index < 15 && claim.indexLeader.IsRunning() && claim.areAllWaiting()
+			if isKillDue && claim.findIndexLeader() == claim.indexLeader {
 				claim.indexLeader.Kill()
 			}
 			require.NoError(t, claim.holder.sendBytes(1<<20))
 			time.Sleep(200 * time.Millisecond)
 		}
 		require.NoError(t, claim.holder.finishBody())
-		if claim.indexLeader.IsRunning() {
-			wait()
-			return errors.New("the saves never waited all at once")
-		}
-		return nil
+		uploadCount := wait()
+		t.Logf("%d of %d waiters uploaded", uploadCount, waiterCount)
+		require.LessOrEqual(t, uploadCount, int64(1),
+			"only a waiter that reaches the new leader before the holder may upload")
+		return testcluster.Checkf(!claim.indexLeader.IsRunning(), "the saves never waited all at once for one leader")
 	})
-	uploadCount := wait()
-	t.Logf("%d of %d waiters uploaded", uploadCount, waiterCount)
-	require.LessOrEqual(t, uploadCount, int64(1), "only a waiter that reaches the new leader before the holder may upload")
 	cluster.StartNodes()
 	require.EqualValues(t, len(contents)*(waiterCount+1), cluster.RequireContents(contents...).LinkCount)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -156,12 +157,8 @@ func TestContentSurvivesTwoPairsOfLostHosts(t *testing.T) {
 		f.waitForConvergence()
 		f.waitForProblems("node_dead")
 		// fsck can end at the instant of a handover, and a new leader counts as queued until it has measured its shard.
-		reported := f.fetchRedundancy()
-		if reported.EncodingQueuedCount > 0 {
-			time.Sleep(10 * time.Millisecond)
-			reported = f.fetchRedundancy()
-		}
-		require.Equal(t, 2, reported.ToleratedHostFailures)
+		synctest.Wait() // No time passes.
+		require.Equal(t, 2, f.fetchRedundancy().ToleratedHostFailures)
 		stopTwoHolders()
 	})
 }

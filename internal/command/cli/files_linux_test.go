@@ -2,6 +2,9 @@ package cli
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -9,8 +12,10 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,6 +125,41 @@ func TestFileCommands(t *testing.T) {
 		requireFailure(t, "get -r linked inside", "link")
 		requireEntryCount(t, "outside", 0)
 	})
+}
+
+func TestGetLimitsConcurrentRequests(t *testing.T) {
+	t.Setenv(tokenVariable, "test")
+	for _, test := range []struct {
+		flags                   []string
+		fileSize, expectedCount int64
+	}{{nil, 1 << 20, 16}, {nil, 1<<20 + 1, 16}, {[]string{"-j", "3"}, 1 << 20, 3}} {
+		var files []string
+		for index := range 500 {
+			files = append(files, fmt.Sprintf(`{"path": "tree/%03d", "size": %d}`, index, test.fileSize))
+		}
+		var distinctRequests sync.Map // A hedge repeats the path and the body.
+		var requestCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost || strings.Contains(r.URL.Path, "/tree/") {
+				body, _ := io.ReadAll(r.Body)
+				if _, isRepeated := distinctRequests.LoadOrStore(r.URL.Path+string(body), nil); !isRepeated {
+					requestCount.Add(1)
+				}
+				<-r.Context().Done()
+			}
+			fmt.Fprintf(w, `{"files": [%s]}`, strings.Join(files, ","))
+		}))
+		t.Cleanup(server.Close)
+		ctx, cancel := context.WithCancel(t.Context())
+		arguments := append([]string{"dedupvol", "--endpoints", server.URL, "get", "-r"}, test.flags...)
+		result := make(chan error, 1)
+		go func() { result <- newRootCommand().Run(ctx, append(arguments, "tree", t.TempDir())) }()
+		isAtLimit := func() bool { return requestCount.Load() >= test.expectedCount }
+		require.Eventually(t, isAtLimit, time.Minute, 50*time.Millisecond)
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		require.Equal(t, test.expectedCount, requestCount.Load())
+	}
 }
 
 func TestFailedGetKeepsExistingFile(t *testing.T) {

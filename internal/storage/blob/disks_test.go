@@ -301,19 +301,33 @@ func TestMovedDisksKeepTheirBlobsAndCopyIsRefused(t *testing.T) {
 
 func TestOldCatalogFindsMovedBlobs(t *testing.T) {
 	runWithDisks(t, func(t *testing.T, f *fixture) {
-		key := f.addBlob(largeSize)
+		inFile, inExtent := f.addBlob(unpackedSize), f.addBlob(largeSize)
 		old := f.captureDisk()
-		require.NoError(t, f.Confirm([]Key{key}))
+		require.NoError(t, f.Confirm([]Key{inFile, inExtent}))
 		waitForDisks()
+		require.False(t, f.isInDirectory(inFile, testDirectory) || f.isInDirectory(inExtent, testDirectory))
 		restored := f.captureDisk()
 		require.NoError(t, restored.RemoveAll("/db"))
 		_, err := vfs.Clone(old, restored, "/db", "/db")
 		require.NoError(t, err)
-		f.restart(restored)
-		require.False(t, IsLost(f.CheckPresence(key)))
-		require.NoError(t, f.WaitForAdoption(t.Context()))
-		require.NoError(t, f.CheckPresence(key))
-		require.Equal(t, []Key{key}, f.requireConsistent())
+		f.close()
+		f.memory = restored
+		rescanAllowed := make(chan struct{})
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, extentDirectory) {
+				<-rescanAllowed
+			}
+			return nil
+		})
+		f.open()
+		fileErr, extentErr := f.CheckPresence(inFile), f.CheckPresence(inExtent)
+		close(rescanAllowed)
+		require.NoError(t, fileErr)
+		require.ErrorIs(t, extentErr, core.ErrUnavailable, "only the extent has the position of its record")
+		require.Zero(t, f.GetUsage().CorruptCount)
+		synctest.Wait() // No time passes.
+		require.NoError(t, f.CheckPresence(inExtent))
+		require.ElementsMatch(t, []Key{inFile, inExtent}, f.requireConsistent())
 	})
 }
 
