@@ -179,7 +179,9 @@ func (w *batchWrite) prepareContent(hasContent bool, secret string, buffer *byte
 }
 
 // recordResult returns true if the write at index must be sent again in the same form.
-func (r *batchRun) recordResult(state *writeState, index int, result *wire.PackedResult, hasContent bool) (isRepeated bool) {
+func (r *batchRun) recordResult(
+	state *writeState, index int, result *wire.PackedResult, hasContent bool,
+) (isRepeated bool) {
 	write, failure := &r.writes[index], convertFailure(result)
 	switch isByHash := write.Kind == wire.Put && !hasContent; {
 	case failure == nil:

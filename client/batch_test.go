@@ -70,7 +70,8 @@ func TestBatches(t *testing.T) {
 		sentBytes.Store(0)
 		var batch Batch
 		for index := range fileCount {
-			batch.Put(fmt.Sprint(prefix, index), pool[firstOffset+index:][:fileSize], "a/b", map[string]string{"Name": "v"})
+			batch.Put(fmt.Sprint(prefix, index), pool[firstOffset+index:][:fileSize],
+				"a/b", map[string]string{"Name": "v"})
 		}
 		batch.Put(prefix+"empty", nil, "", nil)
 		results, err := c.ApplyBatch(ctx, &batch)
@@ -114,7 +115,8 @@ func TestBatches(t *testing.T) {
 		batch.Delete("new/1")
 		results, _ := c.ApplyBatch(ctx, &batch)
 		for index, expected := range []error{
-			ErrPrecondition, ErrHashMismatch, ErrContentMissing, ErrNotFound, ErrNotFound, ErrFailedDependency, nil, nil,
+			ErrPrecondition, ErrHashMismatch, ErrContentMissing, ErrNotFound, ErrNotFound,
+			ErrFailedDependency, nil, nil,
 		} {
 			require.ErrorIs(t, results[index].Err, expected, index)
 		}
@@ -174,7 +176,8 @@ func TestBatches(t *testing.T) {
 		results := readAll(t, newTestClient(t, reader.FormatBearer(), urls...),
 			ReadRequest{Path: "new/0"}, ReadRequest{Path: "team/large"}, ReadRequest{Path: "team/absent"},
 			ReadRequest{Path: "team/text", IfNoneMatch: formatSHA256(large)}, ReadRequest{Path: "team/empty"},
-			ReadRequest{Path: "team/large", IfNoneMatch: formatSHA256(large)}, ReadRequest{Path: "team/0"}, ReadRequest{Path: "x"})
+			ReadRequest{Path: "team/large", IfNoneMatch: formatSHA256(large)}, ReadRequest{Path: "team/0"},
+			ReadRequest{Path: "x"})
 		for index, expected := range []error{ErrForbidden, nil, ErrNotFound, nil, nil, nil, nil, ErrForbidden} {
 			require.ErrorIs(t, results[index].Err, expected, index)
 			require.Equal(t, index == 5, results[index].IsUnchanged)
@@ -209,8 +212,11 @@ func TestBatches(t *testing.T) {
 
 func TestBatchRepeatsOnlyUnfinishedWrites(t *testing.T) {
 	c := newTestClient(t, "", startMock(t, func(w http.ResponseWriter, r *http.Request) {
-		results := []wire.PackedResult{{Status: 204}, {Status: 503, Code: "unavailable"}, {Status: 404, Code: "not_found"}}
-		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("data")) && !bytes.Contains(body, []byte("delete")) {
+		results := []wire.PackedResult{
+			{Status: 204}, {Status: 503, Code: "unavailable"}, {Status: 404, Code: "not_found"},
+		}
+		body, _ := io.ReadAll(r.Body)
+		if bytes.Contains(body, []byte("data")) && !bytes.Contains(body, []byte("delete")) {
 			results = []wire.PackedResult{{Status: 201, Size: 4}}
 		}
 		_, _ = w.Write(encodeResults(t, results...))
@@ -240,7 +246,8 @@ func TestBatchReadVerifiesAndRetriesEachFile(t *testing.T) {
 func TestMissingBatchRouteIsNotAnAbsentFile(t *testing.T) {
 	var batch Batch
 	batch.Delete("a")
-	_, err := newTestClient(t, "", startMock(t, respondWith(404, `{"code":"not_found"}`))).ApplyBatch(t.Context(), &batch)
+	_, err := newTestClient(t, "", startMock(t, respondWith(404, `{"code":"not_found"}`))).ApplyBatch(t.Context(),
+		&batch)
 	require.ErrorContains(t, err, "upgrade the cluster")
 	require.NotErrorIs(t, err, ErrNotFound)
 }

@@ -65,7 +65,9 @@ func TestCluster(t *testing.T) {
 
 			advanced := bytes.NewReader(append([]byte("x"), data...))
 			_, _ = advanced.ReadByte()
-			result, err := c.Put(ctx, "duplicate", advanced, &WriteOptions{OnProgress: func(int64) { t.Error("a duplicate was uploaded") }})
+			result, err := c.Put(ctx, "duplicate", advanced, &WriteOptions{
+				OnProgress: func(int64) { t.Error("a duplicate was uploaded") },
+			})
 			require.NoError(t, err)
 			if size > 0 {
 				require.True(t, result.Deduplicated)
@@ -110,7 +112,8 @@ func TestCluster(t *testing.T) {
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		})
-		_, err = newTestClient(t, token, lossy, urls[1]).Put(ctx, "once", strings.NewReader("x"), &WriteOptions{IfNoneMatch: "*"})
+		_, err = newTestClient(t, token, lossy, urls[1]).Put(ctx, "once", strings.NewReader("x"),
+			&WriteOptions{IfNoneMatch: "*"})
 		require.NoError(t, err)
 		require.NoError(t, newTestClient(t, token, lossy, urls[1]).Delete(ctx, "once", nil))
 		require.EqualValues(t, 2, lostCount.Load())

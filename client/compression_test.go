@@ -49,7 +49,9 @@ func TestCompressedReadResumesAfterBrokenResponse(t *testing.T) {
 
 func TestFrameReaderRefusesOversizedFrames(t *testing.T) {
 	data := make([]byte, 2*blockSize)
-	for _, frame := range [][]byte{compression.CompressBlock(data, nil), bytes.Join(compression.FrameRawBlock(data), nil)} {
+	for _, frame := range [][]byte{
+		compression.CompressBlock(data, nil), bytes.Join(compression.FrameRawBlock(data), nil),
+	} {
 		count, err := io.Copy(io.Discard, newFrameReader(bytes.NewReader(frame), int64(len(data))))
 		require.ErrorContains(t, err, "exceeds")
 		require.Zero(t, count)
@@ -125,7 +127,8 @@ func TestUploadOverlapsHash(t *testing.T) {
 
 	t.Run("unpredicted duplicate", func(t *testing.T) {
 		data := generateBytes(8 * blockSize)
-		_, err := newTestClient(t, cluster.RootToken.FormatBearer(), urls...).Put(t.Context(), "first", bytes.NewReader(data), nil)
+		_, err := newTestClient(t, cluster.RootToken.FormatBearer(), urls...).Put(t.Context(),
+			"first", bytes.NewReader(data), nil)
 		require.NoError(t, err)
 		result, sentBytes := putGated(c, data, 200*time.Millisecond)
 		require.True(t, result.Deduplicated)

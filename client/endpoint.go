@@ -52,7 +52,8 @@ func parseEndpoints(urls []string) ([]*endpoint, error) {
 			return nil, fmt.Errorf("endpoint %d contains credentials; pass them as the token", index+1)
 		}
 		parsed, err := url.Parse(text)
-		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" ||
+			strings.ContainsAny(text, "?#") {
 			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", text)
 		}
 		endpoints = append(endpoints, &endpoint{url: strings.TrimRight(parsed.String(), "/")})
@@ -73,7 +74,8 @@ func (e *endpoint) markStalled() {
 // admitRequest lets one trial request per quarantinePeriod through to a quarantined endpoint.
 func (e *endpoint) admitRequest() bool {
 	end := e.quarantineEnd.Load()
-	return end == nil || time.Now().After(*end) && e.quarantineEnd.CompareAndSwap(end, new(time.Now().Add(quarantinePeriod)))
+	return end == nil || time.Now().After(*end) && e.quarantineEnd.CompareAndSwap(end,
+		new(time.Now().Add(quarantinePeriod)))
 }
 
 // selectEndpoint returns an endpoint with no pending attempt, or nil. It prefers the fewest earlier

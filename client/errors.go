@@ -86,7 +86,8 @@ func decodeError(response *http.Response, body []byte) *Error {
 func isRetryable(err error) bool {
 	if failure, ok := errors.AsType[*Error](err); ok {
 		return failure.Status == http.StatusTooManyRequests || errors.Is(err, errKeyExpired) ||
-			failure.Status >= http.StatusInternalServerError && failure.Status != http.StatusInsufficientStorage && failure.Code != "corrupt"
+			failure.Status >= http.StatusInternalServerError && failure.Status != http.StatusInsufficientStorage &&
+				failure.Code != "corrupt"
 	}
 	_, isSourceError := errors.AsType[sourceError](err)
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
@@ -107,7 +108,8 @@ func explainHandshakeError(err error) error {
 		return fmt.Errorf("%w: the port has no TLS; use http://", errWrongProtocol)
 	}
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Err.Error() == noApplicationProtocol.Error() {
-		return fmt.Errorf("%w: the port refuses HTTP; if it is a peer port, use the node's --listen port", errWrongProtocol)
+		return fmt.Errorf("%w: the port refuses HTTP; if it is a peer port, use the node's --listen port",
+			errWrongProtocol)
 	}
 	return err
 }

@@ -50,7 +50,10 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	}
 	c.activeCount.Add(1)
 	defer c.activeCount.Add(-1)
-	e := exchange{client: c, call: call, finished: make(chan *attempt, maxPendingAttempts), lastProgress: time.Now(), lastError: errNoResponse}
+	e := exchange{
+		client: c, call: call, finished: make(chan *attempt, maxPendingAttempts), lastProgress: time.Now(),
+		lastError: errNoResponse,
+	}
 	defer e.cancelAttempts()
 	e.suspicion = time.NewTimer(minSuspicionDelay)
 	defer e.suspicion.Stop()
@@ -150,7 +153,10 @@ func (e *exchange) startAttempt(ctx context.Context) {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	a := &attempt{endpoint: target, start: time.Now(), cancel: cancel, isPending: true, upload: uploadBody{section: e.call.section, onProgress: e.call.onProgress}}
+	a := &attempt{
+		endpoint: target, start: time.Now(), cancel: cancel, isPending: true,
+		upload: uploadBody{section: e.call.section, onProgress: e.call.onProgress},
+	}
 	e.attempts, e.lastActivity = append(e.attempts, a), a.start
 	e.suspicion.Reset(minSuspicionDelay)
 	e.pendingCount++
@@ -271,7 +277,8 @@ func (e *exchange) computeRefusingFraction(matches func(error) bool) float64 {
 // connection concerns one node. After that, and after any 429, it backs off and honors Retry-After.
 func (e *exchange) computeRetryDelay() time.Duration {
 	failure, isResponse := errors.AsType[*Error](e.lastError)
-	if len(e.attempts) < min(e.client.countEndpoints(), maxImmediateAttempts) && (!isResponse || failure.Status != http.StatusTooManyRequests) {
+	if len(e.attempts) < min(e.client.countEndpoints(), maxImmediateAttempts) &&
+		(!isResponse || failure.Status != http.StatusTooManyRequests) {
 		return 0
 	}
 	delay := 10 * time.Millisecond << min(len(e.attempts), 6)

@@ -146,7 +146,8 @@ func TestReadResumesOnlyTheSameVerifiedContent(t *testing.T) {
 
 func TestDiscoveryPrefersZone(t *testing.T) {
 	near, far := startMock(t, respondWith(200, `"near"`)), startMock(t, respondWith(200, `"far"`))
-	c := newTestClient(t, "", startMock(t, respondWith(200, fmt.Sprintf(`{"endpoints":[{"url":%q,"zone":"a"},{"url":%q,"zone":"b"}]}`, far, near))))
+	c := newTestClient(t, "", startMock(t,
+		respondWith(200, fmt.Sprintf(`{"endpoints":[{"url":%q,"zone":"a"},{"url":%q,"zone":"b"}]}`, far, near))))
 	require.NoError(t, c.DiscoverEndpoints(t.Context(), "b"))
 	for range 4 {
 		require.Equal(t, near, c.selectEndpoint(nil).url)
@@ -165,7 +166,8 @@ func TestDiscoveryFollowsJoinsAndRemovals(t *testing.T) {
 	require.NoError(t, c.DiscoverEndpoints(t.Context(), "a"))
 	require.Equal(t, removed, c.selectEndpoint(nil).url)
 	c.nextDiscovery.Load().due = time.Now()
-	require.Eventually(t, func() bool { return c.selectEndpoint(nil).url == joined }, discoveryInterval/2, time.Millisecond)
+	require.Eventually(t, func() bool { return c.selectEndpoint(nil).url == joined },
+		discoveryInterval/2, time.Millisecond)
 	require.Equal(t, 1, c.countEndpoints())
 }
 

@@ -147,7 +147,9 @@ func TestSlowEndpointGetsOneRequestPerQuarantinePeriod(t *testing.T) {
 
 func TestEndpointOfAnotherClusterIsSkipped(t *testing.T) {
 	foreign, slow := respondWith(401, ""), respondAfter(0, 3*tokenRefusalTimeout, new(atomic.Int64))
-	for _, handlers := range [][]http.HandlerFunc{{foreign, foreign, respondWith(204, "")}, {foreign, slow}, {slow, foreign}} {
+	for _, handlers := range [][]http.HandlerFunc{
+		{foreign, foreign, respondWith(204, "")}, {foreign, slow}, {slow, foreign},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			require.NoError(t, newSimulatedClient(t, handlers...).Delete(t.Context(), "a", nil))
 		})
@@ -159,7 +161,10 @@ func TestWrongTokenFailsLongBeforeTheRetryTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
 		second      http.HandlerFunc
 		maxDuration time.Duration
-	}{"running": {refusing, 0}, "stopped": {nil, 2 * tokenRefusalTimeout}, "paused": {respondNever, 2 * tokenRefusalTimeout}} {
+	}{
+		"running": {refusing, 0}, "stopped": {nil, 2 * tokenRefusalTimeout},
+		"paused": {respondNever, 2 * tokenRefusalTimeout},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
 			err := newSimulatedClient(t, refusing, test.second).Delete(t.Context(), "a", nil)

@@ -36,7 +36,9 @@ func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Entry,
 				Prefixes []string
 				Next     string
 			}
-			if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: wire.FilesRoute + "?" + query.Encode()}, &page); err != nil {
+			err := c.exchangeJSON(ctx, &request{method: http.MethodGet, route: wire.FilesRoute + "?" + query.Encode()},
+				&page)
+			if err != nil {
 				yield(Entry{}, wrapError("list", options.Prefix, err))
 				return
 			}

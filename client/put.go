@@ -27,7 +27,9 @@ const (
 // from 128 MiB on, a body that is likely to be new is sent while it is hashed.
 // A source with Seek and ReadAt, such as a file, is read twice and must not change meanwhile; any
 // other source of more than 1 MiB is spooled to a temporary file, so that an upload can be retried.
-func (c *Client) Put(ctx context.Context, path string, source io.Reader, options *WriteOptions) (result SaveResult, err error) {
+func (c *Client) Put(
+	ctx context.Context, path string, source io.Reader, options *WriteOptions,
+) (result SaveResult, err error) {
 	var body putBody
 	defer body.removeSpool()
 	if options != nil {

@@ -94,7 +94,8 @@ func (c *Client) openReader(ctx context.Context, route, path string, options *Re
 		options = &ReadOptions{}
 	}
 	if options.Offset < 0 || options.Length < 0 {
-		return nil, wrapError("get", path, fmt.Errorf("offset %d or length %d is negative", options.Offset, options.Length))
+		return nil, wrapError("get", path, fmt.Errorf("offset %d or length %d is negative",
+			options.Offset, options.Length))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	r := &Reader{client: c, route: route, ctx: ctx, cancel: cancel, offset: options.Offset}
@@ -153,7 +154,9 @@ func (r *Reader) readResuming(buffer []byte) (int, error) {
 			// The cause is not wrapped, so that no caller takes it for the end of the file.
 			return 0, fmt.Errorf("%d responses failed at offset %d: %s", resumptionCount+1, r.offset, err.Error())
 		}
-		_, resumed, err := r.client.openStream(r.ctx, r.route, r.Path, ReadOptions{Offset: r.offset, Length: r.end - r.offset, IfMatch: r.SHA256})
+		_, resumed, err := r.client.openStream(r.ctx, r.route, r.Path, ReadOptions{
+			Offset: r.offset, Length: r.end - r.offset, IfMatch: r.SHA256,
+		})
 		if err != nil {
 			return 0, fmt.Errorf("resume at offset %d: %w", r.offset, err)
 		}

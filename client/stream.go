@@ -27,7 +27,8 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 	setCondition(call.header, "If-Match", options.IfMatch)
 	switch {
 	case options.Length > 0:
-		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d", options.Offset, uint64(options.Offset)+uint64(options.Length)-1))
+		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d",
+			options.Offset, uint64(options.Offset)+uint64(options.Length)-1))
 	case options.Offset > 0:
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-", options.Offset))
 	default:

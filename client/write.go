@@ -105,7 +105,8 @@ func (c *Client) runWrite(kind string, size int64, send func(*writeState) error)
 // qualifyError marks err as an unknown outcome if another attempt may have applied, unless err is
 // the result that the namespace recorded for all attempts.
 func (w *writeState) qualifyError(kind string, err error) error {
-	if err == nil || !w.mayHaveApplied || errors.Is(err, ErrPrecondition) || kind == wire.Delete && errors.Is(err, ErrNotFound) {
+	if err == nil || !w.mayHaveApplied || errors.Is(err, ErrPrecondition) ||
+		kind == wire.Delete && errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return markOutcomeUnknown(err)

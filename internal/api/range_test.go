@@ -16,7 +16,9 @@ import (
 
 // FuzzParseRange checks the bounds of every result, and compares well-formed ranges with net/http.
 func FuzzParseRange(f *testing.F) {
-	for _, specification := range []string{"0-0", "2-5", "9-", "10-", "-3", "-30", "-0", "5-2", "-", "+1-2", "0-1,4-5", "3-99999999999999999999"} {
+	for _, specification := range []string{
+		"0-0", "2-5", "9-", "10-", "-3", "-30", "-0", "5-2", "-", "+1-2", "0-1,4-5", "3-99999999999999999999",
+	} {
 		f.Add("bytes="+specification, uint16(10))
 		f.Add("bytes="+specification, uint16(0))
 	}
@@ -27,7 +29,8 @@ func FuzzParseRange(f *testing.F) {
 		case err != nil:
 			require.ErrorIs(t, err, ErrRangeNotSatisfiable)
 		case isPartial:
-			require.True(t, selected.Offset >= 0 && selected.Length > 0 && selected.Length <= int64(size)-selected.Offset)
+			require.True(t, selected.Offset >= 0 && selected.Length > 0 &&
+				selected.Length <= int64(size)-selected.Offset)
 		default:
 			require.Equal(t, volume.Range{Length: int64(size)}, selected)
 		}
@@ -35,10 +38,12 @@ func FuzzParseRange(f *testing.F) {
 			return
 		}
 		expected := httptest.NewRecorder()
-		http.ServeContent(expected, &http.Request{Header: http.Header{"Range": {header}}}, "", time.Time{}, strings.NewReader(strings.Repeat("x", int(size))))
+		http.ServeContent(expected, &http.Request{Header: http.Header{"Range": {header}}}, "", time.Time{},
+			strings.NewReader(strings.Repeat("x", int(size))))
 		require.Equal(t, expected.Code == http.StatusPartialContent, isPartial)
 		if isPartial {
-			require.Equal(t, expected.Header().Get("Content-Range"), fmt.Sprintf("bytes %d-%d/%d", selected.Offset, selected.Offset+selected.Length-1, size))
+			require.Equal(t, expected.Header().Get("Content-Range"),
+				fmt.Sprintf("bytes %d-%d/%d", selected.Offset, selected.Offset+selected.Length-1, size))
 		}
 	})
 }

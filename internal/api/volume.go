@@ -26,7 +26,9 @@ type Volume interface {
 	Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error)
 	// Copy links the content of source at the target that chooseTarget returns, and moves no
 	// bytes. chooseTarget runs again if source changes meanwhile; its error ends the copy.
-	Copy(ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error)) (volume.SaveResult, error)
+	Copy(
+		ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error),
+	) (volume.SaveResult, error)
 	// RecallSave returns the result of an earlier attempt with the idempotency key of target, or else refusal.
 	RecallSave(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error)
 	// Concatenate saves the bytes of parts, in order, as one file. If the same part contents were

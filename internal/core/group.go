@@ -77,7 +77,9 @@ func (g *Group) Close() {
 }
 
 // GuardHandler returns a handler that runs as a member of group, or fails with ErrStopped.
-func GuardHandler[Request, Response any](group *Group, handler func(context.Context, *Request) (*Response, error)) func(context.Context, *Request) (*Response, error) {
+func GuardHandler[Request, Response any](
+	group *Group, handler func(context.Context, *Request) (*Response, error),
+) func(context.Context, *Request) (*Response, error) {
 	return func(ctx context.Context, request *Request) (*Response, error) {
 		if !group.Enter() {
 			return nil, ErrStopped

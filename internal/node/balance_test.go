@@ -19,7 +19,9 @@ const initialShardCount = 6
 
 func TestShardsSplitSpreadSettleAndMerge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows, config.Balance.LargeClusterHosts = 16, 7 })
+		cluster := nodetest.Start(t, 3, func(config *node.Config) {
+			config.Balance.SplitRows, config.Balance.LargeClusterHosts = 16, 7
+		})
 		first, prefixes := cluster.Nodes[0], []string{"a", "b", "c", "d", "e"}
 		for _, prefix := range prefixes {
 			saveFiles(t, first, prefix)
@@ -50,7 +52,9 @@ func TestShardsSplitSpreadSettleAndMerge(t *testing.T) {
 		for _, prefix := range prefixes {
 			requireFiles(t, cluster.Nodes[6], prefix)
 			for index := range filesPerPrefix {
-				require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: core.Path(fmt.Sprintf("%s/%d", prefix, index))}))
+				require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{
+					Path: core.Path(fmt.Sprintf("%s/%d", prefix, index)),
+				}))
 			}
 		}
 		time.Sleep(4 * time.Minute)
@@ -62,7 +66,9 @@ func TestShardsSplitSpreadSettleAndMerge(t *testing.T) {
 
 func TestLoadSplitsStopAtTheHostCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 2, func(config *node.Config) { config.Balance.SplitRate, config.Balance.CheckInterval = 50, 2*time.Second })
+		cluster := nodetest.Start(t, 2, func(config *node.Config) {
+			config.Balance.SplitRate, config.Balance.CheckInterval = 50, 2*time.Second
+		})
 		saveFiles(t, cluster.Nodes[0], "a")
 		for range 200 {
 			requireFiles(t, cluster.Nodes[1], "a")

@@ -42,7 +42,7 @@ func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
 	return n.Control.SetRole(ctx, id, core.Draining)
 }
 
-// RemoveMember removes a draining or dead member for good. It fails with core.ErrPrecondition while
+// RemoveMember removes a draining or dead member permanently. It fails with core.ErrPrecondition while
 // a shard or an index entry still lists a replica on it. It can be repeated.
 func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if err := n.Mirror.Refresh(ctx); err != nil {
@@ -53,7 +53,7 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 		return fmt.Errorf("%w: node %s is active; run `dedupvol node drain %[2]s` first", core.ErrPrecondition, id)
 	}
 	if member.Role == core.Removed {
-		return n.expelFormerMember(ctx, id)
+		return n.banFormerMember(ctx, id)
 	}
 	if err := n.checkUnreferenced(ctx, id); err != nil {
 		return err
@@ -66,8 +66,8 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	return n.waitForRemoval(ctx, id)
 }
 
-// expelFormerMember keeps a member that lost its address to another node from ever returning.
-func (n *Node) expelFormerMember(ctx context.Context, id core.NodeID) error {
+// banFormerMember keeps a member that lost its address to another node from ever returning.
+func (n *Node) banFormerMember(ctx context.Context, id core.NodeID) error {
 	if err := n.checkUnreferenced(ctx, id); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (n *Node) completeRemovals(ctx context.Context, leader *shard.Leader) {
 }
 
 // retireMembers performs step 2 for those of members that isRetired lacks, and adds them to it. It
-// includes the members that were expelled without step 1, as by a forced recovery.
+// includes the members that were removed without step 1, as by a forced recovery.
 func (n *Node) retireMembers(ctx context.Context, members []core.Member, isRetired map[core.NodeID]bool) error {
 	var nodes []core.NodeID
 	for _, member := range members {

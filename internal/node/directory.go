@@ -34,8 +34,12 @@ func prepareDirectory(disk vfs.FS, directory string) error {
 	if slices.Contains(names, formatFile) {
 		return upgradeFormat(disk, directory)
 	}
-	if index := slices.IndexFunc(names, func(name string) bool { return name != temporaryFormatFile && name != "lost+found" }); index >= 0 {
-		return fmt.Errorf("%w: %s is neither empty nor a data directory: it has %q and no file %s", core.ErrInvalid, directory, names[index], formatFile)
+	index := slices.IndexFunc(names, func(name string) bool {
+		return name != temporaryFormatFile && name != "lost+found"
+	})
+	if index >= 0 {
+		return fmt.Errorf("%w: %s is neither empty nor a data directory: it has %q and no file %s",
+			core.ErrInvalid, directory, names[index], formatFile)
 	}
 	return writeFormat(disk, directory)
 }

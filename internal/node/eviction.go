@@ -120,7 +120,8 @@ func (n *Node) checkNotSuperseded() error {
 }
 
 func newTwinError(disk vfs.FS, directory, description string) error {
-	return fmt.Errorf("%w: %s, which started later on a copy of %s; empty that directory to add this host as a new node, "+
-		"or stop the twin for good and delete %s to use this copy instead",
+	return fmt.Errorf("%w: %s, which started later on a copy of %s; "+
+		"empty that directory to add this host as a new node, "+
+		"or stop the twin permanently and delete %s to use this copy instead",
 		ErrSuperseded, description, directory, disk.PathJoin(directory, supersededFile))
 }

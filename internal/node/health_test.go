@@ -34,7 +34,9 @@ func (d delayedTransport) Call(ctx context.Context, address string, request []by
 func saveContinuously(t *testing.T, cluster *nodetest.Cluster, duration time.Duration) {
 	for index, start := 0, time.Now(); time.Since(start) < duration; index++ {
 		name := rand.Text()
-		request := volume.PutRequest{Target: volume.Target{Path: core.Path(name)}, Body: strings.NewReader(name), Size: int64(len(name))}
+		request := volume.PutRequest{
+			Target: volume.Target{Path: core.Path(name)}, Body: strings.NewReader(name), Size: int64(len(name)),
+		}
 		_, err := cluster.Nodes[index%len(cluster.Nodes)].Volume.Put(t.Context(), request)
 		require.NoError(t, err)
 		time.Sleep(50 * time.Millisecond)
@@ -46,7 +48,9 @@ func TestSlowHostLosesItsWorkUntilItRecovers(t *testing.T) {
 		var delay, schedulingDelay atomic.Int64
 		cluster := nodetest.Start(t, 4, func(config *node.Config) {
 			if config.Address == nodetest.FormatAddress(0) {
-				config.Transport = delayedTransport{config.Transport, func() { time.Sleep(time.Duration(delay.Load())) }}
+				config.Transport = delayedTransport{
+					config.Transport, func() { time.Sleep(time.Duration(delay.Load())) },
+				}
 				config.MeasureSchedulingDelay = func() time.Duration { return time.Duration(schedulingDelay.Load()) }
 			}
 		})

@@ -144,7 +144,9 @@ func TestContentOfDisplacedMembersIsNotLost(t *testing.T) {
 		requireFiles(t, cluster.Nodes[0], "a")
 		cluster.WaitUntil(func() error {
 			members, _ := observer.Mirror.ListMembers()
-			members = slices.DeleteFunc(slices.Clone(members), func(m core.Member) bool { return m.Role == core.Removed })
+			members = slices.DeleteFunc(slices.Clone(members), func(m core.Member) bool {
+				return m.Role == core.Removed
+			})
 			if len(members) != len(cluster.Nodes) {
 				return fmt.Errorf("displaced members remain among %v", members)
 			}
@@ -251,12 +253,14 @@ func TestExactlyOneTwinIsDisabled(t *testing.T) {
 					require.NoError(t, cluster.StartNode(original))
 				}
 				require.NoError(t, cluster.StartNode(winner))
-				loserErr, winnerErr := waitForEviction(t, cluster.Nodes[loser]), waitForEviction(t, cluster.Nodes[winner])
+				loserErr := waitForEviction(t, cluster.Nodes[loser])
+				winnerErr := waitForEviction(t, cluster.Nodes[winner])
 				if test.isSimultaneous && loserErr == nil {
 					loser, winner, loserErr, winnerErr = winner, loser, winnerErr, loserErr
 				}
 				require.NoError(t, winnerErr)
-				require.ErrorContains(t, loserErr, fmt.Sprintf("twin on host host-%d at %s", winner, cluster.Addresses[winner]))
+				require.ErrorContains(t, loserErr,
+					fmt.Sprintf("twin on host host-%d at %s", winner, cluster.Addresses[winner]))
 				cluster.StopNode(loser)
 				require.EqualError(t, cluster.StartNode(loser), loserErr.Error())
 				requireFiles(t, cluster.Nodes[winner], "a")

@@ -81,7 +81,8 @@ func (n *Node) createCluster(ctx context.Context) error {
 		for _, address := range n.config.JoinAddresses {
 			checks.Go(func() error {
 				if peer, err := n.Control.Identify(ctx, address); err == nil && peer.Cluster != 0 {
-					return fmt.Errorf("%w: the join address %s already belongs to cluster %s", core.ErrPrecondition, address, peer.Cluster)
+					return fmt.Errorf("%w: the join address %s already belongs to cluster %s",
+						core.ErrPrecondition, address, peer.Cluster)
 				}
 				return nil
 			})
@@ -100,13 +101,16 @@ func (n *Node) adoptCluster(ctx context.Context, cluster core.ClusterID) error {
 		return n.db.Set([]byte(identityKey), encodedIdentity, pebble.Sync)
 	})
 	if own := n.Endpoint.Cluster(); err == nil && own != cluster {
-		return fmt.Errorf("%w: a peer is in cluster %s, but this node is in cluster %s", core.ErrPrecondition, cluster, own)
+		return fmt.Errorf("%w: a peer is in cluster %s, but this node is in cluster %s",
+			core.ErrPrecondition, cluster, own)
 	}
 	return err
 }
 
 // setClusterOnce calls store and enters cluster, unless the node already has one.
-func (n *Node) setClusterOnce(ctx context.Context, cluster core.ClusterID, store func(encodedIdentity []byte) error) error {
+func (n *Node) setClusterOnce(
+	ctx context.Context, cluster core.ClusterID, store func(encodedIdentity []byte) error,
+) error {
 	if err := n.joinLock.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -51,14 +51,18 @@ func (d heartbeatDelayer) Call(ctx context.Context, address string, request []by
 }
 
 func isControlLeader(member *node.Node) bool {
-	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool { return status.IsLeader && status.Descriptor.Kind == shard.Control })
+	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
+		return status.IsLeader && status.Descriptor.Kind == shard.Control
+	})
 }
 
 func TestOnlyOneOfTwoDrainsIsAccepted(t *testing.T) {
 	for name, concurrency := range map[string]int{"consecutive": 1, "simultaneous": 2} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Transport = heartbeatDelayer{config.Transport} })
+				cluster := nodetest.Start(t, 3, func(config *node.Config) {
+					config.Transport = heartbeatDelayer{config.Transport}
+				})
 				time.Sleep(time.Minute)
 				cluster.Network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
 				var drains errgroup.Group
@@ -70,7 +74,9 @@ func TestOnlyOneOfTwoDrainsIsAccepted(t *testing.T) {
 				require.ErrorContains(t, drains.Wait(), "add a host first")
 				require.NoError(t, cluster.Nodes[0].Mirror.Refresh(t.Context()))
 				members, _ := cluster.Nodes[0].Mirror.ListMembers()
-				require.Len(t, slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return member.Role == core.Active }), 1)
+				require.Len(t, slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool {
+					return member.Role == core.Active
+				}), 1)
 			})
 		})
 	}
@@ -95,7 +101,9 @@ func TestRemoveIsRefusedForTheOnlyCopies(t *testing.T) {
 func TestRestartedNodeServesWithoutControlQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var blockedShard atomic.Uint64
-		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Transport = shardBlocker{config.Transport, &blockedShard} })
+		cluster := nodetest.Start(t, 3, func(config *node.Config) {
+			config.Transport = shardBlocker{config.Transport, &blockedShard}
+		})
 		saveFiles(t, cluster.Nodes[0], "a")
 		time.Sleep(10 * time.Second)
 		cluster.Nodes[2].Drain(t.Context())

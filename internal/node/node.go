@@ -113,7 +113,8 @@ func (n *Node) openControl() error {
 	n.Endpoint.SetCluster(stored.Cluster)
 	n.Router = shard.NewRouter(n.Endpoint, shards)
 	n.Control = control.NewService(control.Config{
-		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses, DeadTimeout: c.DeadTimeout, Logger: c.Logger,
+		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses,
+		DeadTimeout: c.DeadTimeout, Logger: c.Logger,
 		Self: core.Member{
 			ID: stored.Node, Address: c.Address, Endpoint: c.Endpoint,
 			Host: c.Host, Zone: c.Zone, BootID: c.BootID, DefaultHost: c.DefaultHost,
@@ -148,17 +149,21 @@ func (n *Node) openServices() (err error) {
 	n.Repairer = repair.New(repair.Config{
 		Router: n.Router, Content: contents, Members: n.Mirror, Logger: c.Logger, BlockSize: n.Blobs.BlockSize(),
 	})
-	n.Fsck = fsck.New(fsck.Config{Router: n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology})
+	n.Fsck = fsck.New(fsck.Config{
+		Router: n.Router, Blobs: n.Blobs, Members: n.Mirror, GetTopology: n.Repairer.GetTopology,
+	})
 	n.addCloser(n.Fsck.Close)
 
 	c.Maintenance.Router, c.Maintenance.Blobs, c.Maintenance.Content = n.Router, n.Blobs, contents
-	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger, n.Control.IsReclaimSuspended
+	c.Maintenance.Members, c.Maintenance.Logger, c.Maintenance.IsReclaimSuspended = n.Mirror, c.Logger,
+		n.Control.IsReclaimSuspended
 	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
 	c.Maintenance.RefreshMembers, c.Maintenance.GetSuspensionVersion = n.Mirror.Refresh, n.Mirror.GetSuspensionVersion
 	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
-	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock, c.Logger, c.OnFatal
+	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock,
+		c.Logger, c.OnFatal
 	c.Shard.HasCurrentMembers = n.Control.HasLeader
 	c.Shard.UnrecordedLosses = n.Mirror.ListUnrecordedLosses()
 	c.Shard.Machines = n.buildMachines()

@@ -25,7 +25,9 @@ func saveFiles(t *testing.T, through *node.Node, prefix string) {
 	t.Helper()
 	for index := range filesPerPrefix {
 		path := fmt.Sprintf("%s/%d", prefix, index)
-		_, err := through.Volume.Put(t.Context(), volume.PutRequest{Target: volume.Target{Path: core.Path(path)}, Body: strings.NewReader(path), Size: int64(len(path))})
+		_, err := through.Volume.Put(t.Context(), volume.PutRequest{
+			Target: volume.Target{Path: core.Path(path)}, Body: strings.NewReader(path), Size: int64(len(path)),
+		})
 		require.NoError(t, err)
 	}
 }
@@ -86,7 +88,9 @@ func TestInitRunsOnce(t *testing.T) {
 }
 
 func TestOpenRefusesForeignDirectories(t *testing.T) {
-	for name, expected := range map[string]string{"FORMAT": "supports only", "photo.jpg": "neither empty nor a data directory"} {
+	for name, expected := range map[string]string{
+		"FORMAT": "supports only", "photo.jpg": "neither empty nor a data directory",
+	} {
 		cluster := nodetest.StartEmpty(t, 1)
 		cluster.StopNode(0)
 		cluster.Disks[0] = vfs.NewCrashableMem()

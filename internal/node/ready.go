@@ -35,7 +35,8 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	members, _ := n.Mirror.ListMembers()
 	hostCount := balance.CountAcceptingHosts(members)
 	if hostCount < 2 {
-		return fmt.Errorf("%w: a save needs 2 hosts, and the cluster has %d that take data", core.ErrUnavailable, hostCount)
+		return fmt.Errorf("%w: a save needs 2 hosts, and the cluster has %d that take data",
+			core.ErrUnavailable, hostCount)
 	}
 	if !n.hasStarted.Load() {
 		if err := n.checkShards(ctx, min(hostCount, balance.SmallClusterVoters)); err != nil {
@@ -59,12 +60,14 @@ func (n *Node) getCertificateError() string {
 func (n *Node) checkShards(ctx context.Context, requiredVoters int) error {
 	for _, status := range n.Shards.ListStatuses() {
 		if status.IsRecovering && (status.Descriptor.Kind != shard.Control || n.Control.HasLeader()) {
-			return fmt.Errorf("%w: the replica of %s shard %s is recovering", core.ErrUnavailable, status.Descriptor.Kind, status.Descriptor.ID)
+			return fmt.Errorf("%w: the replica of %s shard %s is recovering",
+				core.ErrUnavailable, status.Descriptor.Kind, status.Descriptor.ID)
 		}
 	}
 	kinds := []shard.Kind{shard.Namespace, shard.Index}
 	// A control shard without a quorum does not matter, unless it has never had its voters.
-	if known, _ := n.Router.Map().Lookup(shard.Control, ""); n.Control.HasLeader() || known.CountVoters() < requiredVoters {
+	if known, _ := n.Router.Map().Lookup(shard.Control, ""); n.Control.HasLeader() ||
+		known.CountVoters() < requiredVoters {
 		kinds = append(kinds, shard.Control)
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -103,7 +106,8 @@ func (n *Node) probeShard(ctx context.Context, known *shard.Descriptor, required
 		return member.Role == core.Removed || member.IsDisplaced()
 	})
 	if voterCount := descriptor.CountVoters(); voterCount < requiredVoters {
-		return fmt.Errorf("%w: %s shard %s has %d of %d voters", core.ErrUnavailable, descriptor.Kind, descriptor.ID, voterCount, requiredVoters)
+		return fmt.Errorf("%w: %s shard %s has %d of %d voters",
+			core.ErrUnavailable, descriptor.Kind, descriptor.ID, voterCount, requiredVoters)
 	}
 	return nil
 }

@@ -29,7 +29,8 @@ var declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("
 func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error) {
 	for _, id := range lost {
 		if running, err := n.locateProcess(ctx, &id); err == nil {
-			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead", core.ErrPrecondition, id, running.Address)
+			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead",
+				core.ErrPrecondition, id, running.Address)
 		}
 	}
 	survivors, descriptors, err := n.suspendReclamation(ctx, lost)
@@ -38,7 +39,9 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 	}
 	parents := n.Shards.FindSplitParents(descriptors, slices.Concat(survivors, lost))
 	request := &declareLostRequest{Lost: lost, RestartsShards: true, SplitParents: parents}
-	request.Surviving = slices.DeleteFunc(descriptors, func(d shard.Descriptor) bool { return d.HasQuorumWithout(lost) })
+	request.Surviving = slices.DeleteFunc(descriptors, func(d shard.Descriptor) bool {
+		return d.HasQuorumWithout(lost)
+	})
 	for failedCount := 0; ; {
 		_, total, err := n.broadcastLoss(ctx, survivors, request, restartTimeout)
 		restartedCount += total.RestartedCount
@@ -85,7 +88,9 @@ func (n *Node) listMembersExcept(excluded []core.NodeID) []core.NodeID {
 }
 
 // broadcastLoss returns the nodes that completed request, the combined responses, and the errors of the others.
-func (n *Node) broadcastLoss(ctx context.Context, nodes []core.NodeID, request *declareLostRequest, timeout time.Duration) (completed []core.NodeID, total declareLostResponse, err error) {
+func (n *Node) broadcastLoss(
+	ctx context.Context, nodes []core.NodeID, request *declareLostRequest, timeout time.Duration,
+) (completed []core.NodeID, total declareLostResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var mu sync.Mutex

@@ -37,7 +37,9 @@ func TestStaleCoordinatorDoesNotCountOnALostNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var staleAddress atomic.Value
 		cluster := nodetest.Start(t, 5, func(config *node.Config) {
-			config.Transport = syncBlocker{config.Transport, func() bool { return staleAddress.Load() == config.Address }}
+			config.Transport = syncBlocker{
+				config.Transport, func() bool { return staleAddress.Load() == config.Address },
+			}
 		})
 		time.Sleep(time.Minute)
 		controlShard, _ := cluster.Nodes[0].Router.Map().Lookup(shard.Control, "")

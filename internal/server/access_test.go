@@ -26,7 +26,10 @@ import (
 type frontEnd struct{ save, read, list, remove string }
 
 var frontEnds = []frontEnd{
-	{"PUT /v1/files/PREFIX/HASH", "GET /v1/files/PREFIX/HASH", "GET /v1/files?prefix=PREFIX/", "DELETE /v1/files/PREFIX/HASH"},
+	{
+		"PUT /v1/files/PREFIX/HASH", "GET /v1/files/PREFIX/HASH", "GET /v1/files?prefix=PREFIX/",
+		"DELETE /v1/files/PREFIX/HASH",
+	},
 	{"PUT /PREFIX/HASH", "GET /PREFIX/HASH", "GET /PREFIX?list-type=2", "DELETE /PREFIX/HASH"},
 	{
 		"POST /v2/PREFIX/blobs/uploads/?digest=sha256:HASH", "GET /v2/PREFIX/blobs/sha256:HASH",
@@ -87,7 +90,8 @@ func requireAccess(root caller, token auth.Token, prefix string, permitted auth.
 		}
 	}
 	root.requireSuccess("PUT /v1/files/"+prefix+"/download", "content")
-	download := root.sendRequest("POST /-/ui/download?path="+prefix+"/download", "token="+token.FormatBearer(), "Content-Type", "application/x-www-form-urlencoded")
+	download := root.sendRequest("POST /-/ui/download?path="+prefix+"/download", "token="+token.FormatBearer(),
+		"Content-Type", "application/x-www-form-urlencoded")
 	if permitted&auth.Read != 0 {
 		refusalCode = http.StatusOK
 	}
@@ -96,7 +100,9 @@ func requireAccess(root caller, token auth.Token, prefix string, permitted auth.
 
 func TestGrantsAndPrefixesActAlikeOnAllFrontEnds(t *testing.T) {
 	runAccessTest(t, func(_ *testing.T, cluster *nodetest.Cluster, root caller) (used []auth.Token) {
-		for _, grant := range []auth.Grant{auth.Read, auth.Write, auth.Delete, auth.Link, auth.AllGrants &^ auth.Admin} {
+		for _, grant := range []auth.Grant{
+			auth.Read, auth.Write, auth.Delete, auth.Link, auth.AllGrants &^ auth.Admin,
+		} {
 			token := cluster.CreateToken(grant, "team/")
 			requireAccess(root, token, "team", grant, http.StatusForbidden)
 			requireAccess(root, token, "team2", 0, http.StatusForbidden)
@@ -139,7 +145,8 @@ func probeContent(c caller, content, saveLine string) (responses []string) {
 	hash := hashContent(content)
 	sendProbe := func(line, body string, headers ...string) int {
 		response := c.sendRequest(expandLine(line, "team", content), body, headers...)
-		responses = append(responses, variablePattern.ReplaceAllString(fmt.Sprintln(line, response.Code, response.Header(), response.Body), "*"))
+		responses = append(responses,
+			variablePattern.ReplaceAllString(fmt.Sprintln(line, response.Code, response.Header(), response.Body), "*"))
 		return response.Code
 	}
 	declaration := []string{"X-Checksum-Sha256", hash, "X-Amz-Content-Sha256", hash, "Expect", "100-continue"}
@@ -151,7 +158,8 @@ func probeContent(c caller, content, saveLine string) (responses []string) {
 	sendProbe("POST /v2/PREFIX/blobs/uploads/?mount=sha256:HASH&from=private", "")
 	sendProbe("PUT /v2/PREFIX/manifests/latest", formatManifest(content), "Content-Type", manifestType)
 	for _, lines := range frontEnds {
-		require.Equal(c.t, http.StatusBadRequest, sendProbe(lines.save, strings.Repeat("?", len(content)), declaration...))
+		require.Equal(c.t, http.StatusBadRequest,
+			sendProbe(lines.save, strings.Repeat("?", len(content)), declaration...))
 		require.Equal(c.t, http.StatusNotFound, sendProbe(lines.read, ""))
 	}
 	require.Less(c.t, sendProbe(saveLine, content, declaration...), http.StatusMultipleChoices)
@@ -164,7 +172,8 @@ func TestTokenWithoutLinkCannotObtainOrDetectContent(t *testing.T) {
 		root.requireSuccess("PUT /team", "")
 		for _, repeatCount := range []int{10, 200_000} {
 			for index, lines := range frontEnds {
-				stored, absent := strings.Repeat(fmt.Sprint("stored", index), repeatCount), strings.Repeat(fmt.Sprint("absent", index), repeatCount)
+				stored := strings.Repeat(fmt.Sprint("stored", index), repeatCount)
+				absent := strings.Repeat(fmt.Sprint("absent", index), repeatCount)
 				for _, private := range frontEnds {
 					root.requireSuccess(expandLine(private.save, "private", stored), stored)
 				}

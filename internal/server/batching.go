@@ -31,7 +31,9 @@ func batchResponses(handler http.Handler) http.HandlerFunc {
 		used, isTracked := api.GetConnection(r.Context()).(*connection)
 		if isTracked && r.ProtoMajor == 1 && r.Method == http.MethodGet {
 			conn := unwrapConn(used.conn).(*batchingConn)
-			writer := &batchingWriter{ResponseWriter: w, conn: conn, queue: sendQueue{conn: conn, longQueues: longQueues}}
+			writer := &batchingWriter{
+				ResponseWriter: w, conn: conn, queue: sendQueue{conn: conn, longQueues: longQueues},
+			}
 			defer writer.queue.finishResponse()
 			w = writer
 		}

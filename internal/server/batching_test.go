@@ -55,7 +55,9 @@ func TestSmallResponseIsOneSegment(t *testing.T) {
 			listener, err := listenForClients("127.0.0.1:0")
 			require.NoError(t, err)
 			connections := newConnectionTable(t.Context(), 10)
-			server := &http.Server{Handler: batchResponses(handler), TLSConfig: tlsConfig, ConnContext: connections.addConnection}
+			server := &http.Server{
+				Handler: batchResponses(handler), TLSConfig: tlsConfig, ConnContext: connections.addConnection,
+			}
 			defer server.Close()
 			go func() { _ = serveClients(server, listener) }()
 			client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}

@@ -57,7 +57,8 @@ func sendBodies(c caller, paddingSize int) []int {
 	return []int{
 		c.sendRequest("POST /v1/batch", `{"op":"delete","path":"a"}`+padding).Code,
 		c.sendRequest("POST /team?delete=", "<Delete><Object><Key>a</Key></Object></Delete>"+padding).Code,
-		c.sendRequest("PUT /v2/team/manifests/latest", formatManifest("layer")+padding, "Content-Type", manifestType).Code,
+		c.sendRequest("PUT /v2/team/manifests/latest", formatManifest("layer")+padding,
+			"Content-Type", manifestType).Code,
 	}
 }
 
@@ -145,7 +146,8 @@ func TestOnlyBufferedBodiesHaveTotalTimeout(t *testing.T) {
 			root.handler.ServeHTTP(deadlineRecorder{w.(*httptest.ResponseRecorder), receiver}, r)
 		})
 		start := time.Now()
-		require.Equal(t, []int{http.StatusBadRequest, http.StatusBadRequest, http.StatusBadRequest}, sendBodies(slow, 200))
+		require.Equal(t, []int{http.StatusBadRequest, http.StatusBadRequest, http.StatusBadRequest},
+			sendBodies(slow, 200))
 		require.Equal(t, 3*api.BufferedBodyTimeout, time.Since(start))
 		for _, lines := range frontEnds {
 			content := strings.Repeat("x", 150) + lines.save

@@ -46,7 +46,8 @@ func (c caller) useToken(token auth.Token) caller {
 // and headers alternates names and values.
 func (c caller) sendRequest(line, body string, headers ...string) *httptest.ResponseRecorder {
 	method, target, _ := strings.Cut(line, " ")
-	request := httptest.NewRequestWithContext(c.t.Context(), method, "http://node.invalid"+target, strings.NewReader(body))
+	request := httptest.NewRequestWithContext(c.t.Context(), method, "http://node.invalid"+target,
+		strings.NewReader(body))
 	request.RequestURI = target
 	request.Header.Set("Content-Length", fmt.Sprint(len(body)))
 	for pair := range slices.Chunk(headers, 2) {
@@ -62,7 +63,8 @@ func (c caller) sendRequest(line, body string, headers ...string) *httptest.Resp
 		payloadHash := cmp.Or(request.Header.Get("X-Amz-Content-Sha256"), "UNSIGNED-PAYLOAD")
 		request.Header.Set("X-Amz-Content-Sha256", payloadHash)
 		credentials := aws.Credentials{AccessKeyID: c.token.ID, SecretAccessKey: c.token.Secret}
-		require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, payloadHash, "s3", "us-east-1", time.Now()))
+		require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, payloadHash,
+			"s3", "us-east-1", time.Now()))
 	}
 	response := httptest.NewRecorder()
 	c.handler.ServeHTTP(response, request)

@@ -45,8 +45,10 @@ const (
 var (
 	largeContent = strings.Repeat("a blob with its own file and several blocks\n", 60_000)
 
-	rootToken    = auth.Token{ID: "DVFIXTUREROOTAAAAAAA", Secret: "not-a-secret", Grants: auth.AllGrants}
-	scopedToken  = auth.Token{ID: "DVFIXTURESCOPEDAAAAA", Secret: "not-a-secret", Grants: auth.Read, Prefixes: []core.Path{"files/"}}
+	rootToken   = auth.Token{ID: "DVFIXTUREROOTAAAAAAA", Secret: "not-a-secret", Grants: auth.AllGrants}
+	scopedToken = auth.Token{
+		ID: "DVFIXTURESCOPEDAAAAA", Secret: "not-a-secret", Grants: auth.Read, Prefixes: []core.Path{"files/"},
+	}
 	revokedToken = auth.Token{ID: "DVFIXTUREREVOKEDAAAA", Secret: "not-a-secret", Grants: auth.Read}
 )
 
@@ -98,20 +100,24 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS, isFormat1
 	c := newCaller(t, cluster.Nodes[1], rootToken, slog.DiscardHandler)
 	target := "/bucket/multipart?uploadId=" + decodeUpload(t, c.requireSuccess("GET /bucket?uploads", "")).ListedID
 	etag := decodeUpload(t, c.requireSuccess("GET "+target, "")).PartETag
-	c.requireSuccess("POST "+target, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>")
+	c.requireSuccess("POST "+target, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+
+		"</ETag></Part></CompleteMultipartUpload>")
 	require.Contains(t, c.requireSuccess("PUT /v1/files/files/new", "small"), `"deduplicated":true`)
 	converged := waitUntilConverged(t, cluster)
 	require.Positive(t, converged.RefCount)
 	verifyOutcomes(c, directory)
 	for target, expected := range map[string]string{
-		"/v1/files/files/small": "small", "/v1/files/files/empty": "", "/v1/files/files/large-4": largeContent, "/v1/files/files/pending": "pending",
-		"/bucket/object": "object", "/bucket/multipart": "part",
-		"/v2/image/manifests/latest": formatManifest("config"), "/v2/image/blobs/sha256:" + hashContent("config"): "config",
+		"/v1/files/files/small": "small", "/v1/files/files/empty": "", "/v1/files/files/large-4": largeContent,
+		"/v1/files/files/pending": "pending",
+		"/bucket/object":          "object", "/bucket/multipart": "part",
+		"/v2/image/manifests/latest":                      formatManifest("config"),
+		"/v2/image/blobs/sha256:" + hashContent("config"): "config",
 	} {
 		require.Equal(t, hashContent(expected), hashContent(c.requireSuccess("GET "+target, "")), target)
 	}
 	for target, expected := range map[string]string{
-		"/": "<Name>empty-bucket</Name>", "/v2/image/tags/list": `["latest"]`, "/v1/retention": `"30d"`, "/v1/shared": fmt.Sprint(`"ref_count":`, copyCount),
+		"/": "<Name>empty-bucket</Name>", "/v2/image/tags/list": `["latest"]`, "/v1/retention": `"30d"`,
+		"/v1/shared": fmt.Sprint(`"ref_count":`, copyCount),
 	} {
 		require.Contains(t, c.requireSuccess("GET "+target, ""), expected)
 	}
@@ -124,7 +130,8 @@ func verifyFixture(t *testing.T, directory string, disks []*vfs.MemFS, isFormat1
 	require.Equal(t, []string{"text/plain", "7"}, []string{header.Get("Content-Type"), header.Get("X-Amz-Meta-Build")})
 	require.Equal(t, http.StatusNotFound, c.sendRequest("GET /v1/files/files/deleted", "").Code)
 	require.Equal(t, http.StatusForbidden, c.useToken(scopedToken).sendRequest("GET /v1/files/bucket/object", "").Code)
-	require.Equal(t, http.StatusUnauthorized, c.useToken(revokedToken).sendRequest("GET /v1/files/files/small", "").Code)
+	require.Equal(t, http.StatusUnauthorized,
+		c.useToken(revokedToken).sendRequest("GET /v1/files/files/small", "").Code)
 
 	if !isFormat1 {
 		verifyFormat2(c)

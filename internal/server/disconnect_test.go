@@ -36,7 +36,8 @@ func TestWriteOfADisconnectedClientIsDropped(t *testing.T) {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		// net/http starts its background read only after the body, which a DELETE does not read.
-		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 7\r\n\r\ncontent%s",
+		_, err = fmt.Fprintf(conn,
+			"%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 7\r\n\r\ncontent%s",
 			line, cluster.RootToken.FormatBearer(), strings.Repeat("\n", 8<<10)) // Unread bytes hide the FIN from it.
 		require.NoError(t, err)
 		require.NoError(t, conn.Close())

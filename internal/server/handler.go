@@ -28,7 +28,8 @@ const sweepEpochCount = 6
 
 // isSweepingLeader elects one node of the cluster to sweep.
 func isSweepingLeader(status shard.Status) bool {
-	return status.IsLeader && status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
+	return status.IsLeader && status.Descriptor.Kind == shard.Namespace &&
+		status.Descriptor.Contains(shard.Key(core.HiddenPrefix))
 }
 
 // newHandler mounts the front ends, and adds their background work to tasks until ctx ends.
@@ -38,7 +39,9 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		Operations: local, Control: local.Control, Mirror: local.Mirror, Router: local.Router,
 		Fsck: local.Fsck, Volume: local.Volume, Logger: logger,
 	})
-	registry := oci.NewHandler(oci.Config{Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger})
+	registry := oci.NewHandler(oci.Config{
+		Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger,
+	})
 	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
 	tasks.Go(func() error {
 		for core.Sleep(ctx, sweepEpochCount*local.Endpoint.Epochs().Interval()) {
@@ -52,7 +55,8 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		return nil
 	})
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return gateway.New(gateway.Config{
 		Native:      native.NewHandler(local.Volume, local.Mirror),
 		OCI:         registry,

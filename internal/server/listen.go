@@ -24,7 +24,9 @@ func openListeners(config *Config) (client, peer net.Listener, err error) {
 		return nil, nil, fmt.Errorf("--listen: %w", err)
 	}
 	if !address.IP.IsLoopback() && config.CertificateFile == "" && !config.AllowsPlainHTTP {
-		return nil, nil, fmt.Errorf("--listen %s would accept tokens over unencrypted HTTP; set --tls-cert and --tls-key, or --allow-plain-http", config.ListenAddress)
+		return nil, nil,
+			fmt.Errorf("--listen %s would accept tokens over unencrypted HTTP; "+
+				"set --tls-cert and --tls-key, or --allow-plain-http", config.ListenAddress)
 	}
 	if client, err = listenForClients(address.String()); err != nil {
 		return nil, nil, fmt.Errorf("--listen: %w", err)
@@ -71,7 +73,8 @@ func completeAddresses(config *Config, client *net.TCPAddr, peer net.Addr) error
 		derived.Scheme = "https"
 	}
 	advertised.Endpoint = cmp.Or(advertised.Endpoint, derived.String())
-	if parsed, err := url.Parse(advertised.Endpoint); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+	parsed, err := url.Parse(advertised.Endpoint)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return fmt.Errorf("--advertise-url %q is not an http or https URL", advertised.Endpoint)
 	}
 	return nil
@@ -85,7 +88,9 @@ func newPeerDialer(listener net.Listener) func(context.Context, string) (net.Con
 		dialer.LocalAddr = &net.TCPAddr{IP: ip}
 		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			// Without this option each connection reserves a local port for all destinations.
-			return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+			return socket.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+			})
 		}
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {

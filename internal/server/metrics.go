@@ -13,11 +13,13 @@ import (
 type metricWriter chan<- prometheus.Metric
 
 func (w metricWriter) writeGauge(name, help string, value int64, labels prometheus.Labels) {
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name, help, nil, labels),
+		prometheus.GaugeValue, float64(value))
 }
 
 func (w metricWriter) writeCounter(name, help string, value int64) {
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(value))
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("dedupvol_"+name+"_total", help, nil, nil),
+		prometheus.CounterValue, float64(value))
 }
 
 // newCollector exports the node's metrics and, on the control leader alone, those of the cluster.
@@ -48,16 +50,23 @@ func (w metricWriter) writeNode(local *node.Node) {
 	w.writeGauge("node_corrupt_blobs", "Blobs that failed verification.", usage.CorruptCount, nil)
 	w.writeGauge("node_uploads", "Large blobs being written.", usage.UploadCount, nil)
 	w.writeGauge("node_epoch", "Current epoch.", int64(local.Endpoint.Epochs().Now()), nil)
-	w.writeGauge("node_control_reachable", "1 if the control leader answered the last heartbeat.", toGauge(local.Control.HasLeader()), nil)
+	w.writeGauge("node_control_reachable", "1 if the control leader answered the last heartbeat.",
+		toGauge(local.Control.HasLeader()), nil)
 	isSuspended := local.Control.IsSuspendedByRecovery()
-	w.writeGauge("node_reclamation_suspended", "1 if a forced recovery awaits its resumption.", toGauge(isSuspended), nil)
-	w.writeGauge("node_slow", "1 if the disk or network is much slower than on other nodes.", toGauge(local.Health.IsSlow()), nil)
+	w.writeGauge("node_reclamation_suspended", "1 if a forced recovery awaits its resumption.",
+		toGauge(isSuspended), nil)
+	w.writeGauge("node_slow", "1 if the disk or network is much slower than on other nodes.",
+		toGauge(local.Health.IsSlow()), nil)
 	repairs := &local.Repairer.Progress
-	w.writeGauge("node_repairs_queued", "Contents that await a repair which the node directs.", repairs.QueuedCount.Load(), nil)
+	w.writeGauge("node_repairs_queued", "Contents that await a repair which the node directs.",
+		repairs.QueuedCount.Load(), nil)
 	w.writeCounter("node_repair_copied_bytes", "Bytes that those repairs have copied.", repairs.CopiedBytes.Load())
-	w.writeCounter("node_repairs_without_source", "Repair attempts that found every replica missing or corrupt.", repairs.SourcelessCount.Load())
-	w.writeCounter("node_repair_failures", "Repair attempts that failed for another reason.", repairs.FailureCount.Load())
-	w.writeCounter("node_maintenance_failures", "Failed attempts to resolve, audit or move blobs.", local.Maintenance.CountFailures())
+	w.writeCounter("node_repairs_without_source", "Repair attempts that found every replica missing or corrupt.",
+		repairs.SourcelessCount.Load())
+	w.writeCounter("node_repair_failures", "Repair attempts that failed for another reason.",
+		repairs.FailureCount.Load())
+	w.writeCounter("node_maintenance_failures", "Failed attempts to resolve, audit or move blobs.",
+		local.Maintenance.CountFailures())
 	counts := map[string]int64{"leader": 0, "follower": 0, "recovering": 0}
 	for _, status := range local.Shards.ListStatuses() {
 		switch {
@@ -83,7 +92,9 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 	w.writeGauge("cluster_physical_bytes", "Content bytes in all blob stores.", status.PhysicalBytes, nil)
 	w.writeGauge("cluster_free_bytes", "Space that new blobs may use on all nodes.", status.FreeBytes, nil)
 	w.writeRedundancy(&status.Redundancy)
-	nodes, shards, problems := map[string]int64{"alive": 0, "suspect": 0, "dead": 0}, map[string]int64{}, map[string]int64{}
+	nodes := map[string]int64{"alive": 0, "suspect": 0, "dead": 0}
+	shards := map[string]int64{}
+	problems := map[string]int64{}
 	for _, member := range status.Nodes {
 		nodes[member.Liveness]++
 	}
@@ -99,7 +110,8 @@ func (w metricWriter) writeCluster(status *schema.Status) {
 }
 
 func (w metricWriter) writeRedundancy(status *schema.Redundancy) {
-	w.writeGauge("cluster_encodings_queued", "Contents that await their final scheme, and blobs that await a disk.", status.EncodingQueuedCount, nil)
+	w.writeGauge("cluster_encodings_queued", "Contents that await their final scheme, and blobs that await a disk.",
+		status.EncodingQueuedCount, nil)
 	w.writeCounts("cluster_tolerated_host_failures", "Further hosts that can be lost.", "scope", map[string]int64{
 		"all":       int64(status.ToleratedHostFailures),
 		"converged": int64(status.ConvergedToleratedHostFailures),

@@ -81,7 +81,8 @@ func (c caller) pushImage(tag, config string) string {
 func (c caller) uploadPart(object, content string) (target, completion string) {
 	target = object + "?uploadId=" + decodeUpload(c.t, c.requireSuccess("POST "+object+"?uploads", "")).ID
 	etag := c.sendRequest("PUT "+target+"&partNumber=1", content).Header().Get("ETag")
-	return target, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+	return target, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag +
+		"</ETag></Part></CompleteMultipartUpload>"
 }
 
 func (c caller) listTrash() (entries []schema.TrashEntry) {
@@ -151,7 +152,8 @@ func TestQuotaOnAllFrontEnds(t *testing.T) {
 			{"prefix": "team/logs/", "file_count": 1, "logical_bytes": 3, "inherited_quotas": %[3]s}]}`,
 			imageBytes+3, imageBytes, inherited),
 			f.team.requireSuccess("GET /v1/usage?prefix=team/", ""))
-		require.Contains(t, f.team.requireSuccess("GET /v1/usage/metrics?prefix=team/", ""), `dedupvol_prefix_logical_bytes{prefix="team/logs/"} 3`)
+		require.Contains(t, f.team.requireSuccess("GET /v1/usage/metrics?prefix=team/", ""),
+			`dedupvol_prefix_logical_bytes{prefix="team/logs/"} 3`)
 		f.root.requireSuccess("PUT /v1/quotas?prefix=team/logs/&quota_bytes=999", "")
 		metrics := f.root.requireSuccess("GET /v1/usage/metrics", "")
 		require.Contains(t, metrics, fmt.Sprint(`dedupvol_prefix_quota_bytes{prefix="team/"} `, imageBytes+3))
@@ -175,7 +177,8 @@ func TestTrashKeepsFilesAndImagesUntilItsAge(t *testing.T) {
 		}
 		digest := f.team.pushImage("child", "config")
 		index := fmt.Sprintf(`{"schemaVersion": 2, "mediaType": "application/vnd.oci.image.index.v1+json", "manifests": [
-			{"mediaType": "application/vnd.oci.image.manifest.v1+json", "digest": %q, "size": %d}]}`, digest, len(formatManifest("config")))
+			{"mediaType": "application/vnd.oci.image.manifest.v1+json", "digest": %q, "size": %d}]}`,
+			digest, len(formatManifest("config")))
 		f.team.requireSuccess("PUT /v2/team/app/manifests/v1", index)
 		f.team.requireSuccess("DELETE /v2/team/app/manifests/sha256:"+hashContent(index), "")
 		f.team.requireSuccess("DELETE /v2/team/app/manifests/"+digest, "")
@@ -184,10 +187,13 @@ func TestTrashKeepsFilesAndImagesUntilItsAge(t *testing.T) {
 
 		entries := f.team.listTrash()
 		require.Len(t, entries, 6, "two versions of the file, two manifests and two tags")
-		f.team.requireRefusal(http.StatusPreconditionFailed, "exists", "POST /v1/trash/restore?path=team/a&if_absent=true", "")
+		f.team.requireRefusal(http.StatusPreconditionFailed,
+			"exists", "POST /v1/trash/restore?path=team/a&if_absent=true", "")
 		f.team.requireSuccess("POST /v1/trash/restore?path=team/a", "")
 		restored := f.team.sendRequest("GET /team/a", "")
-		require.Equal(t, []string{"older", "text/plain"}, []string{restored.Body.String(), restored.Header().Get("Content-Type")})
+		require.Equal(t, []string{"older", "text/plain"}, []string{
+			restored.Body.String(), restored.Header().Get("Content-Type"),
+		})
 		for _, entry := range entries {
 			if entry.SHA256 == hashContent("oldest") {
 				f.team.requireSuccess("POST /v1/trash/restore?path=team/a&version="+entry.Version, "")
@@ -214,13 +220,15 @@ func TestPolicyRoutesRefuseOtherPrefixesAndBadParameters(t *testing.T) {
 		f.root.requireSuccess("DELETE /other/a", "")
 		for _, line := range []string{
 			"GET /v1/usage", "GET /v1/usage/metrics?prefix=team", "GET /v1/trash?prefix=other/",
-			"POST /v1/trash/restore?path=other/a", "POST /v1/trash/restore?path=other:v1", "DELETE /v1/trash?prefix=team/",
+			"POST /v1/trash/restore?path=other/a", "POST /v1/trash/restore?path=other:v1",
+			"DELETE /v1/trash?prefix=team/",
 			"PUT /v1/quotas?prefix=team/&quota_bytes=1", "DELETE /v1/protections?prefix=",
 		} {
 			f.team.requireRefusal(http.StatusForbidden, "forbidden", line, "")
 		}
 		const cursorBeforeOther = "AAAAAAAAAAAAAAAAAAAAAG8"
-		require.JSONEq(t, `{"entries": []}`, f.team.requireSuccess("GET /v1/trash?prefix=team/&after="+cursorBeforeOther, ""))
+		require.JSONEq(t, `{"entries": []}`,
+			f.team.requireSuccess("GET /v1/trash?prefix=team/&after="+cursorBeforeOther, ""))
 		for line, message := range map[string]string{
 			"PUT /v1/quotas?prefix=a&quota_bytes=0":              "quota_bytes",
 			"PUT /v1/quotas?quota_bytes=1":                       "prefix is missing",
@@ -238,10 +246,13 @@ func TestPolicyRoutesRefuseOtherPrefixesAndBadParameters(t *testing.T) {
 
 func TestLogNamesTheTokenOfEachDeleteAndOverwrite(t *testing.T) {
 	runPolicyTest(t, func(t *testing.T, f policyFixture) {
-		for _, line := range []string{"PUT /v1/files/team/a%0Ab", "DELETE /v1/files/team/a%0Ab", "PUT /team/c", "PUT /team/c"} {
+		for _, line := range []string{
+			"PUT /v1/files/team/a%0Ab", "DELETE /v1/files/team/a%0Ab", "PUT /team/c", "PUT /team/c",
+		} {
 			f.team.requireSuccess(line, "")
 		}
-		f.team.requireSuccess("POST /v1/batch", `{"op": "delete", "path": "team/c"}`+"\n"+`{"op": "delete", "path": "team/d"}`+"\n")
+		f.team.requireSuccess("POST /v1/batch",
+			`{"op": "delete", "path": "team/c"}`+"\n"+`{"op": "delete", "path": "team/d"}`+"\n")
 		digest := f.team.pushImage("v1", "first")
 		f.team.pushImage("v1", "first")
 		f.team.pushImage("v1", "second")

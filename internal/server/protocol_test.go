@@ -16,11 +16,14 @@ import (
 
 func TestWrongPortOrSchemeIsNamed(t *testing.T) {
 	config := newTestConfig(t)
-	config.CertificateFile, config.KeyFile = filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
+	config.CertificateFile = filepath.Join(t.TempDir(), "certificate")
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
 	writeCertificate(t, &config, 1)
 	tlsConfig, err := newTLSConfig(&config)
 	require.NoError(t, err)
-	peers, err := transport.New(transport.Config{Secrets: transport.Secrets{Current: config.Secret}, Logger: config.Node.Logger})
+	peers, err := transport.New(transport.Config{
+		Secrets: transport.Secrets{Current: config.Secret}, Logger: config.Node.Logger,
+	})
 	require.NoError(t, err)
 	defer peers.Close()
 	startListener := func(serve func(net.Listener) error) string {
@@ -32,7 +35,9 @@ func TestWrongPortOrSchemeIsNamed(t *testing.T) {
 	}
 	peerAddress := startListener(func(listener net.Listener) error { return peers.Serve(listener, nil) })
 	plainAddress := startListener(func(listener net.Listener) error { return serveClients(&http.Server{}, listener) })
-	tlsAddress := startListener(func(listener net.Listener) error { return serveClients(&http.Server{TLSConfig: tlsConfig}, listener) })
+	tlsAddress := startListener(func(listener net.Listener) error {
+		return serveClients(&http.Server{TLSConfig: tlsConfig}, listener)
+	})
 
 	for url, expected := range map[string]string{
 		"http://" + peerAddress:   "is a peer port",

@@ -115,7 +115,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.SecretFile != "" {
 		go peers.WatchSecretFile(stopping, config.SecretFile) // A stalled file system must not delay the stop.
 	}
-	logger.Info("started", "node", local.ID(), "host", config.Node.Host, "url", config.Node.Endpoint, "peer_address", config.Node.Address)
+	logger.Info("started", "node", local.ID(), "host", config.Node.Host, "url", config.Node.Endpoint,
+		"peer_address", config.Node.Address)
 
 	<-stopping.Done()
 	logger.Info("stopping", "cause", context.Cause(stopping))

@@ -56,7 +56,9 @@ func newTLSConfig(config *Config) (*tls.Config, error) {
 		SessionTicketsDisabled: true,
 		// Small first records would split a typical file into several writes.
 		DynamicRecordSizingDisabled: true,
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return getCertificate(), nil
+		},
 	}, loadCertificate()
 }
 
@@ -65,7 +67,8 @@ func checkValidity(certificate *x509.Certificate) error {
 	case now.After(certificate.NotAfter):
 		return fmt.Errorf("the TLS certificate expired at %s", certificate.NotAfter.UTC().Format(time.RFC3339))
 	case now.Before(certificate.NotBefore):
-		return fmt.Errorf("the TLS certificate is not valid before %s", certificate.NotBefore.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the TLS certificate is not valid before %s",
+			certificate.NotBefore.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
@@ -92,7 +95,8 @@ func (c *tlsOnlyConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if !c.isChecked && count > 0 {
 		if c.isChecked = true; buffer[0] != handshakeRecordType {
-			_, _ = io.WriteString(c.Conn, "HTTP/1.0 400 This port requires TLS; use https://\r\nContent-Length: 0\r\n\r\n")
+			_, _ = io.WriteString(c.Conn,
+				"HTTP/1.0 400 This port requires TLS; use https://\r\nContent-Length: 0\r\n\r\n")
 			return 0, errors.New("the client does not use TLS")
 		}
 	}

@@ -35,7 +35,9 @@ func TestConcurrentSavesStoreOneEntry(t *testing.T) {
 			contents = append(contents, content)
 			var headers []string
 			if declaresHash {
-				headers = []string{testcluster.ChecksumHeader, testcluster.HashContent(content).String(), "Expect", "100-continue"}
+				headers = []string{
+					testcluster.ChecksumHeader, testcluster.HashContent(content).String(), "Expect", "100-continue",
+				}
 			}
 			require.NoError(t, testcluster.RunParallel(clientCount, clientCount, func(index int) error {
 				return cluster.GetNode(index).PutFile(t.Context(), fmt.Sprint(name, "/", index), content, headers...)
@@ -49,7 +51,8 @@ func TestConcurrentSavesStoreOneEntry(t *testing.T) {
 	require.EqualValues(t, clientCount*len(contents), report.LinkCount)
 	cluster.WaitForBlobBytes(report.PhysicalBytes + 32<<10)
 	require.GreaterOrEqual(t, cluster.MeasureBlobBytes(), report.PhysicalBytes)
-	t.Logf("logical %d, physical %d, on disk %d bytes", report.LogicalBytes, report.PhysicalBytes, cluster.MeasureBlobBytes())
+	t.Logf("logical %d, physical %d, on disk %d bytes",
+		report.LogicalBytes, report.PhysicalBytes, cluster.MeasureBlobBytes())
 }
 
 // This test is not parallel, because a claim holder that gets no CPU time is rightly replaced.
@@ -59,7 +62,8 @@ func TestDigestFirstStormUploadsAtMostTwice(t *testing.T) {
 	fingerprint, start := testcluster.HashContent(content), time.Now()
 	var uploadCount atomic.Int64
 	require.NoError(t, testcluster.RunParallel(clientCount, clientCount, func(index int) error {
-		isUploaded, err := cluster.GetNode(index).PutDigestFirst(t.Context(), fmt.Sprint("storm/", index), fingerprint, content)
+		isUploaded, err := cluster.GetNode(index).PutDigestFirst(t.Context(), fmt.Sprint("storm/", index),
+			fingerprint, content)
 		if isUploaded {
 			uploadCount.Add(1)
 		}
@@ -91,7 +95,8 @@ func TestLastDeleteRacesNewLink(t *testing.T) {
 		race.Go(func() error { return cluster.GetNode(index/4).DeleteFile(ctx, oldPath) })
 		race.Go(func() error {
 			time.Sleep(time.Duration(linkDelay.Load()))
-			isUploaded, err := cluster.GetNode(index/16).PutDigestFirst(ctx, fmt.Sprint("new/", index), testcluster.HashContent(content), content)
+			isUploaded, err := cluster.GetNode(index/16).PutDigestFirst(ctx, fmt.Sprint("new/", index),
+				testcluster.HashContent(content), content)
 			// The delay converges on the point at which both orders are equally likely.
 			if isUploaded {
 				reclaimFirstCount.Add(1)
@@ -112,7 +117,8 @@ func TestLastDeleteRacesNewLink(t *testing.T) {
 		require.NoError(t, testcluster.RunParallel(batchSize, batchSize, runNextRace))
 		raceCount += batchSize
 	}
-	t.Logf("the link came first %d times and the reclaim %d times; final delay %s", linkFirstCount.Load(), reclaimFirstCount.Load(), time.Duration(linkDelay.Load()))
+	t.Logf("the link came first %d times and the reclaim %d times; final delay %s",
+		linkFirstCount.Load(), reclaimFirstCount.Load(), time.Duration(linkDelay.Load()))
 	require.Positive(t, linkFirstCount.Load())
 	require.Positive(t, reclaimFirstCount.Load())
 	require.EqualValues(t, raceCount, cluster.WaitForConvergence().EntryCount)

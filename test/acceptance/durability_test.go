@@ -12,7 +12,10 @@ import (
 var fileSizes = []int{0, 1, 4000, 16 << 10, 100_000, 1 << 20, 1<<20 + 1}
 
 // visitFiles calls visit for each file of a generated set, through all running nodes.
-func visitFiles(t *testing.T, cluster *testcluster.Cluster, prefix string, visit func(node *testcluster.Node, path string, content []byte) error) {
+func visitFiles(
+	t *testing.T, cluster *testcluster.Cluster, prefix string,
+	visit func(node *testcluster.Node, path string, content []byte) error,
+) {
 	t.Helper()
 	nodes := cluster.ListRunningNodes()
 	require.NoError(t, testcluster.RunParallel(selectSize(28, 1000), 16, func(index int) error {

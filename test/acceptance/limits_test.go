@@ -32,19 +32,22 @@ func TestEmptyAndLargeFiles(t *testing.T) {
 		initialMemory[node] = status.VmRSS
 	}
 	sent, start := sha256.New(), time.Now()
-	_, err := cluster.Nodes[0].PutStream(t.Context(), "large", io.TeeReader(io.LimitReader(testcluster.NewContentStream("large"), size), sent), size)
+	_, err := cluster.Nodes[0].PutStream(t.Context(),
+		"large", io.TeeReader(io.LimitReader(testcluster.NewContentStream("large"), size), sent), size)
 	require.NoError(t, err)
 	t.Logf("saved %d bytes in %s", size, time.Since(start))
 	// Two of the nodes read from their own disk, and two from a peer.
 	require.NoError(t, testcluster.RunParallel(len(cluster.Nodes), len(cluster.Nodes), func(index int) error {
-		response, err := testcluster.HTTPClient.Do(cluster.Nodes[index].NewRequest(t.Context(), http.MethodGet, "/v1/files/large", nil))
+		response, err := testcluster.HTTPClient.Do(cluster.Nodes[index].NewRequest(t.Context(), http.MethodGet,
+			"/v1/files/large", nil))
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		received := sha256.New()
 		_, err = io.Copy(received, response.Body)
-		return testcluster.Checkf(bytes.Equal(received.Sum(nil), sent.Sum(nil)), "node %d returned status %d and other bytes (%v)", index, response.StatusCode, err)
+		return testcluster.Checkf(bytes.Equal(received.Sum(nil), sent.Sum(nil)),
+			"node %d returned status %d and other bytes (%v)", index, response.StatusCode, err)
 	}))
 	for _, node := range cluster.Nodes {
 		status, err := node.InspectProcess().NewStatus()
@@ -81,7 +84,8 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 	for _, size := range []int{10_000, 6 << 20} {
 		content := testcluster.GenerateContent("rejected", size)
 		sendPut := func(path string, headers ...string) testcluster.Response {
-			response, err := node.PutStream(t.Context(), path, bytes.NewReader(content), int64(size), append(headers, "Expect", "100-continue")...)
+			response, err := node.PutStream(t.Context(), path, bytes.NewReader(content), int64(size),
+				append(headers, "Expect", "100-continue")...)
 			require.Error(t, err)
 			return response
 		}
@@ -91,12 +95,14 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 			require.Regexp(t, fmt.Sprintf(`"code":"%s","message":".*%s`, code, cause), string(response.Body))
 		}
 		wrongHash := testcluster.HashContent([]byte("other")).String()
-		requireError(sendPut("file", testcluster.ChecksumHeader, wrongHash), http.StatusBadRequest, "hash_mismatch", wrongHash)
+		requireError(sendPut("file", testcluster.ChecksumHeader, wrongHash), http.StatusBadRequest,
+			"hash_mismatch", wrongHash)
 		requireError(sendTruncatedPut(t, node, "file", content), http.StatusBadRequest, "incomplete_body", "EOF")
 		requireError(sendPut("a%00b"), http.StatusBadRequest, "invalid_path", "NUL")
 		requireError(sendPut("%ffa"), http.StatusBadRequest, "invalid_path", "UTF-8")
 		requireError(sendPut(strings.Repeat("a", 1025)), http.StatusBadRequest, "invalid_path", "1024")
-		requireError(sendPut("file", "Authorization", "Bearer "+node.Token+"x"), http.StatusUnauthorized, "unauthenticated", "token")
+		requireError(sendPut("file", "Authorization", "Bearer "+node.Token+"x"), http.StatusUnauthorized,
+			"unauthenticated", "token")
 	}
 	require.NoError(t, cluster.Nodes[2].VerifyFile(t.Context(), "file", original))
 	require.EqualValues(t, 1, cluster.RequireContents(original).LinkCount)

@@ -49,7 +49,8 @@ func (s *status) hasProblem(code string) bool {
 
 func (d *dedupvol) startNodes(ctx context.Context) (bench.Store, error) {
 	arguments := []string{
-		"cluster", "up", "--dir", d.directory, "--nodes", fmt.Sprint(*nodeCount), "--disks", fmt.Sprint(*disksPerNode), "--",
+		"cluster", "up", "--dir", d.directory, "--nodes", fmt.Sprint(*nodeCount), "--disks",
+		fmt.Sprint(*disksPerNode), "--",
 	}
 	if err := runCommand(ctx, d.server, append(arguments, d.serveFlags...)...); err != nil {
 		return nil, err
@@ -62,7 +63,9 @@ func (d *dedupvol) startNodes(ctx context.Context) (bench.Store, error) {
 	for _, match := range exportPattern.FindAllStringSubmatch(string(text), -1) {
 		variables[match[1]] = match[2]
 	}
-	config := client.Config{Endpoints: strings.Split(variables["DEDUPVOL_ENDPOINTS"], ","), Token: variables["DEDUPVOL_TOKEN"]}
+	config := client.Config{
+		Endpoints: strings.Split(variables["DEDUPVOL_ENDPOINTS"], ","), Token: variables["DEDUPVOL_TOKEN"],
+	}
 	if d.remote, err = client.New(config); err != nil {
 		return nil, err
 	}
@@ -96,7 +99,8 @@ func (d *dedupvol) waitForStatus(ctx context.Context, goal string, isReached fun
 			return err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("wait for the %s: %w with %d contents awaiting encoding, %d bytes on SSDs and the problems %v",
+			return fmt.Errorf("wait for the %s: %w with %d contents awaiting encoding, "+
+				"%d bytes on SSDs and the problems %v",
 				goal, errSettleTimeout, current.EncodingQueuedCount, current.ssdBytes, current.Problems)
 		}
 	}

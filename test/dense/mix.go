@@ -29,7 +29,8 @@ func measureMix(ctx context.Context, t *testbed) error {
 	if err := session.PreloadArtifacts(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(t.system.waitUntilCoded(ctx), t.visitDisks((*disk).syncFileSystem), dropCaches()); err != nil {
+	err := errors.Join(t.system.waitUntilCoded(ctx), t.visitDisks((*disk).syncFileSystem), dropCaches())
+	if err != nil {
 		return err
 	}
 	t.model.isCharging.Store(true)
@@ -116,7 +117,9 @@ func (t *testbed) measureRepair(ctx context.Context, session *bench.Session, rat
 	var total counters
 	if err == nil {
 		total, err = t.measurePhase(func() error {
-			return cluster.waitForStatus(ctx, "repair", func(s *status) bool { return !s.hasProblem("content_degraded") })
+			return cluster.waitForStatus(ctx, "repair", func(s *status) bool {
+				return !s.hasProblem("content_degraded")
+			})
 		})
 	}
 	stopLoad()

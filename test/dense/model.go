@@ -58,7 +58,8 @@ func mountDiskModel(directory string, imagePaths []string) (*diskModel, error) {
 			return nil, err
 		}
 		image := &modeledImage{model: model, file: file, size: *diskGiB << 30}
-		model.AddChild(filepath.Base(path), model.NewPersistentInode(context.Background(), image, fs.StableAttr{}), false)
+		model.AddChild(filepath.Base(path),
+			model.NewPersistentInode(context.Background(), image, fs.StableAttr{}), false)
 	}
 	return model, nil
 }
@@ -100,7 +101,9 @@ func (m *modeledImage) Open(context.Context, uint32) (fs.FileHandle, uint32, sys
 	return nil, fuse.FOPEN_DIRECT_IO, fs.OK
 }
 
-func (m *modeledImage) Read(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+func (m *modeledImage) Read(
+	_ context.Context, _ fs.FileHandle, data []byte, offset int64,
+) (fuse.ReadResult, syscall.Errno) {
 	m.chargeTransfer(offset, len(data))
 	count, err := syscall.Pread(int(m.file.Fd()), data, offset)
 	return fuse.ReadResultData(data[:max(count, 0)]), fs.ToErrno(err)

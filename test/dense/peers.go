@@ -142,8 +142,10 @@ func (s seaweed) waitUntilCoded(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, *settleTimeout)
 	defer cancel()
-	shell := exec.CommandContext(ctx, s.server, "shell", "-master="+formatAddress(masterPort), "-filer="+formatAddress(filerPort))
-	shell.Stdin = strings.NewReader("lock\nec.encode -collection=" + bucket + " -fullPercent=0.001 -quietFor=1s\nunlock\n")
+	shell := exec.CommandContext(ctx, s.server, "shell", "-master="+formatAddress(masterPort),
+		"-filer="+formatAddress(filerPort))
+	shell.Stdin = strings.NewReader("lock\nec.encode -collection=" + bucket +
+		" -fullPercent=0.001 -quietFor=1s\nunlock\n")
 	shell.Env = []string{"HOME=" + s.directory}
 	output, err := shell.CombinedOutput()
 	shards, _ := filepath.Glob(filepath.Join(s.directory, "node-*", "disk-*", "*.ec00"))

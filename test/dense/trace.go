@@ -61,7 +61,9 @@ func startTracer(directory string, disks []*disk) (*tracer, error) {
 		t.heads[fmt.Sprintf("%d,%d", major, minor)] = new(head)
 		conditions = append(conditions, fmt.Sprint("dev==", major<<20|minor)) // the kernel's own encoding
 	}
-	writeSetting := func(name, value string) error { return os.WriteFile(filepath.Join(instance, name), []byte(value), 0) }
+	writeSetting := func(name, value string) error {
+		return os.WriteFile(filepath.Join(instance, name), []byte(value), 0)
+	}
 	err = errors.Join(
 		writeSetting("trace_clock", "mono"), // orders the events of all processors
 		writeSetting("buffer_size_kb", "8192"),

@@ -27,7 +27,9 @@ import (
 var repairMiB = flag.Int("repair-mib", 4096, "distinct content in BenchmarkRepair")
 
 // startSmallSaves saves new 16 KiB files through Go clients. stop returns the sorted latencies.
-func startSmallSaves(b *testing.B, cluster *testcluster.Cluster, clientCount int, delay time.Duration) (stop func() (latencies []time.Duration, errorCount int)) {
+func startSmallSaves(
+	b *testing.B, cluster *testcluster.Cluster, clientCount int, delay time.Duration,
+) (stop func() (latencies []time.Duration, errorCount int)) {
 	running, cancel := context.WithCancel(b.Context())
 	var clients sync.WaitGroup
 	latencies, failures := make([][]time.Duration, clientCount), make([][]error, clientCount)
@@ -36,7 +38,8 @@ func startSmallSaves(b *testing.B, cluster *testcluster.Cluster, clientCount int
 		clients.Go(func() {
 			for core.Sleep(running, delay) {
 				path, start := rand.Text(), time.Now()
-				if _, err := agent.Put(b.Context(), path, bytes.NewReader(testcluster.GenerateContent(path, 16<<10)), nil); err != nil {
+				_, err := agent.Put(b.Context(), path, bytes.NewReader(testcluster.GenerateContent(path, 16<<10)), nil)
+				if err != nil {
 					b.Log(err)
 					failures[index] = append(failures[index], err)
 				}
@@ -55,7 +58,8 @@ func startSmallSaves(b *testing.B, cluster *testcluster.Cluster, clientCount int
 func BenchmarkHostFailure(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(hostFailures)) {
 		b.Run(name, func(b *testing.B) {
-			cluster := testcluster.Start(b, testcluster.Config{HasDefaultIntervals: true, Faults: &faultinject.Config{}})
+			cluster := testcluster.Start(b,
+				testcluster.Config{HasDefaultIntervals: true, Faults: &faultinject.Config{}})
 			start, stop := time.Now(), startSmallSaves(b, cluster, 64, 0)
 			time.Sleep(2 * time.Second)
 			restore := hostFailures[name](cluster, findLeader(b, cluster, shard.Namespace, ""))
@@ -102,9 +106,12 @@ func measureSaveP99(b *testing.B, cluster *testcluster.Cluster, wait func()) flo
 // BenchmarkRepair measures from the declaration of a host's death until nothing is under-replicated.
 func BenchmarkRepair(b *testing.B) {
 	const fileMiB = 16
-	cluster := testcluster.Start(b, testcluster.Config{HasDefaultIntervals: true, ServeFlags: []string{"--dead-timeout=8s"}, Faults: &faultinject.Config{}})
+	cluster := testcluster.Start(b, testcluster.Config{
+		HasDefaultIntervals: true, ServeFlags: []string{"--dead-timeout=8s"}, Faults: &faultinject.Config{},
+	})
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
-		return cluster.GetNode(index).PutFile(b.Context(), fmt.Sprint(index), testcluster.GenerateContent(fmt.Sprint(index), fileMiB<<20))
+		return cluster.GetNode(index).PutFile(b.Context(), fmt.Sprint(index),
+			testcluster.GenerateContent(fmt.Sprint(index), fileMiB<<20))
 	}))
 	b.ReportMetric(measureSaveP99(b, cluster, func() { time.Sleep(5 * time.Second) }), "p99-before-ms")
 	lostBytes := cluster.Nodes[0].GetReport().Usage.ContentBytes
@@ -115,7 +122,8 @@ func BenchmarkRepair(b *testing.B) {
 		testcluster.WaitUntil(b, func() error {
 			var report fsck.Report
 			err := cluster.Nodes[1].GetJSON(b.Context(), "/v1/fsck", &report)
-			return testcluster.Checkf(err == nil && report.Problems[string(fsck.UnderReplicated)].Count == 0, "fsck found %+v (%v)", report.Problems, err)
+			return testcluster.Checkf(err == nil && report.Problems[string(fsck.UnderReplicated)].Count == 0,
+				"fsck found %+v (%v)", report.Problems, err)
 		})
 	}), "p99-during-ms")
 	b.ReportMetric(float64(lostBytes)/1e6/time.Since(start).Seconds()/float64(len(cluster.Nodes)-1), "MB/s/host")

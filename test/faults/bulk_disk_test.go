@@ -67,7 +67,9 @@ func (h *harness) waitForNewDisk(previous schema.Disk) {
 		return d.Directory == previous.Directory && d.ID != previous.ID && d.State == "online"
 	}
 	h.WaitForStatus(func(status schema.Status) bool {
-		return slices.ContainsFunc(status.Nodes, func(node schema.Node) bool { return slices.ContainsFunc(node.Disks, isNew) })
+		return slices.ContainsFunc(status.Nodes, func(node schema.Node) bool {
+			return slices.ContainsFunc(node.Disks, isNew)
+		})
 	})
 }
 

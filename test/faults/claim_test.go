@@ -35,7 +35,8 @@ func takeClaim(t testing.TB, cluster *testcluster.Cluster, name string, size int
 	c.indexLeader = c.findIndexLeader()
 	c.coordinator = cluster.ListRunningNodes(c.indexLeader)[0]
 	// The node asks for the body only once it has the claim.
-	c.holder = startUpload(t, c.coordinator, name+"/holder", c.content, testcluster.ChecksumHeader, fingerprint.String(), "Expect", "100-continue")
+	c.holder = startUpload(t, c.coordinator, name+"/holder", c.content, testcluster.ChecksumHeader,
+		fingerprint.String(), "Expect", "100-continue")
 	require.NoError(t, c.holder.sendBytes(1<<20))
 	return c
 }
@@ -50,7 +51,8 @@ func (c *heldClaim) startWaiters() (wait func() (uploadCount int64)) {
 	var uploadCount atomic.Int64
 	c.waitersResult = runInBackground(func() error {
 		return testcluster.RunParallel(waiterCount, waiterCount, func(index int) error {
-			isUploaded, err := nodes[index%len(nodes)].PutDigestFirst(c.t.Context(), fmt.Sprint(c.name, "/", index), fingerprint, c.content)
+			isUploaded, err := nodes[index%len(nodes)].PutDigestFirst(c.t.Context(), fmt.Sprint(c.name, "/", index),
+				fingerprint, c.content)
 			if isUploaded {
 				uploadCount.Add(1)
 			}

@@ -64,7 +64,8 @@ func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 	h.t.Logf("suspended: %t, error of the removal: %v, error of the save: %v", isSuspended, removalErr, saveErr)
 	hasOutlastedRemoval := isSuspended && removalErr == nil && saveErr == nil
 	if hasOutlastedRemoval {
-		require.True(h.t, testcluster.IsDurableOn(h.ListRunningNodes(victim), content), "the acknowledged file is durable")
+		require.True(h.t, testcluster.IsDurableOn(h.ListRunningNodes(victim), content),
+			"the acknowledged file is durable")
 	}
 
 	if removalErr != nil {
@@ -75,12 +76,12 @@ func (h *harness) tryRemovalDuringSave(step faultinject.Step) bool {
 		testcluster.WaitUntil(h.t, func() error { return coordinator.VerifyFile(h.t.Context(), path, content) })
 	}
 	testcluster.WaitUntil(h.t, func() error { return coordinator.DeletePrefix(h.t.Context(), path) })
-	h.rejoinExpelledNode(victim)
+	h.rejoinRemovedNode(victim)
 	return hasOutlastedRemoval
 }
 
-// rejoinExpelledNode requires that node refuses its disk, and then follows the advice in that error.
-func (h *harness) rejoinExpelledNode(node *testcluster.Node) {
+// rejoinRemovedNode requires that node refuses its disk, and then follows the advice in that error.
+func (h *harness) rejoinRemovedNode(node *testcluster.Node) {
 	node.Start()
 	node.RequireFailure("empty")
 	node.EraseDisk()
@@ -96,7 +97,7 @@ func (h *harness) declareLostByMistake(failure string) {
 	h.load.WaitForWrites(20)
 	restore()
 	victim.RequireFailure("lost")
-	h.rejoinExpelledNode(victim)
+	h.rejoinRemovedNode(victim)
 	h.FollowStatus(id)
 	h.waitForRepair()
 }

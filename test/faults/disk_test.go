@@ -76,8 +76,10 @@ func (h *harness) saveReplicaOn(node *testcluster.Node, size int) []byte {
 	content := workload.Content{Seed: h.random.Uint64(), Size: size}
 	testcluster.WaitUntil(h.t, func() error {
 		content.Seed++
-		outcome := h.load.ExecuteOperation(workload.NewHTTPDriver(node.Endpoint), workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content))
-		return testcluster.Checkf(outcome == history.Succeeded && len(node.FindReplicas(content.Generate())) > 0, "%s has no replica after a save that is %s", node.Host, outcome)
+		outcome := h.load.ExecuteOperation(workload.NewHTTPDriver(node.Endpoint),
+			workload.NewPut(fmt.Sprint(workload.Prefix, "placed/", content.Seed), content))
+		return testcluster.Checkf(outcome == history.Succeeded && len(node.FindReplicas(content.Generate())) > 0,
+			"%s has no replica after a save that is %s", node.Host, outcome)
 	})
 	return content.Generate()
 }
@@ -117,7 +119,9 @@ func overwriteFile(t *testing.T, path string, data []byte, offset int64) {
 
 // limitDisk leaves node freeBytes for new blobs.
 func limitDisk(node *testcluster.Node, freeBytes int64) {
-	node.SetFaults(faultinject.Settings{DiskCapacity: faultinject.SumFileSizes(node.DataDirectory) + reserveBytes + freeBytes})
+	node.SetFaults(faultinject.Settings{
+		DiskCapacity: faultinject.SumFileSizes(node.DataDirectory) + reserveBytes + freeBytes,
+	})
 }
 
 // fillBlobDirectory makes every write of a blob fail with ENOSPC.

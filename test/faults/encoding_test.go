@@ -151,7 +151,9 @@ func (e *suspendedEncoding) requireOnlyFragments() {
 func (f encodingFault) runAtStep(t *testing.T, cluster *testcluster.Cluster, stepIndex int) {
 	name := fmt.Sprintf("%s before the step %q", f.name, encodingSteps[stepIndex])
 	t.Log(name)
-	e := &suspendedEncoding{Cluster: cluster, t: t, path: "file", content: testcluster.GenerateContent(name, f.sizeMiB<<20)}
+	e := &suspendedEncoding{
+		Cluster: cluster, t: t, path: "file", content: testcluster.GenerateContent(name, f.sizeMiB<<20),
+	}
 	e.saveAndSuspend(encodingSteps[:stepIndex+1])
 	f.inject(e)
 	clearFaults(cluster)

@@ -181,7 +181,9 @@ func BenchmarkCodedRead(b *testing.B) {
 }
 
 func compareReads(b *testing.B, nodeCount, parityCount int, source []byte) {
-	config := testcluster.Config{NodeCount: nodeCount, ServeFlags: []string{"--dead-timeout=10m"}, Faults: &faultinject.Config{}}
+	config := testcluster.Config{
+		NodeCount: nodeCount, ServeFlags: []string{"--dead-timeout=10m"}, Faults: &faultinject.Config{},
+	}
 	coded := startReadBenchmark(b, config, source)
 	config.NodeCount = codedHostCount - 1
 	replicated := startReadBenchmark(b, config, source)
@@ -243,7 +245,8 @@ func measureRepair(b *testing.B, nodeCount, dataCount int, hasSaves bool) {
 	waitForFragments := func() {
 		testcluster.WaitUntil(b, func() error {
 			count := countFragments(b, cluster.Nodes, fileMiB<<20/2)
-			return testcluster.Checkf(count >= *repairMiB/fileMiB*fragmentsPerFile, "the disks hold %d fragments", count)
+			return testcluster.Checkf(count >= *repairMiB/fileMiB*fragmentsPerFile,
+				"the disks hold %d fragments", count)
 		})
 	}
 	runPhase("encoding", waitForFragments)

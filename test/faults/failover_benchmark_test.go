@@ -21,7 +21,8 @@ import (
 )
 
 var (
-	saveRate        = flag.Int("save-rate", 500, "mean saves per second in BenchmarkLeaderFailure and BenchmarkSlowHost")
+	saveRate = flag.Int("save-rate", 500,
+		"mean saves per second in BenchmarkLeaderFailure and BenchmarkSlowHost")
 	stormAgentCount = flag.Int("storm-agents", 5000, "agents in BenchmarkStormNeighbors")
 )
 
@@ -45,13 +46,18 @@ func findReportedLeader(cluster *testcluster.Cluster, kind shard.Kind, key strin
 			owner = candidate
 		}
 	}
-	leader := status.Nodes[slices.IndexFunc(status.Nodes, func(node schema.Node) bool { return node.ID == owner.Leader })]
-	return cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *testcluster.Node) bool { return node.Host == leader.Host })]
+	leader := status.Nodes[slices.IndexFunc(status.Nodes, func(node schema.Node) bool {
+		return node.ID == owner.Leader
+	})]
+	return cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *testcluster.Node) bool {
+		return node.Host == leader.Host
+	})]
 }
 
 // startMixedLoad returns once the timed phase has begun, and its start time.
 func startMixedLoad(b *testing.B, cluster *testcluster.Cluster, duration time.Duration) (*benchProcess, time.Time) {
-	load := startBench(b, cluster, "--rate", fmt.Sprint(*saveRate), "--size", "512KiB", "--duration", duration.String(), "mixed")
+	load := startBench(b, cluster, "--rate", fmt.Sprint(*saveRate),
+		"--size", "512KiB", "--duration", duration.String(), "mixed")
 	return load, load.waitForRequest("")
 }
 
@@ -77,7 +83,8 @@ func BenchmarkLeaderFailure(b *testing.B) {
 				restore()
 				requests := load.waitForExit()
 				saves, reads := requests.selectClass("save-"), requests.selectClass("read")
-				b.ReportMetric(saves.selectPeriod(start, failedAt.Add(-time.Second)).computePercentile(100), "longest-before-ms")
+				b.ReportMetric(saves.selectPeriod(start, failedAt.Add(-time.Second)).computePercentile(100),
+					"longest-before-ms")
 				b.ReportMetric(saves.selectPeriod(failedAt, restoredAt).computePercentile(100), "longest-save-ms")
 				b.ReportMetric(reads.selectPeriod(failedAt, restoredAt).computePercentile(100), "longest-read-ms")
 				b.ReportMetric(saves.selectPeriod(restoredAt, time.Now()).computePercentile(100), "longest-after-ms")
@@ -115,7 +122,8 @@ func BenchmarkSlowHost(b *testing.B) {
 			time.Sleep(time.Until(slowedAt.Add(reactionTime)))
 			b.ReportMetric(float64(leader.CountLogMatches("much slower than its peers")), "slow-verdicts")
 			saves := load.waitForExit().selectClass("save-")
-			before, after := saves.selectPeriod(start, slowedAt), saves.selectPeriod(slowedAt.Add(reactionTime), time.Now())
+			before := saves.selectPeriod(start, slowedAt)
+			after := saves.selectPeriod(slowedAt.Add(reactionTime), time.Now())
 			for _, percent := range []int{50, 99} {
 				b.ReportMetric(before.computePercentile(percent), fmt.Sprintf("p%d-before-ms", percent))
 				b.ReportMetric(after.computePercentile(percent), fmt.Sprintf("p%d-slow-ms", percent))
@@ -143,11 +151,13 @@ func BenchmarkStormNeighbors(b *testing.B) {
 	for _, killsLeader := range []bool{false, true} {
 		b.Run(fmt.Sprint("kill=", killsLeader), func(b *testing.B) {
 			cluster := startBalancedCluster(b, nil)
-			load := startBench(b, cluster, "--clients", fmt.Sprint(*stormAgentCount), "--size", "8MiB", "--duration", "1s", "--rate", "200", "storm")
+			load := startBench(b, cluster, "--clients", fmt.Sprint(*stormAgentCount),
+				"--size", "8MiB", "--duration", "1s", "--rate", "200", "storm")
 			if killsLeader {
 				load.waitForRequest("other-before")
 				var leader *testcluster.Node
-				for neighbor, err := range workload.NewClient(b, cluster.ListEndpoints()).List(b.Context(), client.ListOptions{}) {
+				for neighbor, err := range workload.NewClient(b, cluster.ListEndpoints()).List(b.Context(),
+					client.ListOptions{}) {
 					require.NoError(b, err)
 					leader = findReportedLeader(cluster, shard.Index, neighbor.SHA256)
 					break
@@ -156,7 +166,9 @@ func BenchmarkStormNeighbors(b *testing.B) {
 				b.ReportMetric(measureKill(b, leader).Seconds()*1e3, "socket-close-ms")
 			}
 			requests := load.waitForExit()
-			for _, class := range []string{"duplicate-before", "duplicate-during", "other-before", "other-during", "storm"} {
+			for _, class := range []string{
+				"duplicate-before", "duplicate-during", "other-before", "other-during", "storm",
+			} {
 				b.ReportMetric(requests.selectClass(class).computePercentile(99), class+"-p99-ms")
 			}
 		})

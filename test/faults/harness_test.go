@@ -62,7 +62,10 @@ type harness struct {
 
 // startCluster starts a cluster with fault injection. It has no cache that could hide a lost blob.
 func startCluster(t testing.TB, nodeCount int, flags ...string) *testcluster.Cluster {
-	return testcluster.Start(t, testcluster.Config{NodeCount: nodeCount, ServeFlags: append([]string{"--content-cache=0"}, flags...), Faults: &faultinject.Config{}})
+	return testcluster.Start(t, testcluster.Config{
+		NodeCount: nodeCount, ServeFlags: append([]string{"--content-cache=0"}, flags...),
+		Faults: &faultinject.Config{},
+	})
 }
 
 func startHarness(t *testing.T, seed uint64, nodeCount int, flags ...string) *harness {
@@ -82,7 +85,9 @@ func startConfiguredHarness(t *testing.T, seed uint64, config testcluster.Config
 	if config.NodeCount >= largeClusterHosts {
 		cluster.WaitForStatus(hasVoterCount(5))
 	}
-	load := workload.Start(t, workload.Config{Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory})
+	load := workload.Start(t, workload.Config{
+		Endpoints: cluster.ListEndpoints(), Seed: seed, Delay: *loadDelay, LogDirectory: cluster.Directory,
+	})
 	load.WaitForWrites(50)
 	return &harness{Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, 1<<32)), load: load}
 }
@@ -159,7 +164,8 @@ func findLeaderAndTerm(
 	testcluster.WaitUntil(t, func() error {
 		for _, node := range cluster.ListRunningNodes() {
 			for _, status := range node.GetReport().Shards {
-				if status.IsLeader && status.Term > term && status.Descriptor.Kind == kind && status.Descriptor.Contains(shard.Key(key)) {
+				if status.IsLeader && status.Term > term && status.Descriptor.Kind == kind &&
+					status.Descriptor.Contains(shard.Key(key)) {
 					leader, term = node, status.Term
 				}
 			}
@@ -241,7 +247,8 @@ func TestSoak(t *testing.T) {
 	}
 	general := slices.Concat(processFaults, networkFaults, diskFaults, topologyFaults,
 		addressFaults, twinFaults, directoryFaults, placementFaults, commandFaults)
-	choices := slices.Concat(slices.Repeat(general, 4), listStepFaults(killCoordinator, killIndexLeader, killCallee, delayPastFence))
+	choices := slices.Concat(slices.Repeat(general, 4),
+		listStepFaults(killCoordinator, killIndexLeader, killCallee, delayPastFence))
 	choicesWithDisks := slices.Concat(processFaults, networkFaults, slices.Repeat(bulkDiskFaults, 3))
 	for index := range *soakClusterCount {
 		seed := *firstSeed + uint64(index)

@@ -44,8 +44,10 @@ func startPartition(cluster *testcluster.Cluster, isBlocked partition) {
 	for sourceIndex, source := range cluster.Nodes {
 		for destinationIndex, destination := range cluster.Nodes {
 			if source != destination && isBlocked(source, destination) {
-				settings[sourceIndex].BlockedDestinations = append(settings[sourceIndex].BlockedDestinations, destination.PeerAddress)
-				settings[destinationIndex].BlockedSources = append(settings[destinationIndex].BlockedSources, source.PeerAddress)
+				settings[sourceIndex].BlockedDestinations = append(settings[sourceIndex].BlockedDestinations,
+					destination.PeerAddress)
+				settings[destinationIndex].BlockedSources = append(settings[destinationIndex].BlockedSources,
+					source.PeerAddress)
 			}
 		}
 	}

@@ -21,7 +21,11 @@ const longestPeerTimeout = 30 * time.Second
 var processFaults = []fault{
 	{"kill", (*harness).killNode},
 	{"pause", func(h *harness) { h.pauseNode(h.holdFault) }},
-	{"pause past every timeout", func(h *harness) { h.pauseNode(func() { time.Sleep(longestPeerTimeout + 2*time.Second) }) }},
+	{
+		"pause past every timeout", func(h *harness) {
+			h.pauseNode(func() { time.Sleep(longestPeerTimeout + 2*time.Second) })
+		},
+	},
 	{"kill all", (*harness).killAllNodes},
 	{"crash loop", (*harness).crashRepeatedly},
 	{"kill agent", (*harness).killAgent},
@@ -66,7 +70,8 @@ func (h *harness) crashRepeatedly() {
 // killAgent kills `dedupvol put` in the middle of its body, of which a proxy forwards only a part.
 // The final listing would show its path.
 func (h *harness) killAgent() {
-	source, content := filepath.Join(h.Directory, "agent-input"), workload.Content{Seed: h.random.Uint64(), Size: 8 << 20}.Generate()
+	source := filepath.Join(h.Directory, "agent-input")
+	content := workload.Content{Seed: h.random.Uint64(), Size: 8 << 20}.Generate()
 	require.NoError(h.t, os.WriteFile(source, content, 0o600))
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(h.t, err)
@@ -101,7 +106,9 @@ func forwardConnections(listener net.Listener, address string, limit int64) {
 
 func (h *harness) shiftClock(sign int) {
 	victim := h.chooseVictim()
-	offset := time.Duration(sign) * []time.Duration{10 * time.Minute, 30 * time.Hour, 10 * 365 * 24 * time.Hour}[h.random.IntN(3)]
+	offset := time.Duration(sign) * []time.Duration{
+		10 * time.Minute, 30 * time.Hour, 10 * 365 * 24 * time.Hour,
+	}[h.random.IntN(3)]
 	readCount := victim.GetReport().ShiftedClockReadCount
 	defer h.load.BeginClockJump(victim.Endpoint, offset)()
 	victim.SetFaults(faultinject.Settings{ClockOffset: offset})

@@ -63,7 +63,8 @@ func TestDeadHostIsReplacedAndTrimmedOnReturn(t *testing.T) {
 		for _, holder := range cluster.WaitForHolders(content, 2) {
 			testcluster.WaitUntil(t, func() error {
 				count := len(holder.FindReplicas(content))
-				return testcluster.Checkf(count == 1, "%s has %d copies of content %s, expected 1", holder.Host, count, testcluster.HashContent(content))
+				return testcluster.Checkf(count == 1, "%s has %d copies of content %s, expected 1",
+					holder.Host, count, testcluster.HashContent(content))
 			})
 		}
 	}
@@ -98,7 +99,8 @@ func TestFullDisksRefuseSavesAndRecoverAfterDeletes(t *testing.T) {
 		path := ""
 		for count := 0; count < 100 && err == nil; count++ {
 			path = fmt.Sprintf("filler/%d/%d", size, count)
-			err = cluster.GetNode(count).PutFile(t.Context(), path, testcluster.GenerateContent(path, size), "Expect", "100-continue")
+			err = cluster.GetNode(count).PutFile(t.Context(), path, testcluster.GenerateContent(path, size),
+				"Expect", "100-continue")
 		}
 		require.ErrorContains(t, err, "status 507")
 		_, err = cluster.Nodes[index].GetFile(t.Context(), path)

@@ -125,7 +125,8 @@ func TestCompactionWithoutSpaceKeepsLiveData(t *testing.T) {
 	formatPath := func(index int) string { return fmt.Sprint([]string{"live/", "deleted/"}[index%2], index) }
 	verifyLiveFiles := func() {
 		for index := 0; index < fileCount; index += 2 {
-			require.NoError(t, cluster.GetNode(index).VerifyFile(t.Context(), formatPath(index), generateContent(index)))
+			require.NoError(t, cluster.GetNode(index).VerifyFile(t.Context(), formatPath(index),
+				generateContent(index)))
 		}
 	}
 	for index := range fileCount {

@@ -51,7 +51,8 @@ func TestSecretRotationUnderLoad(t *testing.T) {
 	// RunCommand has the old secret in its environment.
 	_, err = h.RunCommand("token", "recover", "--peer", h.Nodes[0].PeerAddress)
 	require.ErrorContains(t, err, "different cluster secret")
-	_, err = h.RunCommand("token", "recover", "--peer", h.Nodes[0].PeerAddress, "--secret-file", h.Nodes[1].GetSecretPath())
+	_, err = h.RunCommand("token", "recover", "--peer", h.Nodes[0].PeerAddress,
+		"--secret-file", h.Nodes[1].GetSecretPath())
 	require.NoError(t, err)
 
 	h.runFaults(fault{"restart with the new secret", func(h *harness) {

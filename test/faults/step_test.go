@@ -76,7 +76,8 @@ func listStepFaults(actions ...stepAction) (faults []fault) {
 				// A save misses the breakpoint if its coordinator has become the leader meanwhile.
 				testcluster.WaitUntil(h.t, func() error {
 					seed++
-					return testcluster.Checkf(h.interruptSave(seed, step, action), "no save reached the step %q", step.name)
+					return testcluster.Checkf(h.interruptSave(seed, step, action),
+						"no save reached the step %q", step.name)
 				})
 			}})
 		}
@@ -108,7 +109,9 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 			h.load.ExecuteOperation(h.load.Client, workload.NewDelete(path+"-original"))
 		}
 		report := save.coordinator.GetReport()
-		save.callee = h.Nodes[slices.IndexFunc(h.Nodes, func(node *testcluster.Node) bool { return node.PeerAddress == report.BreakpointPeer })]
+		save.callee = h.Nodes[slices.IndexFunc(h.Nodes, func(node *testcluster.Node) bool {
+			return node.PeerAddress == report.BreakpointPeer
+		})]
 		action.run(save)
 	}
 	save.coordinator.SetFaults(faultinject.Settings{})
@@ -119,11 +122,15 @@ func (h *harness) interruptSave(seed uint64, step saveStep, action stepAction) b
 }
 
 // runToBreakpoint starts save, and returns when it has reached breakpoint or has ended.
-func runToBreakpoint[T any](coordinator *testcluster.Node, breakpoint faultinject.Breakpoint, save func() T) (result <-chan T, isSuspended bool) {
+func runToBreakpoint[T any](
+	coordinator *testcluster.Node, breakpoint faultinject.Breakpoint, save func() T,
+) (result <-chan T, isSuspended bool) {
 	hitCount := coordinator.GetReport().BreakpointHitCount
 	coordinator.SetFaults(faultinject.Settings{Breakpoint: breakpoint})
 	result = runInBackground(save)
-	coordinator.WaitForReport(func(report faultinject.Report) bool { return report.BreakpointHitCount > hitCount || len(result) > 0 })
+	coordinator.WaitForReport(func(report faultinject.Report) bool {
+		return report.BreakpointHitCount > hitCount || len(result) > 0
+	})
 	return result, len(result) == 0
 }
 

@@ -38,7 +38,9 @@ func exhaustProcessors(ctx context.Context, _ *testcluster.Cluster) {
 }
 
 // newJitter returns a disturbance that calls stallNode every 500 ms, with a random node and a random duration.
-func newJitter(maxDuration time.Duration, stallNode func(*testcluster.Cluster, *testcluster.Node, time.Duration)) disturbance {
+func newJitter(
+	maxDuration time.Duration, stallNode func(*testcluster.Cluster, *testcluster.Node, time.Duration),
+) disturbance {
 	return func(ctx context.Context, cluster *testcluster.Cluster) {
 		for core.Sleep(ctx, 500*time.Millisecond) {
 			stallNode(cluster, cluster.GetNode(rand.Int()), rand.N(maxDuration))
@@ -60,17 +62,19 @@ func saveDuplicates(
 	running context.Context, b *testing.B, cluster *testcluster.Cluster, contents [][]byte, agentCount int,
 ) (wait func() *duplicateCounts) {
 	var counts duplicateCounts
-	traced := httptrace.WithClientTrace(b.Context(), &httptrace.ClientTrace{WroteHeaderField: func(name string, _ []string) {
-		if strings.EqualFold(name, wire.KeyHeader) {
-			counts.attempts.Add(1)
-		}
-	}})
+	traced := httptrace.WithClientTrace(b.Context(),
+		&httptrace.ClientTrace{WroteHeaderField: func(name string, _ []string) {
+			if strings.EqualFold(name, wire.KeyHeader) {
+				counts.attempts.Add(1)
+			}
+		}})
 	var agents sync.WaitGroup
 	for range agentCount {
 		agent := workload.NewClient(b, cluster.ListEndpoints())
 		agents.Go(func() {
 			for core.Sleep(running, rand.N(100*time.Millisecond)) {
-				result, err := agent.Put(traced, cryptorand.Text(), bytes.NewReader(contents[rand.IntN(len(contents))]), nil)
+				result, err := agent.Put(traced, cryptorand.Text(),
+					bytes.NewReader(contents[rand.IntN(len(contents))]), nil)
 				counts.saves.Add(1)
 				if assert.NoError(b, err) && !result.Deduplicated {
 					counts.storedAgain.Add(1)
@@ -108,7 +112,8 @@ func BenchmarkFalseSuspicion(b *testing.B) {
 		b.Run(scenario.name, func(b *testing.B) {
 			cluster, contents := startBalancedCluster(b, &faultinject.Config{}), make([][]byte, contentCount)
 			require.NoError(b, testcluster.RunParallel(contentCount, 8, func(index int) error {
-				contents[index] = testcluster.GenerateContent(fmt.Sprint(index), []int{smallSize, linkedSize}[2*index/contentCount])
+				contents[index] = testcluster.GenerateContent(fmt.Sprint(index),
+					[]int{smallSize, linkedSize}[2*index/contentCount])
 				return cluster.GetNode(index).PutFile(b.Context(), fmt.Sprint(index), contents[index])
 			}))
 			earlierElectionCount := countLogMatches(cluster, "elected leader")
@@ -119,7 +124,8 @@ func BenchmarkFalseSuspicion(b *testing.B) {
 			counts := wait()
 			b.ReportMetric(float64(counts.saves.Load()), "saves")
 			b.ReportMetric(float64(counts.attempts.Load()-counts.saves.Load()), "extra-attempts")
-			b.ReportMetric(float64(counts.storedAgain.Load()+fetchStatus(cluster).RepairCopiedBytes/linkedSize), "repairs")
+			b.ReportMetric(float64(counts.storedAgain.Load()+fetchStatus(cluster).RepairCopiedBytes/linkedSize),
+				"repairs")
 			b.ReportMetric(countLogMatches(cluster, "elected leader")-earlierElectionCount, "elections")
 			b.ReportMetric(countLogMatches(cluster, "much slower than its peers"), "slow-verdicts")
 		})

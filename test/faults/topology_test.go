@@ -70,13 +70,16 @@ func (h *harness) pauseControlLeaders(killsVoter bool) {
 func (h *harness) splitAndMerge() {
 	prefix := fmt.Sprintf("%sbulk/%x/", workload.Prefix, h.random.Uint64())
 	countShards := func(status schema.Status) int {
-		return len(slices.DeleteFunc(status.Shards, func(s schema.Shard) bool { return s.Kind != "namespace" || s.Start < prefix || s.Start > prefix+"~" }))
+		return len(slices.DeleteFunc(status.Shards, func(s schema.Shard) bool {
+			return s.Kind != "namespace" || s.Start < prefix || s.Start > prefix+"~"
+		}))
 	}
 	executeAll := func(newOperation func(path string, index int) workload.Operation) {
 		done := runInBackground(func() error {
 			return testcluster.RunParallel(3*splitRows, 16, func(index int) error {
 				outcome := h.load.ExecuteOperation(h.load.Client, newOperation(fmt.Sprint(prefix, index), index))
-				return testcluster.Checkf(outcome == history.Succeeded, "operation %d under %s is %s", index, prefix, outcome)
+				return testcluster.Checkf(outcome == history.Succeeded, "operation %d under %s is %s",
+					index, prefix, outcome)
 			})
 		})
 		h.load.WaitForWrites(int64(h.random.IntN(3 * splitRows)))

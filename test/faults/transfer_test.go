@@ -87,7 +87,9 @@ func TestSaveSurvivesFailureOfSecondHost(t *testing.T) {
 		require.NoError(t, save.sendBytes(4<<20))
 		var secondHosts []*testcluster.Node
 		testcluster.WaitUntil(t, func() error {
-			secondHosts = slices.DeleteFunc(cluster.ListRunningNodes(coordinator), func(node *testcluster.Node) bool { return node.GetReport().Usage.UploadCount == 0 })
+			secondHosts = slices.DeleteFunc(cluster.ListRunningNodes(coordinator), func(node *testcluster.Node) bool {
+				return node.GetReport().Usage.UploadCount == 0
+			})
 			return testcluster.Checkf(len(secondHosts) > 0, "no second host receives the upload")
 		})
 		restore := failHost(cluster, secondHosts[0])
@@ -151,9 +153,11 @@ func TestCorruptContentIsNeverServedAndIsHealed(t *testing.T) {
 		for _, node := range cluster.Nodes {
 			response, err := node.GetFile(t.Context(), path)
 			require.Error(t, err)
-			require.True(t, response.Status >= http.StatusInternalServerError || bytes.HasPrefix(content, response.Body), "status %d", response.Status)
+			require.True(t, response.Status >= http.StatusInternalServerError ||
+				bytes.HasPrefix(content, response.Body), "status %d", response.Status)
 		}
-		isUploaded, err := cluster.Nodes[3].PutDigestFirst(t.Context(), path+"-duplicate", testcluster.HashContent(content), content)
+		isUploaded, err := cluster.Nodes[3].PutDigestFirst(t.Context(), path+"-duplicate",
+			testcluster.HashContent(content), content)
 		require.NoError(t, err)
 		require.True(t, isUploaded)
 		verifyFile()

@@ -12,10 +12,13 @@ import (
 )
 
 var (
-	prebuiltDirectory = flag.String("prebuilt", "", "use dedupvol and dedupvol-faultinject from this absolute `directory` instead of building them")
+	prebuiltDirectory = flag.String("prebuilt", "",
+		"use dedupvol and dedupvol-faultinject from this absolute `directory` instead of building them")
 
 	getProductionBinary = sync.OnceValues(func() (string, error) { return buildBinary("dedupvol", "") })
-	getFaultBinary      = sync.OnceValues(func() (string, error) { return buildBinary("dedupvol-faultinject", "faultinject") })
+	getFaultBinary      = sync.OnceValues(func() (string, error) {
+		return buildBinary("dedupvol-faultinject", "faultinject")
+	})
 )
 
 func (c *Config) getBinary() (string, error) {
@@ -34,7 +37,8 @@ func buildBinary(name, tags string) (string, error) {
 		return filepath.Join(*prebuiltDirectory, name), nil
 	}
 	path := filepath.Join("../../bin/test", name)
-	if output, err := exec.Command("go", "build", "-tags", tags, "-o", path, "../../cmd/dedupvol").CombinedOutput(); err != nil {
+	output, err := exec.Command("go", "build", "-tags", tags, "-o", path, "../../cmd/dedupvol").CombinedOutput()
+	if err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
 	}
 	return filepath.Abs(path)

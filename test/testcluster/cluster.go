@@ -178,7 +178,9 @@ func (c *Cluster) KillNodes() {
 
 // ListRunningNodes returns the nodes that have a process, except for excluded.
 func (c *Cluster) ListRunningNodes(excluded ...*Node) []*Node {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !node.IsRunning() || slices.Contains(excluded, node) })
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool {
+		return !node.IsRunning() || slices.Contains(excluded, node)
+	})
 }
 
 // ListEndpoints returns the endpoints of the running nodes.
@@ -201,7 +203,8 @@ func (c *Cluster) newProcess(arguments ...string) *exec.Cmd {
 // NewCommand prepares a dedupvol command that uses the running nodes.
 func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	command := c.newProcess(arguments...)
-	command.Env = append(command.Env, "DEDUPVOL_TOKEN="+c.token, "DEDUPVOL_ENDPOINTS="+strings.Join(ListURLs(c.ListEndpoints()), ","))
+	command.Env = append(command.Env, "DEDUPVOL_TOKEN="+c.token,
+		"DEDUPVOL_ENDPOINTS="+strings.Join(ListURLs(c.ListEndpoints()), ","))
 	return command
 }
 

@@ -108,7 +108,9 @@ func findReplicas(directory string, content []byte) (replicas []Replica) {
 
 // ListHolders returns the running nodes whose disks hold content intact.
 func (c *Cluster) ListHolders(content []byte) []*Node {
-	return slices.DeleteFunc(c.ListRunningNodes(), func(node *Node) bool { return len(node.FindReplicas(content)) == 0 })
+	return slices.DeleteFunc(c.ListRunningNodes(), func(node *Node) bool {
+		return len(node.FindReplicas(content)) == 0
+	})
 }
 
 // WaitForHolders waits until ListHolders returns count nodes.
@@ -116,7 +118,8 @@ func (c *Cluster) WaitForHolders(content []byte, count int) (holders []*Node) {
 	c.t.Helper()
 	WaitUntil(c.t, func() error {
 		holders = c.ListHolders(content)
-		return Checkf(len(holders) == count, "%d nodes hold content %s, expected %d", len(holders), HashContent(content), count)
+		return Checkf(len(holders) == count, "%d nodes hold content %s, expected %d",
+			len(holders), HashContent(content), count)
 	})
 	return holders
 }

@@ -19,7 +19,11 @@ import (
 const ChecksumHeader = "X-Checksum-Sha256"
 
 // HTTPClient uses no proxy and never repeats a write that it has sent.
-var HTTPClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second, ExpectContinueTimeout: time.Hour}}
+var HTTPClient = &http.Client{
+	Transport: &http.Transport{
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second, ExpectContinueTimeout: time.Hour,
+	},
+}
 
 // NewContentStream returns endless incompressible bytes that depend only on seed.
 func NewContentStream(seed string) io.Reader { return rand.NewChaCha8(sha256.Sum256([]byte(seed))) }
@@ -65,7 +69,9 @@ func SendRequest(request *http.Request) (Response, error) {
 type Endpoint struct{ URL, Token string }
 
 // NewRequest builds an authorized request. headers alternates names and values.
-func (e Endpoint) NewRequest(ctx context.Context, method, target string, body io.Reader, headers ...string) *http.Request {
+func (e Endpoint) NewRequest(
+	ctx context.Context, method, target string, body io.Reader, headers ...string,
+) *http.Request {
 	request, err := http.NewRequestWithContext(ctx, method, e.URL+target, body)
 	if err != nil {
 		panic(err)
@@ -78,7 +84,9 @@ func (e Endpoint) NewRequest(ctx context.Context, method, target string, body io
 }
 
 // Call combines NewRequest and SendRequest.
-func (e Endpoint) Call(ctx context.Context, method, target string, body io.Reader, headers ...string) (Response, error) {
+func (e Endpoint) Call(
+	ctx context.Context, method, target string, body io.Reader, headers ...string,
+) (Response, error) {
 	return SendRequest(e.NewRequest(ctx, method, target, body, headers...))
 }
 
@@ -92,7 +100,9 @@ func (e Endpoint) GetJSON(ctx context.Context, target string, value any) error {
 }
 
 // PutStream saves a body that is declared to have size bytes.
-func (e Endpoint) PutStream(ctx context.Context, path string, body io.Reader, size int64, headers ...string) (Response, error) {
+func (e Endpoint) PutStream(
+	ctx context.Context, path string, body io.Reader, size int64, headers ...string,
+) (Response, error) {
 	request := e.NewRequest(ctx, http.MethodPut, "/v1/files/"+path, body, headers...)
 	request.ContentLength = size
 	return SendRequest(request)
@@ -105,7 +115,9 @@ func (e Endpoint) PutFile(ctx context.Context, path string, content []byte, head
 }
 
 // LinkFile saves by hash. It returns false if the node asks for the bytes.
-func (e Endpoint) LinkFile(ctx context.Context, path string, fingerprint core.Fingerprint, headers ...string) (isLinked bool, err error) {
+func (e Endpoint) LinkFile(
+	ctx context.Context, path string, fingerprint core.Fingerprint, headers ...string,
+) (isLinked bool, err error) {
 	headers = slices.Concat(headers, []string{"X-Checksum-Deploy", "true", ChecksumHeader, fingerprint.String()})
 	response, err := e.PutStream(ctx, path, nil, 0, headers...)
 	if response.Status == http.StatusNotFound {
@@ -115,11 +127,14 @@ func (e Endpoint) LinkFile(ctx context.Context, path string, fingerprint core.Fi
 }
 
 // PutDigestFirst sends content only if LinkFile asks for it.
-func (e Endpoint) PutDigestFirst(ctx context.Context, path string, fingerprint core.Fingerprint, content []byte, headers ...string) (isUploaded bool, err error) {
+func (e Endpoint) PutDigestFirst(
+	ctx context.Context, path string, fingerprint core.Fingerprint, content []byte, headers ...string,
+) (isUploaded bool, err error) {
 	if isLinked, err := e.LinkFile(ctx, path, fingerprint, headers...); isLinked || err != nil {
 		return false, err
 	}
-	return true, e.PutFile(ctx, path, content, slices.Concat(headers, []string{ChecksumHeader, fingerprint.String()})...)
+	return true, e.PutFile(ctx, path, content,
+		slices.Concat(headers, []string{ChecksumHeader, fingerprint.String()})...)
 }
 
 // GetFile reads path.
@@ -131,7 +146,8 @@ func (e Endpoint) GetFile(ctx context.Context, path string, headers ...string) (
 func (e Endpoint) VerifyFile(ctx context.Context, path string, expected []byte) error {
 	response, err := e.GetFile(ctx, path)
 	if err == nil && !bytes.Equal(response.Body, expected) {
-		return fmt.Errorf("path %q holds SHA-256 %s, expected %s", path, HashContent(response.Body), HashContent(expected))
+		return fmt.Errorf("path %q holds SHA-256 %s, expected %s",
+			path, HashContent(response.Body), HashContent(expected))
 	}
 	return err
 }

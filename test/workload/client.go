@@ -34,7 +34,9 @@ func (clientDriver) adaptOperation(operation *Operation) {
 func (d clientDriver) sendOperation(ctx context.Context, operation Operation) (received reply) {
 	switch operation.Kind {
 	case history.Put:
-		options := &client.WriteOptions{Metadata: map[string]string{tagName: operation.Value.Tag}, IfMatch: operation.IfMatch}
+		options := &client.WriteOptions{
+			Metadata: map[string]string{tagName: operation.Value.Tag}, IfMatch: operation.IfMatch,
+		}
 		if operation.IfAbsent {
 			options.IfNoneMatch = "*"
 		}

@@ -13,7 +13,9 @@ import (
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 
-var methodsByKind = map[history.Kind]string{history.Put: http.MethodPut, history.Get: http.MethodGet, history.Delete: http.MethodDelete}
+var methodsByKind = map[history.Kind]string{
+	history.Put: http.MethodPut, history.Get: http.MethodGet, history.Delete: http.MethodDelete,
+}
 
 type httpDriver struct{ endpoints []testcluster.Endpoint }
 
@@ -29,7 +31,8 @@ func (d httpDriver) sendOperation(ctx context.Context, operation Operation) repl
 		_, err := endpoint.PutDigestFirst(ctx, operation.Path, testcluster.HashContent(content), content, headers...)
 		return newReply(testcluster.Response{}, err)
 	}
-	return newReply(endpoint.Call(ctx, methodsByKind[operation.Kind], "/v1/files/"+operation.Path, bytes.NewReader(content), headers...))
+	return newReply(endpoint.Call(ctx, methodsByKind[operation.Kind], "/v1/files/"+operation.Path,
+		bytes.NewReader(content), headers...))
 }
 
 // listHeaders returns the headers that the native API and S3 share.
@@ -67,7 +70,8 @@ func classifyError(err error) history.Outcome {
 		return history.NotFound
 	case failure.Status == http.StatusPreconditionFailed:
 		return history.PreconditionFailed
-	case failure.Status < http.StatusInternalServerError, failure.Status == http.StatusInsufficientStorage, bytes.Contains(failure.Body, []byte(`"code":"unavailable"`)):
+	case failure.Status < http.StatusInternalServerError, failure.Status == http.StatusInsufficientStorage,
+		bytes.Contains(failure.Body, []byte(`"code":"unavailable"`)):
 		return history.Refused
 	}
 	return history.Unknown

@@ -40,7 +40,8 @@ func (l *operationLog) beginOperation(driver string, operation Operation) (finis
 		if received.outcome == history.Succeeded && operation.Kind != history.Get {
 			l.acknowledgedCount.Add(1)
 		}
-		l.recordEvent(driver+" "+string(received.outcome), "start", start, "operation", operation, "observed", observed, "error", received.err)
+		l.recordEvent(driver+" "+string(received.outcome), "start", start, "operation", operation, "observed", observed,
+			"error", received.err)
 	}
 }
 

@@ -86,7 +86,8 @@ func (w *Workload) ExecuteOperation(driver Driver, operation Operation) history.
 		observed = w.verifyRead(operation, received)
 	}
 	finish(received, observed)
-	if driver.getName() == w.Client.getName() && (received.outcome == history.Refused || received.outcome == history.Unknown) {
+	if driver.getName() == w.Client.getName() &&
+		(received.outcome == history.Refused || received.outcome == history.Unknown) {
 		w.t.Logf("the Go client gave up: %v", received.err)
 	}
 	return received.outcome
@@ -101,7 +102,8 @@ func (w *Workload) verifyRead(operation Operation, received reply) history.Value
 		expected = whole[max(len(whole)-suffixLength, 0):]
 	}
 	if err != nil || !bytes.Equal(received.body, expected) {
-		w.t.Errorf("path %q with tag %q returned %d bytes that differ from the %d expected", operation.Path, received.tag, len(received.body), len(expected))
+		w.t.Errorf("path %q with tag %q returned %d bytes that differ from the %d expected",
+			operation.Path, received.tag, len(received.body), len(expected))
 	}
 	return history.Value{Fingerprint: testcluster.HashContent(whole).String(), Tag: received.tag}
 }

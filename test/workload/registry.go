@@ -53,7 +53,8 @@ func (i *image) formatManifestURL() string {
 func (r *registry) sendRequest(ctx context.Context, method, target string, body []byte) (testcluster.Response, error) {
 	start := time.Now()
 	response, err := chooseEndpoint(r.workload.config.Endpoints).Call(ctx, method, target, bytes.NewReader(body))
-	r.workload.RecordEvent("oci "+string(classifyError(err)), "start", start, "method", method, "target", target, "error", err)
+	r.workload.RecordEvent("oci "+string(classifyError(err)), "start", start, "method", method,
+		"target", target, "error", err)
 	return response, err
 }
 
@@ -92,7 +93,10 @@ func (r *registry) pushImage(random *rand.Rand) {
 	w := r.workload
 	ctx, cancel := context.WithTimeout(w.t.Context(), 2*requestTimeout)
 	defer cancel()
-	pushed := &image{repositoryURL: fmt.Sprint("/v2/", Prefix, len(r.images)), config: Content{Seed: 1, Size: 100}, layer: w.chooseContent(random)}
+	pushed := &image{
+		repositoryURL: fmt.Sprint("/v2/", Prefix, len(r.images)), config: Content{Seed: 1, Size: 100},
+		layer: w.chooseContent(random),
+	}
 	pushed.layer.Size = max(pushed.layer.Size, 2)
 	r.images = append(r.images, pushed)
 	if r.uploadBlob(ctx, pushed, pushed.config) != nil || r.uploadBlob(ctx, pushed, pushed.layer) != nil {
@@ -129,14 +133,18 @@ func (w *Workload) WaitForImages(count int) {
 }
 
 func (r *registry) verifyImage(ctx context.Context, pushed *image) error {
-	expected := map[string][]byte{pushed.formatBlobURL(pushed.config): pushed.config.Generate(), pushed.formatBlobURL(pushed.layer): pushed.layer.Generate()}
+	expected := map[string][]byte{
+		pushed.formatBlobURL(pushed.config): pushed.config.Generate(),
+		pushed.formatBlobURL(pushed.layer):  pushed.layer.Generate(),
+	}
 	if pushed.isAcknowledged {
 		expected[pushed.repositoryURL+"/manifests/latest"] = pushed.encodeManifest()
 	} else if _, err := r.sendRequest(ctx, http.MethodGet, pushed.formatManifestURL(), nil); err != nil {
 		return ignoreNotFound(err)
 	}
 	for target, content := range expected {
-		if response, err := r.sendRequest(ctx, http.MethodGet, target, nil); err != nil || !bytes.Equal(response.Body, content) {
+		if response, err := r.sendRequest(ctx, http.MethodGet, target, nil); err != nil ||
+			!bytes.Equal(response.Body, content) {
 			return errors.Join(fmt.Errorf("%s does not return the bytes that were pushed", target), err)
 		}
 	}
@@ -144,7 +152,8 @@ func (r *registry) verifyImage(ctx context.Context, pushed *image) error {
 }
 
 func (r *registry) deleteImage(ctx context.Context, pushed *image) error {
-	for _, target := range append(pushed.uploadURLs, pushed.formatManifestURL(), pushed.formatBlobURL(pushed.config), pushed.formatBlobURL(pushed.layer)) {
+	for _, target := range append(pushed.uploadURLs, pushed.formatManifestURL(), pushed.formatBlobURL(pushed.config),
+		pushed.formatBlobURL(pushed.layer)) {
 		if _, err := r.sendRequest(ctx, http.MethodDelete, target, nil); ignoreNotFound(err) != nil {
 			return fmt.Errorf("delete %s: %w", target, err)
 		}

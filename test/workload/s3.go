@@ -45,12 +45,17 @@ func (d *s3Driver) sendOperation(ctx context.Context, operation Operation) reply
 }
 
 // sendRequest goes to a random node.
-func (d *s3Driver) sendRequest(ctx context.Context, method, target string, body []byte, headers ...string) (testcluster.Response, error) {
+func (d *s3Driver) sendRequest(
+	ctx context.Context, method, target string, body []byte, headers ...string,
+) (testcluster.Response, error) {
 	return sendSignedRequest(ctx, chooseEndpoint(d.workload.config.Endpoints), method, target, body, headers...)
 }
 
-func sendSignedRequest(ctx context.Context, endpoint testcluster.Endpoint, method, target string, body []byte, headers ...string) (testcluster.Response, error) {
-	request := endpoint.NewRequest(ctx, method, "/"+target, bytes.NewReader(body), append(headers, "X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")...)
+func sendSignedRequest(
+	ctx context.Context, endpoint testcluster.Endpoint, method, target string, body []byte, headers ...string,
+) (testcluster.Response, error) {
+	request := endpoint.NewRequest(ctx, method, "/"+target, bytes.NewReader(body),
+		append(headers, "X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")...)
 	accessKey, secretKey := auth.SplitBearer(endpoint.Token)
 	return testcluster.SendRequest(signer.SignV4(*request, accessKey, secretKey, "", "us-east-1"))
 }
@@ -98,7 +103,8 @@ func (d *s3Driver) uploadParts(ctx context.Context, operation Operation) (upload
 func (d *s3Driver) completeUpload(ctx context.Context, operation Operation, upload multipartUpload) reply {
 	body := []byte("<CompleteMultipartUpload>" + upload.partsXML + "</CompleteMultipartUpload>")
 	endpoint, start := chooseEndpoint(d.workload.config.Endpoints), time.Now()
-	response, err := sendSignedRequest(ctx, endpoint, http.MethodPost, upload.formatTarget(), body, listHeaders(operation)...)
+	response, err := sendSignedRequest(ctx, endpoint, http.MethodPost, upload.formatTarget(), body,
+		listHeaders(operation)...)
 	if err == nil && !bytes.Contains(response.Body, []byte("</CompleteMultipartUploadResult>")) {
 		err = fmt.Errorf("error after status 200: %s", response.Body)
 	}

@@ -51,7 +51,8 @@ func (l *clockJumpLog) canExpireCompletion(endpointURL string, start time.Time) 
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(l.jumps, func(jump *clockJump) bool {
 		lifetime := completionKeyLifetime - jump.offset
-		return jump.endpointURL == endpointURL && (jump.end.IsZero() || jump.end.After(start)) && (lifetime <= 0 || lifetime > volume.MaxKeyLifetime)
+		return jump.endpointURL == endpointURL && (jump.end.IsZero() || jump.end.After(start)) &&
+			(lifetime <= 0 || lifetime > volume.MaxKeyLifetime)
 	})
 }
 
@@ -90,5 +91,6 @@ func (w *Workload) checkUploadIsKnown(target string, response testcluster.Respon
 
 // isUnknownUpload ignores the status, because a slow S3 completion reports its error after status 200.
 func isUnknownUpload(response testcluster.Response) bool {
-	return bytes.Contains(response.Body, []byte("<Code>NoSuchUpload</Code>")) || bytes.Contains(response.Body, []byte(`"BLOB_UPLOAD_UNKNOWN"`))
+	return bytes.Contains(response.Body, []byte("<Code>NoSuchUpload</Code>")) ||
+		bytes.Contains(response.Body, []byte(`"BLOB_UPLOAD_UNKNOWN"`))
 }

@@ -50,7 +50,10 @@ func TestOnlyAClockJumpOfItsNodeExcusesALostCompletion(t *testing.T) {
 			}))
 			defer server.Close()
 			recorder, endpoint := &errorRecorder{TB: t}, testcluster.Endpoint{URL: server.URL}
-			w := &Workload{Client: clientDriver{}, t: recorder, config: Config{Endpoints: []testcluster.Endpoint{endpoint}}, log: newOperationLog(t, t.TempDir())}
+			w := &Workload{
+				Client: clientDriver{}, t: recorder, config: Config{Endpoints: []testcluster.Endpoint{endpoint}},
+				log: newOperationLog(t, t.TempDir()),
+			}
 			if test.isOtherNode {
 				endpoint.URL = "other"
 			}

@@ -43,11 +43,14 @@ func (w *Workload) Verify() {
 	// This check names a stale read or a lost write before it can surface as a timeout.
 	require.NoError(t, history.CheckLinearizability(w.log.ListOperations()))
 	report := w.waitForConvergence()
-	t.Logf("converged %.1f s after the load, with %d links and %d entries", time.Since(start).Seconds(), report.LinkCount, report.EntryCount)
+	t.Logf("converged %.1f s after the load, with %d links and %d entries",
+		time.Since(start).Seconds(), report.LinkCount, report.EntryCount)
 	w.readAllPaths()
 	require.NoError(t, history.CheckLinearizability(w.log.ListOperations()))
 	images := w.registry.images
-	require.NoError(t, testcluster.RunParallel(len(images), 8, func(index int) error { return w.registry.verifyImage(ctx, images[index]) }))
+	require.NoError(t, testcluster.RunParallel(len(images), 8, func(index int) error {
+		return w.registry.verifyImage(ctx, images[index])
+	}))
 	t.Logf("events: %v", w.GetCounts())
 
 	start = time.Now()
@@ -61,7 +64,8 @@ func (w *Workload) Verify() {
 	}
 	testcluster.WaitUntil(t, func() error {
 		report = w.waitForConvergence()
-		return testcluster.Checkf(report.PhysicalBytes == 0, "content remains after everything was deleted: %+v", report)
+		return testcluster.Checkf(report.PhysicalBytes == 0, "content remains after everything was deleted: %+v",
+			report)
 	})
 	var status schema.Status
 	require.NoError(t, endpoint.GetJSON(ctx, "/v1/status", &status))

@@ -57,7 +57,10 @@ type Workload struct {
 
 // Start starts the workers.
 func Start(t testing.TB, config Config) *Workload {
-	w := &Workload{t: t, config: config, log: newOperationLog(t, config.LogDirectory), Client: clientDriver{NewClient(t, config.Endpoints)}}
+	w := &Workload{
+		t: t, config: config, log: newOperationLog(t, config.LogDirectory),
+		Client: clientDriver{NewClient(t, config.Endpoints)},
+	}
 	w.registry, w.s3 = &registry{workload: w}, &s3Driver{w}
 	steps := []func(*rand.Rand){w.checkListing, w.registry.pushImage}
 	for _, driver := range []Driver{w.Client, NewHTTPDriver(config.Endpoints...), w.s3} {
@@ -96,7 +99,8 @@ func (w *Workload) WaitForWrites(count int64) {
 	w.t.Helper()
 	expected := w.log.acknowledgedCount.Load() + count
 	testcluster.WaitUntil(w.t, func() error {
-		return testcluster.Checkf(w.log.acknowledgedCount.Load() >= expected, "fewer than %d writes were acknowledged", count)
+		return testcluster.Checkf(w.log.acknowledgedCount.Load() >= expected, "fewer than %d writes were acknowledged",
+			count)
 	})
 }
 
@@ -144,7 +148,8 @@ func (w *Workload) chooseContent(random *rand.Rand) Content {
 	if random.IntN(10) < 3 {
 		return newContent(random.Uint64())
 	}
-	return newContent(w.config.Seed<<32 + uint64(w.getGeneration()*contentsPerGeneration/2+random.IntN(contentsPerGeneration)))
+	return newContent(w.config.Seed<<32 +
+		uint64(w.getGeneration()*contentsPerGeneration/2+random.IntN(contentsPerGeneration)))
 }
 
 func (w *Workload) chooseOperation(random *rand.Rand) Operation {
@@ -164,7 +169,8 @@ func (w *Workload) chooseOperation(random *rand.Rand) Operation {
 		}
 	}
 	// The lowest of two draws makes some paths busier than others.
-	operation.Path = fmt.Sprintf("%sshared/%d/%d", Prefix, generation, min(random.IntN(pathsPerGeneration), random.IntN(pathsPerGeneration)))
+	operation.Path = fmt.Sprintf("%sshared/%d/%d",
+		Prefix, generation, min(random.IntN(pathsPerGeneration), random.IntN(pathsPerGeneration)))
 	return operation
 }
 

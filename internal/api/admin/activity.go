@@ -15,7 +15,9 @@ func (h *Handler) getTraffic(r *http.Request) (any, error) {
 	}
 	response := schema.Traffic{PeriodSeconds: traffic.Period.Seconds(), Periods: []schema.Period{}}
 	for _, period := range series.Periods {
-		response.Periods = append(response.Periods, schema.Period{Reads: computeRates(&period.Reads), Writes: computeRates(&period.Writes)})
+		response.Periods = append(response.Periods, schema.Period{
+			Reads: computeRates(&period.Reads), Writes: computeRates(&period.Writes),
+		})
 	}
 	return response, nil
 }
@@ -35,7 +37,9 @@ func (h *Handler) listMostShared(r *http.Request) (any, error) {
 	contents, err := index.NewClient(h.config.Router).ListMostShared(r.Context())
 	list := schema.SharedContentList{Contents: []schema.SharedContent{}}
 	for _, content := range contents {
-		described := schema.SharedContent{SHA256: content.Fingerprint.String(), Size: content.Size, RefCount: content.RefCount}
+		described := schema.SharedContent{
+			SHA256: content.Fingerprint.String(), Size: content.Size, RefCount: content.RefCount,
+		}
 		if !content.ExamplePath.IsHidden() {
 			described.ExamplePath = string(content.ExamplePath)
 		}

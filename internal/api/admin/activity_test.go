@@ -47,7 +47,9 @@ func TestTrafficSumsAllNodes(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
 		for range 40 {
 			for _, running := range f.Nodes {
-				running.Control.Traffic.ObserveRequest(traffic.Request{IsRead: true, ByteCount: 1000, Latency: 10 * time.Millisecond})
+				running.Control.Traffic.ObserveRequest(traffic.Request{
+					IsRead: true, ByteCount: 1000, Latency: 10 * time.Millisecond,
+				})
 			}
 			time.Sleep(time.Second)
 		}

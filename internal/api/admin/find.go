@@ -25,7 +25,8 @@ func (h *Handler) findContent(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if fingerprint == core.EmptyFingerprint {
-		return nil, fmt.Errorf("%w: %s is the SHA-256 of empty files, which are not indexed", core.ErrInvalid, fingerprint)
+		return nil, fmt.Errorf("%w: %s is the SHA-256 of empty files, which are not indexed",
+			core.ErrInvalid, fingerprint)
 	}
 	after, err := parseRefCursor(r.URL.Query().Get("after"))
 	if err != nil {
@@ -123,7 +124,9 @@ func (s *contentSearch) resolveMatches(ctx context.Context) ([]schema.Match, err
 		if name, _, isInRepository := file.Path.SplitRepository(); isInRepository {
 			linksByRepository[name] = append(linksByRepository[name], file)
 		} else {
-			matches = append(matches, schema.Match{Kind: schema.FileMatch, Path: string(file.Path), Modified: file.Modified.Time()})
+			matches = append(matches, schema.Match{
+				Kind: schema.FileMatch, Path: string(file.Path), Modified: file.Modified.Time(),
+			})
 		}
 	}
 	for name, links := range linksByRepository {

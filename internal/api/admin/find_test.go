@@ -21,7 +21,8 @@ import (
 func (f *fixture) findPaths(content string) (_ []string, pageCount int) {
 	paths := map[string]bool{}
 	for after := ""; pageCount == 0 || after != ""; pageCount++ {
-		page := fetchJSON[schema.MatchList](f, fmt.Sprintf("GET /v1/find?sha256=%x&after=%s", sha256.Sum256([]byte(content)), after))
+		page := fetchJSON[schema.MatchList](f,
+			fmt.Sprintf("GET /v1/find?sha256=%x&after=%s", sha256.Sum256([]byte(content)), after))
 		for _, match := range page.Matches {
 			paths[match.Path] = true
 		}

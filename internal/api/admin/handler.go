@@ -102,7 +102,9 @@ func NewHandler(config Config) *Handler {
 		h.addRoute(pattern, auth.Admin, respondWithJSON(serve))
 	}
 	h.addDiskRoutes()
-	for name, serve := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+	for name, serve := range map[string]http.HandlerFunc{
+		"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace,
+	} {
 		h.addRoute("GET /v1/debug/pprof/"+name, auth.Admin, http.StripPrefix("/v1", serve))
 	}
 	h.addRoute("/", 0, respondWithJSON(func(r *http.Request) (any, error) {
@@ -131,7 +133,8 @@ func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handl
 				id = auth.RedactID(id)
 			}
 			h.config.Logger.Info("administrative request", "request_id", w.Header().Get(api.RequestIDHeader),
-				"token", token.ID, "client", r.RemoteAddr, "route", pattern, "target", cmp.Or(id, r.URL.Query().Get("prefix")))
+				"token", token.ID, "client", r.RemoteAddr, "route", pattern, "target", cmp.Or(id,
+					r.URL.Query().Get("prefix")))
 		}
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), tokenKey{}, token)))
 	})

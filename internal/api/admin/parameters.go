@@ -23,7 +23,8 @@ func checkParameters(r *http.Request, names ...string) error {
 	}
 	for name := range query {
 		if !slices.Contains(names, name) {
-			return fmt.Errorf("%w: the parameter %.40q is not one of %s", core.ErrInvalid, name, strings.Join(names, ", "))
+			return fmt.Errorf("%w: the parameter %.40q is not one of %s",
+				core.ErrInvalid, name, strings.Join(names, ", "))
 		}
 	}
 	return nil
@@ -33,7 +34,8 @@ func checkParameters(r *http.Request, names ...string) error {
 func parseDuration(name, text string) (time.Duration, error) {
 	duration, err := model.ParseDuration(text)
 	if err != nil || time.Duration(duration) < time.Second {
-		return 0, fmt.Errorf("%w: %s %.40q is not a duration of at least 1s, such as 90m, 12h or 30d", core.ErrInvalid, name, text)
+		return 0, fmt.Errorf("%w: %s %.40q is not a duration of at least 1s, such as 90m, 12h or 30d",
+			core.ErrInvalid, name, text)
 	}
 	return time.Duration(duration), nil
 }

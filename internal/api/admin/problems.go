@@ -35,7 +35,8 @@ func (b *statusBuilder) diagnoseProblems() {
 				"replace the files of `--tls-cert` and `--tls-key`, which needs no restart, or correct the clock there")
 		}
 		b.diagnoseDisks(&node)
-		if isAlive(&node) && node.Role == core.Active.String() && node.FreeBytes >= min(minUsableBytes, node.CapacityBytes) {
+		if isAlive(&node) && node.Role == core.Active.String() &&
+			node.FreeBytes >= min(minUsableBytes, node.CapacityBytes) {
 			hosts[node.Host] = true
 		}
 	}
@@ -44,7 +45,8 @@ func (b *statusBuilder) diagnoseProblems() {
 			"start a node on another host, or free space; nodes on one machine are one host unless `--host` differs")
 	}
 	if b.ReclamationSuspended {
-		b.addProblem("reclamation_suspended", "reclamation is suspended after a forced recovery, so deletes free no space",
+		b.addProblem("reclamation_suspended",
+			"reclamation is suspended after a forced recovery, so deletes free no space",
 			"check the result with `dedupvol fsck`, then run `dedupvol recover resume`")
 	}
 	if len(b.failingCleanupHosts) > 0 {
@@ -59,10 +61,12 @@ func (b *statusBuilder) diagnoseShards() {
 	dataCount := len(b.leaderless)
 	if dataCount > 0 && b.leaderless[0].Kind == shard.Control {
 		dataCount--
-		b.addProblem("control_unavailable", "the control shard has no quorum, so members, tokens and retention rules cannot change", restoreAction)
+		b.addProblem("control_unavailable",
+			"the control shard has no quorum, so members, tokens and retention rules cannot change", restoreAction)
 	}
 	if dataCount > 0 {
-		b.addProblem("shards_unavailable", fmt.Sprintf("requests fail for %s without a quorum", english.Plural(dataCount, "shard", "")), restoreAction)
+		b.addProblem("shards_unavailable",
+			fmt.Sprintf("requests fail for %s without a quorum", english.Plural(dataCount, "shard", "")), restoreAction)
 		b.addProblem("reclamation_stalled", describeStall(b.leaderless[len(b.leaderless)-dataCount]), restoreAction)
 	}
 	if len(b.awaited) > 0 {
@@ -72,14 +76,17 @@ func (b *statusBuilder) diagnoseShards() {
 			names, ids = append(names, fmt.Sprintf("host %s (node %s)", member.Host, id)), append(ids, id.String())
 		}
 		b.addProblem("shards_waiting", "shard recovery waits for "+english.OxfordWordSeries(names, "and"),
-			fmt.Sprintf("start what is down; only if the disks are gone for good, run `dedupvol recover declare-lost %s`", strings.Join(ids, " ")))
+			fmt.Sprintf("start what is down; only if the disks are permanently lost, "+
+				"run `dedupvol recover declare-lost %s`", strings.Join(ids, " ")))
 	}
 	if len(b.onlyVoterHosts) > 0 {
-		message := formatHosts(b.onlyVoterHosts) + " has restarted as the only voter of a shard, and cannot rule out others"
+		message := formatHosts(b.onlyVoterHosts) +
+			" has restarted as the only voter of a shard, and cannot rule out others"
 		b.addProblem("only_voter_waiting", message, "start what is down; "+control.OnlyVoterAction)
 	}
 	if b.degradedCount > 0 {
-		b.addProblem("shards_degraded", fmt.Sprintf("a voter is down or catching up in %s", english.Plural(b.degradedCount, "shard", "")),
+		b.addProblem("shards_degraded", fmt.Sprintf("a voter is down or catching up in %s",
+			english.Plural(b.degradedCount, "shard", "")),
 			"stop no other node until this clears")
 	}
 }
@@ -87,10 +94,12 @@ func (b *statusBuilder) diagnoseShards() {
 // describeStall says how a namespace or index shard without a quorum holds back the watermark.
 func describeStall(descriptor shard.Descriptor) string {
 	if descriptor.Kind == shard.Namespace {
-		return fmt.Sprintf("deletes free no space on any host while namespace shard %s, which starts at path %q, has no quorum",
+		return fmt.Sprintf("deletes free no space on any host while namespace shard %s, which starts at path %q, "+
+			"has no quorum",
 			descriptor.ID, descriptor.Start)
 	}
-	return fmt.Sprintf("deletes free no space in index shard %s, which has no quorum, or anywhere once a ref waits for it",
+	return fmt.Sprintf("deletes free no space in index shard %s, which has no quorum, "+
+		"or anywhere once a ref waits for it",
 		descriptor.ID)
 }
 
@@ -104,7 +113,8 @@ func (b *statusBuilder) diagnoseContent() {
 	}
 	if b.hasDegradedContent {
 		b.addProblem("content_degraded",
-			"some content has lost replicas or fragments that repair has not replaced, or a restarted node is still checking its disk",
+			"some content has lost replicas or fragments that repair has not replaced, "+
+				"or a restarted node is still checking its disk",
 			"stop no other node until this clears; if the repair queue does not shrink, run `dedupvol fsck`")
 	}
 	if len(b.failingRepairHosts) > 0 {
@@ -146,10 +156,12 @@ func (b *statusBuilder) diagnoseNode(node *schema.Node) {
 	case !isAlive(node):
 		b.addProblem("node_unreachable", name+" does not answer", "check its process and the network to "+node.Address)
 	case node.CorruptBlobCount > 0:
-		b.addProblem("corrupt_blobs", fmt.Sprintf("%s has %s", name, english.Plural(int(node.CorruptBlobCount), "corrupt blob", "")),
+		b.addProblem("corrupt_blobs", fmt.Sprintf("%s has %s",
+			name, english.Plural(int(node.CorruptBlobCount), "corrupt blob", "")),
 			"repair is automatic; check the disk, and run `dedupvol fsck` if this stays")
 	case node.FreeBytes < node.CapacityBytes/100*lowSpacePercent:
-		b.addProblem("low_space", fmt.Sprintf("%s has %s free", name, humanize.IBytes(uint64(node.FreeBytes))), "add hosts, delete files or shorten retention")
+		b.addProblem("low_space", fmt.Sprintf("%s has %s free", name, humanize.IBytes(uint64(node.FreeBytes))),
+			"add hosts, delete files or shorten retention")
 	}
 }
 

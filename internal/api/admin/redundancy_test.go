@@ -128,7 +128,8 @@ func TestNewContentGetsItsFinalScheme(t *testing.T) {
 			ToleratedHostFailures: 1, ConvergedToleratedHostFailures: 2, ExpectedToleratedHostFailures: 2,
 		}
 		require.Equal(t, expected, f.fetchRedundancy())
-		require.EqualValues(t, 3, fetchJSON[fsck.Report](f, "GET /v1/fsck").Problems[string(fsck.AwaitingEncoding)].Count)
+		require.EqualValues(t, 3,
+			fetchJSON[fsck.Report](f, "GET /v1/fsck").Problems[string(fsck.AwaitingEncoding)].Count)
 
 		f.waitForConvergence()
 		expected.EncodingQueuedCount, expected.ToleratedHostFailures = 0, 2
@@ -237,7 +238,8 @@ func TestRebalancingMovesOneFragment(t *testing.T) {
 	runWithSamples(t, func(t *testing.T, f *fixture) {
 		positions, keys := f.listFragmentHolders()
 		full := f.Nodes[positions[0]]
-		require.Equal(t, []bool{true}, full.Repairer.RepairAll(t.Context(), []core.Fingerprint{hashSample("large")}, full.ID()))
+		require.Equal(t, []bool{true},
+			full.Repairer.RepairAll(t.Context(), []core.Fingerprint{hashSample("large")}, full.ID()))
 		f.waitForConvergence()
 		movedPositions, movedKeys := f.listFragmentHolders()
 		require.NotContains(t, movedPositions, positions[0])

@@ -34,7 +34,8 @@ func parseRule(r *http.Request) (core.Policy, error) {
 	countText := r.URL.Query().Get("keep_last")
 	keepLastCount, err := strconv.Atoi(countText)
 	if err != nil && r.URL.Query().Has("keep_last") || keepLastCount < 0 || keepLastCount > core.MaxKeepLastCount {
-		return core.Policy{}, fmt.Errorf("%w: keep_last %.40q is not from 0 to %d", core.ErrInvalid, countText, core.MaxKeepLastCount)
+		return core.Policy{}, fmt.Errorf("%w: keep_last %.40q is not from 0 to %d",
+			core.ErrInvalid, countText, core.MaxKeepLastCount)
 	}
 	return core.Policy{
 		Prefix: prefix, MaxAge: maxAge, IsSinceRead: isSinceRead, KeepLastCount: keepLastCount,
@@ -85,7 +86,8 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 			}
 		}
 	}
-	for reference, err := range oci.PreviewRetention(r.Context(), h.config.Volume, h.config.Mirror.ListPolicies(), &rule) {
+	for reference, err := range oci.PreviewRetention(r.Context(), h.config.Volume,
+		h.config.Mirror.ListPolicies(), &rule) {
 		if err != nil {
 			return nil, err
 		}

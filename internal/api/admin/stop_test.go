@@ -99,9 +99,10 @@ func TestOutagesMatchTheLocationsOfAllContent(t *testing.T) {
 				continue
 			}
 			isUnreadable := func(content core.Content) bool {
-				remaining := slices.DeleteFunc(slices.Clone(content.ListLocations()), func(location core.Location) bool {
-					return slices.Contains(lost, location.Node)
-				})
+				remaining := slices.DeleteFunc(slices.Clone(content.ListLocations()),
+					func(location core.Location) bool {
+						return slices.Contains(lost, location.Node)
+					})
 				return len(remaining) < content.GetScheme().DataCount
 			}
 			effect, err := client.EvaluateOutage(t.Context(), index.Outage{Stopping: lost[:1], Unavailable: lost[1:]})

@@ -53,9 +53,11 @@ func buildToken(request schema.TokenRequest, now time.Time) (auth.Token, error) 
 	case grants == 0:
 		return token, fmt.Errorf("%w: grants is empty; choose from %s", core.ErrInvalid, auth.AllGrants)
 	case token.HasGrant(auth.Admin) && len(request.Prefixes) > 0:
-		return token, fmt.Errorf("%w: prefixes cannot limit the admin grant, which can create any token", core.ErrInvalid)
+		return token, fmt.Errorf("%w: prefixes cannot limit the admin grant, which can create any token",
+			core.ErrInvalid)
 	case slices.Contains(request.Prefixes, ""):
-		return token, fmt.Errorf("%w: a prefix is empty; give no prefix for a token that covers all paths", core.ErrInvalid)
+		return token, fmt.Errorf("%w: a prefix is empty; give no prefix for a token that covers all paths",
+			core.ErrInvalid)
 	}
 	for _, text := range request.Prefixes {
 		prefix, err := core.ParsePrefix(text)

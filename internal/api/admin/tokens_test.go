@@ -28,7 +28,8 @@ func TestTokenCannotOutliveItsCreator(t *testing.T) {
 func TestLogNamesTheCreatedToken(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, f *fixture) {
 		created := fetchJSON[schema.Token](f, `POST /v1/tokens {"name": "ci", "grants": ["read"], "prefixes": ["ci/"]}`)
-		expected := "token=" + f.RootToken.ID + " target=" + created.ID + " name=ci grants=read prefixes=[ci/] expires=never"
+		expected := "token=" + f.RootToken.ID + " target=" + created.ID +
+			" name=ci grants=read prefixes=[ci/] expires=never"
 		require.Contains(t, f.log.String(), expected)
 		require.NotContains(t, f.log.String(), created.Secret)
 	})

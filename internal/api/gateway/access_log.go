@@ -76,7 +76,8 @@ func (l *AccessLog) Run(ctx context.Context) {
 		}
 		if count := l.addDroppedLines(bytes.Count(lines[writtenBytes:], []byte("\n"))); count > reportedCount {
 			l.warnings.Do(func() {
-				l.logger.Warn("the access log dropped lines", "path", l.path, "line_count", count-reportedCount, "error", err)
+				l.logger.Warn("the access log dropped lines", "path", l.path,
+					"line_count", count-reportedCount, "error", err)
 				reportedCount = count
 			})
 		}

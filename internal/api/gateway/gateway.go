@@ -125,7 +125,8 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (g *gateway) selectFrontEnd(r *http.Request) (name string, handler http.Handler) {
 	switch path := r.URL.Path; {
-	case path == "/" && r.URL.RawQuery == "" && r.Header["Authorization"] == nil && strings.Contains(r.Header.Get("Accept"), "text/html"):
+	case path == "/" && r.URL.RawQuery == "" && r.Header["Authorization"] == nil &&
+		strings.Contains(r.Header.Get("Accept"), "text/html"):
 		return "ui", http.RedirectHandler("/-/ui", http.StatusFound)
 	case isUnder(path, wire.FilesRoute), isUnder(path, wire.BatchRoute):
 		return "native", g.Native

@@ -29,7 +29,8 @@ func TestRoutingMetricsAndLog(t *testing.T) {
 	}
 	var log bytes.Buffer
 	handler := New(Config{
-		Native: newFrontEnd("native"), Admin: newFrontEnd("admin"), OCI: newFrontEnd("oci"), StatusPage: newFrontEnd("ui"), S3: newFrontEnd("s3"),
+		Native: newFrontEnd("native"), Admin: newFrontEnd("admin"), OCI: newFrontEnd("oci"),
+		StatusPage: newFrontEnd("ui"), S3: newFrontEnd("s3"),
 		CheckReady: func(context.Context) error { return core.ErrUnavailable },
 		Registry:   prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(&log, nil)),
 	})

@@ -117,7 +117,8 @@ func (e *logEntry) listAttributes() []slog.Attr {
 		slog.String("client", e.Client), slog.String("token", cmp.Or(e.Token, "none")),
 		slog.String("token_name", e.TokenName), slog.Int64("received_bytes", e.ReceivedBytes),
 		slog.Int64("sent_bytes", e.SentBytes), slog.Int64("saved_count", e.SavedCount),
-		slog.Int64("saved_bytes", e.SavedBytes), slog.Duration("duration", time.Duration(e.Microseconds)*time.Microsecond),
+		slog.Int64("saved_bytes", e.SavedBytes),
+		slog.Duration("duration", time.Duration(e.Microseconds)*time.Microsecond),
 		slog.String("steps", e.Steps.String()), slog.String("peers", e.Peers.String()),
 	}
 	if e.Error != "" {

@@ -33,10 +33,17 @@ func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("dedupvol_http_", registry))
 	labels := []string{"front_end", "operation"}
 	return &requestMetrics{
-		inFlight:      factory.NewGauge(prometheus.GaugeOpts{Name: "requests_in_flight", Help: "Requests being served."}),
-		requests:      factory.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Finished requests."}, append(labels, "status")),
-		receivedBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "received_bytes_total", Help: "Request body bytes read."}, labels),
-		sentBytes:     factory.NewCounterVec(prometheus.CounterOpts{Name: "sent_bytes_total", Help: "Response body bytes written."}, labels),
+		inFlight: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "requests_in_flight", Help: "Requests being served.",
+		}),
+		requests: factory.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Finished requests."},
+			append(labels, "status")),
+		receivedBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "received_bytes_total", Help: "Request body bytes read.",
+		}, labels),
+		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sent_bytes_total", Help: "Response body bytes written.",
+		}, labels),
 		duration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "request_duration_seconds", Help: "Time from the request headers to the end of the response.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 20),
@@ -49,9 +56,15 @@ func registerAdmissionMetrics(registry prometheus.Registerer, controller *admiss
 		options := prometheus.GaugeOpts{Name: "dedupvol_http_" + name, Help: help}
 		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) }))
 	}
-	addGauge("requests_admitted", "Requests that hold a slot.", func() int64 { return controller.GetUsage().AdmittedCount })
-	addGauge("requests_queued", "Waits for a slot or memory.", func() int64 { return controller.GetUsage().QueuedCount })
-	addGauge("reserved_bytes", "Memory that requests hold.", func() int64 { return controller.GetUsage().ReservedBytes })
+	addGauge("requests_admitted", "Requests that hold a slot.", func() int64 {
+		return controller.GetUsage().AdmittedCount
+	})
+	addGauge("requests_queued", "Waits for a slot or memory.", func() int64 {
+		return controller.GetUsage().QueuedCount
+	})
+	addGauge("reserved_bytes", "Memory that requests hold.", func() int64 {
+		return controller.GetUsage().ReservedBytes
+	})
 }
 
 func registerAccessLogMetrics(registry prometheus.Registerer, log *AccessLog) {

@@ -58,7 +58,9 @@ type recorder struct {
 
 // newRecorder starts a request of controller, which the caller must finish.
 func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.Controller) *recorder {
-	record := &recorder{ResponseWriter: w, operation: cmp.Or(defaultOperations[r.Method], "other"), status: http.StatusOK}
+	record := &recorder{
+		ResponseWriter: w, operation: cmp.Or(defaultOperations[r.Method], "other"), status: http.StatusOK,
+	}
 	if r.Trailer == nil && r.ContentLength < 0 {
 		r.Trailer = http.Header{} // net/http would otherwise give undeclared trailers to r, but not to its copy.
 	}

@@ -47,7 +47,8 @@ func TestSlowReaderIsServedUntilItStalls(t *testing.T) {
 			}
 		}()
 		start := time.Now()
-		handler.ServeHTTP(connectionWriter{httptest.NewRecorder(), sender}, httptest.NewRequest(http.MethodGet, "/v1/files", nil))
+		handler.ServeHTTP(connectionWriter{httptest.NewRecorder(), sender},
+			httptest.NewRequest(http.MethodGet, "/v1/files", nil))
 		require.WithinDuration(t, start.Add(pageCount*readInterval+api.BodyStallTimeout), time.Now(), time.Second)
 		require.Contains(t, log.String(), "i/o timeout")
 	})

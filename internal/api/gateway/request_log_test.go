@@ -87,7 +87,8 @@ func TestRefusalsAreLimitedAndHideNoSlowRequest(t *testing.T) {
 		require.Equal(t, logLineBurst, strings.Count(log.String(), "\n"))
 		log.Reset()
 		sendSave(handler, "/a/b?slow", "job-7")
-		require.Regexp(t, `"slow request" request_id=job-7 .*token=DVTOKEN .*seal store-1 peer.Call 4s unanswered`, log.String())
+		require.Regexp(t, `"slow request" request_id=job-7 .*token=DVTOKEN .*seal store-1 peer.Call 4s unanswered`,
+			log.String())
 		sendSave(handler, "/a/b?fail", "")
 		require.Contains(t, log.String(), "suppressed_count=50")
 	})

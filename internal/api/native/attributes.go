@@ -19,14 +19,16 @@ var storedMetadataPrefix = strings.ToLower(wire.MetadataPrefix)
 func buildAttributes(contentType string, metadata map[string]string) (core.Attributes, error) {
 	attributes := core.Attributes{ContentType: contentType}
 	if !isHeaderText(contentType) {
-		return attributes, fmt.Errorf("%w: content type %.80q is not a valid header value", core.ErrInvalid, contentType)
+		return attributes, fmt.Errorf("%w: content type %.80q is not a valid header value",
+			core.ErrInvalid, contentType)
 	}
 	if len(metadata) > 0 {
 		attributes.Metadata = make(map[string]string, len(metadata))
 	}
 	for name, value := range metadata {
 		if !httpguts.ValidHeaderFieldName(name) || !isHeaderText(value) {
-			return attributes, fmt.Errorf("%w: metadata %.80q: %.80q is not a valid header", core.ErrInvalid, name, value)
+			return attributes, fmt.Errorf("%w: metadata %.80q: %.80q is not a valid header",
+				core.ErrInvalid, name, value)
 		}
 		attributes.Metadata[storedMetadataPrefix+strings.ToLower(name)] = value
 	}

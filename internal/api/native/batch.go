@@ -93,7 +93,9 @@ func recordItemError(w http.ResponseWriter, err error) {
 }
 
 // prepareBatch returns an error for a malformed batch. A write that is invalid or forbidden has its own.
-func (h handler) prepareBatch(w http.ResponseWriter, r *http.Request, format *batchFormat) (writes []*batchWrite, _ error) {
+func (h handler) prepareBatch(
+	w http.ResponseWriter, r *http.Request, format *batchFormat,
+) (writes []*batchWrite, _ error) {
 	idempotency, err := parseIdempotency(r.Header)
 	if err != nil {
 		return nil, err

@@ -68,10 +68,12 @@ func TestPackedBatch(t *testing.T) {
 	c.expectStatus(400, "POST batch/read", packArray(t, "a", "", ""))
 	c.expectStatus(404, "GET files/a", "")
 
-	writes := put + packArray(t, allFields...) + packArray(t, "delete", "\xffhidden") + packArray(t, "try-link", "c", hashText("?"))
+	writes := put + packArray(t, allFields...) + packArray(t, "delete", "\xffhidden") + packArray(t,
+		"try-link", "c", hashText("?"))
 	require.Equal(t, []int{201, 404, 400, 404}, listStatuses(c.sendPacked("write", writes)))
 	reads := c.sendPacked("read",
-		packArray(t, "\xffhidden")+packArray(t, "a")+packArray(t, "a", hashText("hello"))+packArray(t, "c")+packArray(t, "a", "?"))
+		packArray(t, "\xffhidden")+packArray(t, "a")+packArray(t, "a", hashText("hello"))+packArray(t, "c")+
+			packArray(t, "a", "?"))
 	require.Equal(t, []int{400, 200, 304, 404, 400}, listStatuses(reads))
 	require.Equal(t, "hello", string(reads[1].Data))
 }

@@ -52,7 +52,8 @@ func TestContentEncoding(t *testing.T) {
 		require.Equal(t, isEncoded, len(body) < len(text), accepted)
 	}
 	require.Len(t, c.expectStatus(200, "GET files/gzip", "", "Accept-Encoding: zstd", acceptFrames).body, len(text))
-	require.Len(t, c.expectStatus(206, "GET files/text", "", "Accept-Encoding: zstd", acceptFrames, "Range: bytes=0-").body, len(text))
+	require.Len(t, c.expectStatus(206, "GET files/text", "", "Accept-Encoding: zstd", acceptFrames,
+		"Range: bytes=0-").body, len(text))
 	head := c.expectStatus(200, "HEAD files/text", "", "Accept-Encoding: zstd", acceptFrames)
 	require.Equal(t, "1200000", head.header.Get("Content-Length"))
 }

@@ -28,7 +28,8 @@ func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token
 	if a.modified != "" {
 		modified, err := time.Parse(time.RFC3339, a.modified)
 		if target.Modified = core.NewTimestamp(modified); err != nil || target.Modified <= 0 {
-			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970", core.ErrInvalid, wire.ModifiedHeader, a.modified)
+			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
+				core.ErrInvalid, wire.ModifiedHeader, a.modified)
 		}
 	}
 	headers, err := url.ParseQuery(a.headers)

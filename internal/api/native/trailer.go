@@ -50,7 +50,8 @@ func mergeTrailingHashes(declared core.Fingerprint, trailers []string) (core.Fin
 			return declared, fmt.Errorf("trailer %s: %w", wire.ChecksumHeader, err)
 		}
 		if !declared.IsZero() && declared != trailing {
-			return declared, fmt.Errorf("%w: the request declares both %s and %s", core.ErrHashMismatch, declared, trailing)
+			return declared, fmt.Errorf("%w: the request declares both %s and %s",
+				core.ErrHashMismatch, declared, trailing)
 		}
 		declared = trailing
 	}

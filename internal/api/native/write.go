@@ -169,7 +169,9 @@ func (h handler) isDeduplicationVisible(write *preparedWrite, result volume.Save
 	return result.Deduplicated && (write.isByHash() || h.token.HasGrantOn(auth.Link, write.target.Path))
 }
 
-func (h handler) uploadBody(ctx context.Context, request *writeRequest, write *preparedWrite) (volume.SaveResult, error) {
+func (h handler) uploadBody(
+	ctx context.Context, request *writeRequest, write *preparedWrite,
+) (volume.SaveResult, error) {
 	mayLink := h.token.HasGrantOn(auth.Link, write.target.Path)
 	put := volume.PutRequest{
 		Target: write.target, Body: request.body, Size: write.size, Fingerprint: write.fingerprint,

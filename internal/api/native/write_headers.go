@@ -23,7 +23,9 @@ func (h handler) serveWrite(w http.ResponseWriter, r *http.Request, path string)
 		// Ignoring the query would overwrite or delete the path before the question mark.
 		return fmt.Errorf("%w: %s takes no query; encode \"?\" in a path as %%3F", core.ErrInvalid, r.Method)
 	}
-	request := writeRequest{Operation: wire.Operation{Kind: wire.Delete, Path: path}, precondition: api.ParsePrecondition(r.Header)}
+	request := writeRequest{
+		Operation: wire.Operation{Kind: wire.Delete, Path: path}, precondition: api.ParsePrecondition(r.Header),
+	}
 	if request.idempotency, err = parseIdempotency(r.Header); err != nil {
 		return err
 	}
@@ -70,9 +72,11 @@ func (request *writeRequest) parsePut(w http.ResponseWriter, r *http.Request) (e
 	case r.Header["Content-Range"] != nil:
 		return fmt.Errorf("%w: PUT saves a whole file and takes no Content-Range", core.ErrInvalid)
 	case (isLink || isCopy) && r.ContentLength != 0:
-		return fmt.Errorf("%w: a PUT with %s or %s takes no body", core.ErrInvalid, wire.DeployHeader, wire.CopySourceHeader)
+		return fmt.Errorf("%w: a PUT with %s or %s takes no body",
+			core.ErrInvalid, wire.DeployHeader, wire.CopySourceHeader)
 	case isCopy && (isLink || request.SHA256 != ""):
-		return fmt.Errorf("%w: %s excludes %s and %s", core.ErrInvalid, wire.CopySourceHeader, wire.DeployHeader, wire.ChecksumHeader)
+		return fmt.Errorf("%w: %s excludes %s and %s",
+			core.ErrInvalid, wire.CopySourceHeader, wire.DeployHeader, wire.ChecksumHeader)
 	case isLink:
 		request.Kind = wire.Link
 		if request.proof, err = base64.StdEncoding.DecodeString(r.Header.Get(wire.ProofHeader)); err != nil {
@@ -84,7 +88,8 @@ func (request *writeRequest) parsePut(w http.ResponseWriter, r *http.Request) (e
 			return fmt.Errorf("%w: %s: %w", core.ErrInvalidPath, wire.CopySourceHeader, err)
 		}
 	case request.Size != nil && r.ContentLength >= 0 && *request.Size != r.ContentLength:
-		return fmt.Errorf("%w: %s is %d, Content-Length is %d", core.ErrSizeMismatch, wire.SizeHeader, *request.Size, r.ContentLength)
+		return fmt.Errorf("%w: %s is %d, Content-Length is %d",
+			core.ErrSizeMismatch, wire.SizeHeader, *request.Size, r.ContentLength)
 	default:
 		request.Kind, request.body = wire.Put, api.WrapBody(w, r)
 		request.expectsContinue = strings.EqualFold(r.Header.Get("Expect"), "100-continue")
@@ -106,11 +111,13 @@ func parseIdempotency(header http.Header) (volume.Idempotency, error) {
 		return volume.Idempotency{}, nil
 	}
 	if key == "" || len(key) > maxKeyLength {
-		return volume.Idempotency{}, fmt.Errorf("%w: %s has %d bytes, expected 1 to %d", core.ErrInvalid, wire.KeyHeader, len(key), maxKeyLength)
+		return volume.Idempotency{}, fmt.Errorf("%w: %s has %d bytes, expected 1 to %d",
+			core.ErrInvalid, wire.KeyHeader, len(key), maxKeyLength)
 	}
 	seconds, err := strconv.ParseUint(expiresText, 10, 36)
 	if err != nil {
-		return volume.Idempotency{}, fmt.Errorf("%w: %s %.40q is not a Unix time in seconds", core.ErrInvalid, wire.KeyExpiresHeader, expiresText)
+		return volume.Idempotency{}, fmt.Errorf("%w: %s %.40q is not a Unix time in seconds",
+			core.ErrInvalid, wire.KeyExpiresHeader, expiresText)
 	}
 	return volume.Idempotency{Key: key, Expires: core.NewTimestamp(time.Unix(int64(seconds), 0))}, nil
 }

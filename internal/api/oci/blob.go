@@ -126,7 +126,9 @@ func (r repository) checkNoPin(ctx context.Context, blobDigest digest.Digest) er
 }
 
 // visitReservedPins visits the placeholders of a blob's pins. A filled pin is errBlobInUse.
-func (r repository) visitReservedPins(ctx context.Context, blobDigest digest.Digest, visit func(core.File) error) error {
+func (r repository) visitReservedPins(
+	ctx context.Context, blobDigest digest.Digest, visit func(core.File) error,
+) error {
 	request := r.newLinkListing(blobDigest)
 	request.After = r.getLeasePath(blobDigest)
 	for pin, err := range walkFiles(ctx, r.volume, request) {

@@ -89,7 +89,9 @@ func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) 
 		return nil, nil
 	}
 	listing, err := c.volume.List(ctx, core.ListRequest{Prefix: c.getClaimPrefix()})
-	slices.SortFunc(listing.Files, func(a, b core.File) int { return cmp.Compare(b.Attributes.Expires, a.Attributes.Expires) })
+	slices.SortFunc(listing.Files, func(a, b core.File) int {
+		return cmp.Compare(b.Attributes.Expires, a.Attributes.Expires)
+	})
 	claims := map[string]string{}
 	for _, marker := range listing.Files {
 		if len(claims) == maxClaimsPerUpload || marker.Attributes.Expires < computeExpiry(0) {

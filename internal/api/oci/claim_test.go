@@ -64,7 +64,9 @@ func TestPushStormUploadsLayerOnce(t *testing.T) {
 		var pushes errgroup.Group
 		for index := range 200 {
 			tag := parseTag(t, "registry.invalid/app%d:build%d", index%2, index)
-			pushes.Go(func() error { return remote.Write(tag, image, c.withBasicAuth(), remote.WithTransport(transport)) })
+			pushes.Go(func() error {
+				return remote.Write(tag, image, c.withBasicAuth(), remote.WithTransport(transport))
+			})
 		}
 		require.NoError(t, pushes.Wait())
 		require.EqualValues(t, 1, transport.uploadCount.Load())

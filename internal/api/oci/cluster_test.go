@@ -39,7 +39,9 @@ func startCluster(t *testing.T) testClient {
 
 func (c testClient) withVolume(volume api.Volume) testClient {
 	mirror := c.cluster.Nodes[0].Mirror
-	c.handlers = []*Handler{NewHandler(Config{Volume: volume, Tokens: mirror, Policies: mirror, Logger: slog.New(slog.DiscardHandler)})}
+	c.handlers = []*Handler{
+		NewHandler(Config{Volume: volume, Tokens: mirror, Policies: mirror, Logger: slog.New(slog.DiscardHandler)}),
+	}
 	return c
 }
 
@@ -66,7 +68,9 @@ func (c testClient) sendRequest(method, url string, body []byte, headers ...stri
 	return response
 }
 
-func (c testClient) requireStatus(status int, method, url string, body []byte, headers ...string) *httptest.ResponseRecorder {
+func (c testClient) requireStatus(
+	status int, method, url string, body []byte, headers ...string,
+) *httptest.ResponseRecorder {
 	c.t.Helper()
 	response := c.sendRequest(method, url, body, headers...)
 	require.Equal(c.t, status, response.Code, "%s %s: %.300s", method, url, response.Body)
@@ -130,7 +134,9 @@ func generateContent(seed byte, size int) []byte {
 }
 
 func describeContent(content []byte) imagespec.Descriptor {
-	return imagespec.Descriptor{MediaType: "application/octet-stream", Digest: digest.FromBytes(content), Size: int64(len(content))}
+	return imagespec.Descriptor{
+		MediaType: "application/octet-stream", Digest: digest.FromBytes(content), Size: int64(len(content)),
+	}
 }
 
 // encodeManifest completes m with a config and layers.

@@ -24,11 +24,14 @@ func TestLayerIsStoredOnceAcrossFrontEnds(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.Handle("/v2/", c)
 	mux.Handle("/v1/", native.NewHandler(nodes[1].Volume, nodes[0].Mirror))
-	mux.Handle("/", s3.NewHandler(s3.Config{Volume: nodes[2].Volume, Tokens: nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler)}))
+	mux.Handle("/", s3.NewHandler(s3.Config{
+		Volume: nodes[2].Volume, Tokens: nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler),
+	}))
 	server := httptest.NewServer(mux)
 	defer server.Close()
 
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.URL+"/v1/files/layers/native", bytes.NewReader(layer))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.URL+"/v1/files/layers/native",
+		bytes.NewReader(layer))
 	require.NoError(t, err)
 	request.SetBasicAuth(c.token.ID, c.token.Secret)
 	response, err := server.Client().Do(request)
@@ -36,9 +39,12 @@ func TestLayerIsStoredOnceAcrossFrontEnds(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusCreated, response.StatusCode)
 
-	s3Client, err := minio.New(server.Listener.Addr().String(), &minio.Options{Creds: credentials.NewStaticV4(c.token.ID, c.token.Secret, "")})
+	s3Client, err := minio.New(server.Listener.Addr().String(), &minio.Options{
+		Creds: credentials.NewStaticV4(c.token.ID, c.token.Secret, ""),
+	})
 	require.NoError(t, err)
-	_, err = s3Client.PutObject(t.Context(), "layers", "multipart", bytes.NewReader(layer), int64(len(layer)), minio.PutObjectOptions{PartSize: 5 << 20})
+	_, err = s3Client.PutObject(t.Context(), "layers", "multipart", bytes.NewReader(layer), int64(len(layer)),
+		minio.PutObjectOptions{PartSize: 5 << 20})
 	require.NoError(t, err)
 
 	// The first push has no link grant, so it sends the bytes.

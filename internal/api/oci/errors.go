@@ -25,18 +25,20 @@ func newProtocolError(code, message string, class error) error {
 }
 
 var (
-	errBlobInUse           = newProtocolError("UNSUPPORTED", "blob is in use", api.ErrMethodNotAllowed)
-	errBlobUnknown         = newProtocolError("BLOB_UNKNOWN", "blob unknown", core.ErrNotFound)
-	errBlobDeleted         = fmt.Errorf("%w: deleted", errBlobUnknown)
-	errChunkOutOfOrder     = newProtocolError("BLOB_UPLOAD_INVALID", "chunk is out of order", api.ErrRangeNotSatisfiable)
+	errBlobInUse       = newProtocolError("UNSUPPORTED", "blob is in use", api.ErrMethodNotAllowed)
+	errBlobUnknown     = newProtocolError("BLOB_UNKNOWN", "blob unknown", core.ErrNotFound)
+	errBlobDeleted     = fmt.Errorf("%w: deleted", errBlobUnknown)
+	errChunkOutOfOrder = newProtocolError("BLOB_UPLOAD_INVALID", "chunk is out of order",
+		api.ErrRangeNotSatisfiable)
 	errDigestInvalid       = newProtocolError("DIGEST_INVALID", "invalid digest", core.ErrInvalid)
-	errManifestBlobUnknown = newProtocolError("MANIFEST_BLOB_UNKNOWN", "manifest references unknown content", core.ErrInvalid)
-	errManifestInUse       = newProtocolError("UNSUPPORTED", "manifest is in use", api.ErrMethodNotAllowed)
-	errManifestInvalid     = newProtocolError("MANIFEST_INVALID", "invalid manifest", core.ErrInvalid)
-	errManifestUnknown     = newProtocolError("MANIFEST_UNKNOWN", "manifest unknown", core.ErrNotFound)
-	errNameInvalid         = newProtocolError("NAME_INVALID", "invalid repository name", core.ErrInvalid)
-	errUploadInvalid       = newProtocolError("BLOB_UPLOAD_INVALID", "invalid upload", core.ErrInvalid)
-	errUploadUnknown       = newProtocolError("BLOB_UPLOAD_UNKNOWN", "upload unknown", core.ErrNotFound)
+	errManifestBlobUnknown = newProtocolError("MANIFEST_BLOB_UNKNOWN", "manifest references unknown content",
+		core.ErrInvalid)
+	errManifestInUse   = newProtocolError("UNSUPPORTED", "manifest is in use", api.ErrMethodNotAllowed)
+	errManifestInvalid = newProtocolError("MANIFEST_INVALID", "invalid manifest", core.ErrInvalid)
+	errManifestUnknown = newProtocolError("MANIFEST_UNKNOWN", "manifest unknown", core.ErrNotFound)
+	errNameInvalid     = newProtocolError("NAME_INVALID", "invalid repository name", core.ErrInvalid)
+	errUploadInvalid   = newProtocolError("BLOB_UPLOAD_INVALID", "invalid upload", core.ErrInvalid)
+	errUploadUnknown   = newProtocolError("BLOB_UPLOAD_UNKNOWN", "upload unknown", core.ErrNotFound)
 )
 
 // codesByClass translates api.ErrorClass.Code for errors that carry no protocolError.

@@ -13,7 +13,9 @@ import (
 
 // MatchLinks explains links, which are files of the repository name. It returns the images that own them,
 // the indexes that list those images at any depth, and the blobs among them that no manifest references.
-func MatchLinks(ctx context.Context, volume api.Volume, name string, links []core.File) (matches []schema.Match, _ error) {
+func MatchLinks(
+	ctx context.Context, volume api.Volume, name string, links []core.File,
+) (matches []schema.Match, _ error) {
 	r := repository{volume, name}
 	images, err := r.describeImages(ctx, func(graph inventory) []*manifestNode {
 		owners := inventory{}
@@ -27,7 +29,8 @@ func MatchLinks(ctx context.Context, volume api.Volume, name string, links []cor
 	}
 	for _, image := range images {
 		matches = append(matches, schema.Match{
-			Kind: schema.ImageMatch, Repository: name, Digest: image.Digest, Tags: image.ListTagNames(), Modified: image.Modified,
+			Kind: schema.ImageMatch, Repository: name, Digest: image.Digest, Tags: image.ListTagNames(),
+			Modified: image.Modified,
 		})
 	}
 	for _, link := range links {
@@ -37,7 +40,9 @@ func MatchLinks(ctx context.Context, volume api.Volume, name string, links []cor
 		}
 		switch err := r.checkNoPin(ctx, digest.Digest(blobDigest)); {
 		case err == nil:
-			match := schema.Match{Kind: schema.BlobMatch, Repository: name, Digest: blobDigest, Modified: link.Modified.Time()}
+			match := schema.Match{
+				Kind: schema.BlobMatch, Repository: name, Digest: blobDigest, Modified: link.Modified.Time(),
+			}
 			matches = append(matches, match)
 		case !errors.Is(err, errBlobInUse):
 			return nil, err

@@ -66,14 +66,18 @@ func (g generation) mapOwnedPaths() map[core.Path][]imagespec.Descriptor {
 
 func (g generation) visitOwnedPaths(visit func(core.Path, []imagespec.Descriptor) error) error {
 	owned := g.mapOwnedPaths()
-	return runParallel(slices.Collect(maps.Keys(owned)), func(_ int, path core.Path) error { return visit(path, owned[path]) })
+	return runParallel(slices.Collect(maps.Keys(owned)), func(_ int, path core.Path) error {
+		return visit(path, owned[path])
+	})
 }
 
 // newTarget describes a file of the generation that does not expire.
 func (g generation) newTarget(path core.Path, precondition core.Precondition) volume.Target {
 	return volume.Target{Path: path, Precondition: precondition, Attributes: core.Attributes{
 		ContentType: g.manifest.MediaType,
-		Metadata:    map[string]string{keyRepository: g.name, keyDigest: g.manifest.digest.String(), keyGeneration: g.id},
+		Metadata: map[string]string{
+			keyRepository: g.name, keyDigest: g.manifest.digest.String(), keyGeneration: g.id,
+		},
 	}}
 }
 
@@ -100,11 +104,15 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) error {
 		return err
 	}
 	return g.runWithIntent(ctx, func(intent core.File) error {
-		err := g.visitOwnedPaths(func(path core.Path, blobs []imagespec.Descriptor) error { return g.fillPath(ctx, path, blobs) })
+		err := g.visitOwnedPaths(func(path core.Path, blobs []imagespec.Descriptor) error {
+			return g.fillPath(ctx, path, blobs)
+		})
 		if err != nil {
 			return err
 		}
-		err = runParallel(m.children, func(_ int, child imagespec.Descriptor) error { return r.retainChild(ctx, child) })
+		err = runParallel(m.children, func(_ int, child imagespec.Descriptor) error {
+			return r.retainChild(ctx, child)
+		})
 		if err != nil {
 			return err
 		}
@@ -162,7 +170,8 @@ func checkReference(reference imagespec.Descriptor, file core.File, lookupErr er
 	case errors.Is(lookupErr, errBlobUnknown), errors.Is(lookupErr, errManifestUnknown):
 		return fmt.Errorf("%w: %s", errManifestBlobUnknown, reference.Digest)
 	case lookupErr == nil && file.Size != reference.Size:
-		return fmt.Errorf("%w: descriptor of %s has size %d, stored size is %d", errManifestInvalid, reference.Digest, reference.Size, file.Size)
+		return fmt.Errorf("%w: descriptor of %s has size %d, stored size is %d",
+			errManifestInvalid, reference.Digest, reference.Size, file.Size)
 	}
 	return lookupErr
 }
@@ -197,7 +206,9 @@ func (r repository) deleteManifestVersion(ctx context.Context, file core.File) e
 		return err
 	}
 	return g.runWithIntent(ctx, func(core.File) error {
-		return r.volume.Delete(ctx, volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}})
+		return r.volume.Delete(ctx, volume.DeleteRequest{
+			Path: file.Path, Precondition: core.Precondition{Ref: file.Ref},
+		})
 	})
 }
 
@@ -220,7 +231,8 @@ func (g generation) runWithIntent(ctx context.Context, change func(intent core.F
 		resolve = g.abortIntent
 	}
 	if err := resolve(ctx, intent.File); err != nil && changeErr == nil {
-		return fmt.Errorf("%w: clean up after changing manifest %s: %s", core.ErrOutcomeUnknown, g.manifest.digest, err.Error())
+		return fmt.Errorf("%w: clean up after changing manifest %s: %s",
+			core.ErrOutcomeUnknown, g.manifest.digest, err.Error())
 	}
 	return changeErr
 }
@@ -289,7 +301,9 @@ func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Dige
 	if err != nil {
 		return file, err
 	}
-	target := volume.Target{Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{Ref: file.Ref}}
+	target := volume.Target{
+		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{Ref: file.Ref},
+	}
 	err = r.linkContent(ctx, target, file)
 	if errors.Is(err, core.ErrPrecondition) {
 		// A version that another request has written since is an equally good fence.

@@ -70,7 +70,8 @@ type testImage struct {
 
 func prepareImage(c testClient, name string) testImage {
 	image := testImage{testClient: c, name: name, config: []byte("config " + name), layer: []byte("layer " + name)}
-	image.manifest = encodeManifest(c.t, imagespec.Manifest{Subject: new(describeContent(nil))}, image.config, image.layer)
+	image.manifest = encodeManifest(c.t, imagespec.Manifest{Subject: new(describeContent(nil))},
+		image.config, image.layer)
 	c.pushBlob(name, image.config)
 	c.pushBlob(name, image.layer)
 	return image
@@ -185,7 +186,8 @@ func TestPushDuringManifestDelete(t *testing.T) {
 		require.Equal(t, http.StatusCreated, image.pushManifest())
 		isPushLast := false
 		paused, interrupted := image.withInterruption(writeIndex, func() error {
-			isPushLast = image.sendRequest("HEAD", formatManifestURL(image.name, image.manifest), nil).Code == http.StatusNotFound
+			isPushLast = image.sendRequest("HEAD", formatManifestURL(image.name, image.manifest),
+				nil).Code == http.StatusNotFound
 			assert.Equal(t, http.StatusCreated, image.pushManifest())
 			return nil
 		})
@@ -230,12 +232,12 @@ func TestConcurrentPushesAndLayerDelete(t *testing.T) {
 		image := prepareImage(c, fmt.Sprint("round", round))
 		var requests sync.WaitGroup
 		var firstStatus, secondStatus, deleteStatus int
-		startRivals := sync.OnceValue(func() error {
+		startCompetingRequests := sync.OnceValue(func() error {
 			requests.Go(func() { deleteStatus = image.deleteLayer() })
 			requests.Go(func() { secondStatus = image.pushManifest() })
 			return nil
 		})
-		first, _ := image.withInterruption(round%7, startRivals)
+		first, _ := image.withInterruption(round%7, startCompetingRequests)
 		firstStatus = first.pushManifest()
 		requests.Wait()
 		require.Subset(t, []int{201, 400}, []int{firstStatus, secondStatus})

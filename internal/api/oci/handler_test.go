@@ -15,14 +15,17 @@ func TestEveryRouteIsAuthorized(t *testing.T) {
 	c := startCluster(t)
 	unauthenticated := c
 	unauthenticated.token = &auth.Token{ID: c.token.ID, Secret: "wrong"}
-	require.Contains(t, unauthenticated.requireStatus(401, "GET", "/v2/", nil).Header().Get("WWW-Authenticate"), "Basic")
+	require.Contains(t, unauthenticated.requireStatus(401, "GET", "/v2/", nil).Header().Get("WWW-Authenticate"),
+		"Basic")
 	c.requireStatus(200, "GET", "/v2/", nil)
 	for key := range routes {
 		method, kind, _ := strings.Cut(key, " ")
 		url := "/v2/team-b/" + kind + "/list"
 		unauthenticated.requireError(401, "UNAUTHORIZED", method, url, nil)
 		c.withToken(auth.AllGrants, "team/").requireError(403, "DENIED", method, url, nil)
-		otherGrants := map[string]auth.Grant{"GET": auth.Delete, "HEAD": auth.Delete, "DELETE": auth.Read | auth.Write}[method]
+		otherGrants := map[string]auth.Grant{
+			"GET": auth.Delete, "HEAD": auth.Delete, "DELETE": auth.Read | auth.Write,
+		}[method]
 		if otherGrants == 0 || kind == "blobs/uploads" {
 			otherGrants = auth.Read | auth.Delete
 		}
@@ -48,13 +51,16 @@ func TestDigestGivesNoAccessWithoutLinkGrant(t *testing.T) {
 	for _, sourceName := range []string{"private", "team/base", ""} {
 		team.requireStatus(202, "POST", formatMountURL("team/app", sourceName, secret), nil)
 	}
-	team.requireError(400, "DIGEST_INVALID", "PUT", team.startUpload("team/app")+"?digest="+digest.FromBytes(secret).String(), nil)
-	team.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", "/v2/team/app/manifests/a", encodeManifest(t, imagespec.Manifest{}, secret))
+	team.requireError(400, "DIGEST_INVALID", "PUT",
+		team.startUpload("team/app")+"?digest="+digest.FromBytes(secret).String(), nil)
+	team.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", "/v2/team/app/manifests/a",
+		encodeManifest(t, imagespec.Manifest{}, secret))
 
 	team.requireStatus(201, "POST", formatMountURL("team/app", "team/base", shared), nil)
 	foreign := describeContent(secret)
 	foreign.MediaType = "application/vnd.oci.image.layer.nondistributable.v1.tar"
-	team.requireStatus(201, "PUT", "/v2/team/app/manifests/a", encodeManifest(t, imagespec.Manifest{Layers: []imagespec.Descriptor{foreign}}, shared))
+	team.requireStatus(201, "PUT", "/v2/team/app/manifests/a",
+		encodeManifest(t, imagespec.Manifest{Layers: []imagespec.Descriptor{foreign}}, shared))
 	for _, method := range []string{"HEAD", "GET", "DELETE"} {
 		team.requireStatus(404, method, formatBlobURL("team/app", secret), nil)
 	}

@@ -77,7 +77,9 @@ func (p *imagePage) addRepository(ctx context.Context, r repository, after diges
 }
 
 // describeImages returns the manifests that selectNodes chooses, apart from those deleted meanwhile.
-func (r repository) describeImages(ctx context.Context, selectNodes func(inventory) []*manifestNode) ([]schema.Image, error) {
+func (r repository) describeImages(
+	ctx context.Context, selectNodes func(inventory) []*manifestNode,
+) ([]schema.Image, error) {
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	graph, err := r.loadInventory(ctx, &memory)

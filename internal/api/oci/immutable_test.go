@@ -22,7 +22,8 @@ func prepareImmutableImages(t *testing.T, count int) (c testClient, manifests []
 	c = startCluster(t)
 	first, policy := c.cluster.Nodes[0], core.Policy{Prefix: "app/", IsImmutable: true}
 	require.NoError(t, first.Control.UpdatePolicy(t.Context(), control.ProtectionParts, policy))
-	err := namespace.NewClient(first.Router).InstallProtections(t.Context(), first.Mirror.GetVersionedPolicies, policy.Prefix)
+	err := namespace.NewClient(first.Router).InstallProtections(t.Context(),
+		first.Mirror.GetVersionedPolicies, policy.Prefix)
 	require.NoError(t, err)
 	for index := range count {
 		config := fmt.Append(nil, "config ", index)

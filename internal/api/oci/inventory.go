@@ -53,7 +53,8 @@ func (r repository) loadInventory(ctx context.Context, memory *admission.Reserva
 	graph := inventory{}
 	var format1Indexes []core.File
 	// The listing's order is the required one: manifests, parents, referrers, removed, tags.
-	for file, err := range walkFiles(ctx, r.volume, core.ListRequest{Prefix: r.joinPath(), After: r.joinPath("manifests")}) {
+	request := core.ListRequest{Prefix: r.joinPath(), After: r.joinPath("manifests")}
+	for file, err := range walkFiles(ctx, r.volume, request) {
 		if err == nil {
 			err = memory.Grow(ctx, inventoryItemSize)
 		}

@@ -54,7 +54,8 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 		return nil, fmt.Errorf("%w: %w", errManifestInvalid, err)
 	}
 	if count := counts.Layers + counts.Manifests; count > maxDescriptorCount {
-		return nil, fmt.Errorf("%w: %d descriptors exceed the limit of %d", errManifestInvalid, count, maxDescriptorCount)
+		return nil, fmt.Errorf("%w: %d descriptors exceed the limit of %d",
+			errManifestInvalid, count, maxDescriptorCount)
 	}
 	m := &manifest{digest: manifestDigest, content: content}
 	if err := json.Unmarshal(content, m); err != nil {
@@ -65,7 +66,8 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 	}
 	m.MediaType = cmp.Or(m.MediaType, contentType)
 	if _, _, err := mime.ParseMediaType(m.MediaType); err != nil || len(m.MediaType) > maxMediaTypeLength {
-		return nil, fmt.Errorf("%w: mediaType or Content-Type %.80q is not a media type", errManifestInvalid, m.MediaType)
+		return nil, fmt.Errorf("%w: mediaType or Content-Type %.80q is not a media type",
+			errManifestInvalid, m.MediaType)
 	}
 	descriptors := slices.Concat(m.Layers, m.Manifests)
 	if m.Config.Digest != "" {

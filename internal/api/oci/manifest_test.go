@@ -64,10 +64,13 @@ func TestInvalidManifestIsRefused(t *testing.T) {
 	layer := describeContent(image.layer)
 	c.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", url, encodeLayers(describeContent([]byte("other layer"))))
 	c.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", url,
-		fmt.Appendf(nil, `{"schemaVersion":2,"manifests":[{"digest":%q}]}`, digest.FromString("absent")), "Content-Type", imagespec.MediaTypeImageIndex)
-	c.requireError(400, "MANIFEST_INVALID", "PUT", url, encodeLayers(layer, imagespec.Descriptor{Digest: layer.Digest, Size: 1}))
+		fmt.Appendf(nil, `{"schemaVersion":2,"manifests":[{"digest":%q}]}`, digest.FromString("absent")),
+		"Content-Type", imagespec.MediaTypeImageIndex)
+	c.requireError(400, "MANIFEST_INVALID", "PUT", url,
+		encodeLayers(layer, imagespec.Descriptor{Digest: layer.Digest, Size: 1}))
 	c.requireError(400, "MANIFEST_INVALID", "PUT", url, encodeLayers(imagespec.Descriptor{Digest: "sha256:../x"}))
-	c.requireError(400, "MANIFEST_INVALID", "PUT", url, encodeLayers(slices.Repeat([]imagespec.Descriptor{layer}, maxDescriptorCount+1)...))
+	c.requireError(400, "MANIFEST_INVALID", "PUT", url,
+		encodeLayers(slices.Repeat([]imagespec.Descriptor{layer}, maxDescriptorCount+1)...))
 	c.requireError(400, "MANIFEST_INVALID", "PUT", url, []byte(`{"schemaVersion":1}`))
 	c.requireError(400, "MANIFEST_INVALID", "PUT", url, []byte("{"))
 	c.requireError(400, "MANIFEST_INVALID", "PUT", "/v2/app/manifests/-tag", image.manifest)
@@ -110,7 +113,9 @@ func TestReferrersAreFilteredAndPaged(t *testing.T) {
 	subject := describeContent(image.manifest)
 	annotations := map[string]string{"note": strings.Repeat("x", maxManifestSize*2/5)}
 	for _, artifactType := range []string{"test/a", "test/b", "test/c"} {
-		referrer := encodeManifest(t, imagespec.Manifest{Subject: &subject, ArtifactType: artifactType, Annotations: annotations}, image.config)
+		referrer := encodeManifest(t, imagespec.Manifest{
+			Subject: &subject, ArtifactType: artifactType, Annotations: annotations,
+		}, image.config)
 		response := c.requireStatus(201, "PUT", formatManifestURL("app", referrer), referrer)
 		require.Equal(t, subject.Digest.String(), response.Header().Get("OCI-Subject"))
 	}
@@ -149,7 +154,8 @@ func FuzzParseManifest(f *testing.F) {
 			return
 		}
 		for path := range (generation{repository: repository{name: "app"}, id: "ID", manifest: m}).mapOwnedPaths() {
-			require.Regexp(t, `^app:(blobs|parents|referrers)(/sha\d+:[0-9a-f]{64,128})+/(pin-)?ID$`, string(path[len(rootPrefix):]))
+			require.Regexp(t, `^app:(blobs|parents|referrers)(/sha\d+:[0-9a-f]{64,128})+/(pin-)?ID$`,
+				string(path[len(rootPrefix):]))
 		}
 	})
 }

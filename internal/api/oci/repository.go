@@ -48,7 +48,8 @@ type repository struct {
 
 func openRepository(volume api.Volume, name string) (repository, error) {
 	if len(name) > maxNameLength || !namePattern.MatchString(name) {
-		return repository{}, fmt.Errorf("%w: %.300q must match %s and have at most %d bytes", errNameInvalid, name, namePattern, maxNameLength)
+		return repository{}, fmt.Errorf("%w: %.300q must match %s and have at most %d bytes",
+			errNameInvalid, name, namePattern, maxNameLength)
 	}
 	return repository{volume, name}, nil
 }
@@ -71,7 +72,9 @@ func (r repository) formatURL(elements ...string) string {
 }
 
 // putPlaceholder saves an expiring marker that readers treat as an absent file.
-func (r repository) putPlaceholder(ctx context.Context, path core.Path, precondition core.Precondition) (core.File, error) {
+func (r repository) putPlaceholder(
+	ctx context.Context, path core.Path, precondition core.Precondition,
+) (core.File, error) {
 	return r.putExpiringPlaceholder(ctx, path, precondition, leaseLifetime)
 }
 
@@ -102,7 +105,9 @@ func (r repository) linkContent(ctx context.Context, target volume.Target, sourc
 
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.
 func (r repository) deleteIfCurrent(ctx context.Context, file core.File) error {
-	request := volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}, IsCleanup: isPlaceholder(file)}
+	request := volume.DeleteRequest{
+		Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}, IsCleanup: isPlaceholder(file),
+	}
 	return ignoreConflict(r.volume.Delete(ctx, request))
 }
 

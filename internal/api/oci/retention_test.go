@@ -31,7 +31,8 @@ func buildInventory(t *testing.T, lines ...string) (_ inventory, abbreviations *
 		_, err := fmt.Sscan(strings.NewReplacer(toDigests...).Replace(line), &path, &owner, &modified, &lastRead)
 		require.NoError(t, err)
 		graph.addFile(core.File{
-			Path: repository{name: "app"}.joinPath(path), Modified: convertHours(modified), LastRead: convertHours(lastRead),
+			Path: repository{name: "app"}.joinPath(path), Modified: convertHours(modified),
+			LastRead:   convertHours(lastRead),
 			Attributes: core.Attributes{Metadata: map[string]string{keyDigest: "sha256:" + owner}},
 		})
 	}

@@ -71,7 +71,8 @@ func (c *call) serveBlobDelete(ctx context.Context) error {
 // A source that the token cannot read gives the same result as one without the blob.
 func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceName string) (isMounted bool, err error) {
 	blob, err := core.File{}, errBlobUnknown
-	if source, nameErr := openRepository(c.volume, sourceName); nameErr == nil && source.authorizeToken(c.token, auth.Read) == nil {
+	source, nameErr := openRepository(c.volume, sourceName)
+	if nameErr == nil && source.authorizeToken(c.token, auth.Read) == nil {
 		blob, err = source.findBlob(ctx, blobDigest)
 	}
 	if errors.Is(err, errBlobUnknown) && c.hasGrant(auth.Link) {
@@ -80,7 +81,9 @@ func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceNa
 	}
 	if err == nil {
 		target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
-		_, err = c.volume.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, CanUpload: true})
+		_, err = c.volume.Link(ctx, volume.LinkRequest{
+			Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, CanUpload: true,
+		})
 	}
 	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {
 		return false, nil

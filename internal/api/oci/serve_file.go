@@ -23,7 +23,9 @@ type fileView struct {
 
 func (v fileView) Stat(context.Context, core.Path) (core.File, error) { return v.file, nil }
 
-func (v fileView) Get(ctx context.Context, path core.Path, selectRange volume.RangeSelector) (core.File, io.ReadCloser, error) {
+func (v fileView) Get(
+	ctx context.Context, path core.Path, selectRange volume.RangeSelector,
+) (core.File, io.ReadCloser, error) {
 	return v.Volume.Get(ctx, path, func(current core.File) (volume.Range, error) {
 		switch {
 		case current.Fingerprint != v.file.Fingerprint:
@@ -43,10 +45,11 @@ func (c *call) serveFile(file core.File, fileDigest digest.Digest) error {
 			return fmt.Errorf("%w: %.80q", api.ErrRangeNotSatisfiable, header)
 		}
 	}
-	return api.ServeFile(c.response, c.request, fileView{c.volume, file}, file.Path, func(header http.Header, served core.File) {
-		for key := range served.Attributes.Metadata {
-			header.Del(key)
-		}
-		header.Set(digestHeader, fileDigest.String())
-	})
+	return api.ServeFile(c.response, c.request, fileView{c.volume, file}, file.Path,
+		func(header http.Header, served core.File) {
+			for key := range served.Attributes.Metadata {
+				header.Del(key)
+			}
+			header.Set(digestHeader, fileDigest.String())
+		})
 }

@@ -82,7 +82,8 @@ func (c *call) serveManifestDelete(ctx context.Context) error {
 func (c *call) serveManifestPut(ctx context.Context) error {
 	tagParameters := c.request.URL.Query()["tag"]
 	if len(tagParameters) > maxTagParameters {
-		return fmt.Errorf("%w: %d tag parameters exceed the limit of %d", errManifestInvalid, len(tagParameters), maxTagParameters)
+		return fmt.Errorf("%w: %d tag parameters exceed the limit of %d",
+			errManifestInvalid, len(tagParameters), maxTagParameters)
 	}
 	tags := tagParameters
 	if !isDigest(c.reference) {
@@ -119,7 +120,8 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 
 // receiveManifest reads the request body and checks it against a digest in the URL.
 func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
-	content, err := api.ReadBody(ctx, api.WrapBufferedBody(c.response, c.request), c.request.ContentLength, manifestLimit)
+	content, err := api.ReadBody(ctx, api.WrapBufferedBody(c.response, c.request),
+		c.request.ContentLength, manifestLimit)
 	if err != nil {
 		return nil, err
 	}
@@ -166,5 +168,6 @@ func (c *call) ensureManifest(ctx context.Context, m *manifest) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: manifest %s conflicted with concurrent requests %d times", core.ErrUnavailable, m.digest, maxPushAttempts)
+	return fmt.Errorf("%w: manifest %s conflicted with concurrent requests %d times",
+		core.ErrUnavailable, m.digest, maxPushAttempts)
 }

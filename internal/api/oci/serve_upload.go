@@ -133,7 +133,8 @@ func parseChunkSize(contentRange string, contentLength, offset int64) (int64, er
 	case first != offset:
 		return 0, fmt.Errorf("%w: Content-Range starts at %d, expected %d", errChunkOutOfOrder, first, offset)
 	case size <= 0 || contentLength != core.UnknownSize && contentLength != size:
-		return 0, fmt.Errorf("%w: Content-Range %d-%d contradicts Content-Length %d", errUploadInvalid, first, last, contentLength)
+		return 0, fmt.Errorf("%w: Content-Range %d-%d contradicts Content-Length %d",
+			errUploadInvalid, first, last, contentLength)
 	}
 	return size, nil
 }

@@ -23,7 +23,8 @@ func (r repository) addTags(ctx context.Context, tags []string, manifestDigest d
 	if len(tags) == 0 {
 		return nil
 	}
-	if err := runParallel(tags, func(_ int, tag string) error { return r.putTag(ctx, tag, manifestDigest) }); err != nil {
+	err := runParallel(tags, func(_ int, tag string) error { return r.putTag(ctx, tag, manifestDigest) })
+	if err != nil {
 		return err
 	}
 	if _, err := r.fenceDeletes(ctx, manifestDigest); err != nil {

@@ -57,9 +57,13 @@ func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.D
 
 // pushTrashed leaves it to storeManifest to report a blob or a child that is neither stored nor trashed.
 func (r repository) pushTrashed(ctx context.Context, trashed core.File) error {
-	staging := volume.Target{Path: r.joinPath("restores", core.NewID[core.RefID]().String()), Attributes: trashed.Attributes}
+	staging := volume.Target{
+		Path: r.joinPath("restores", core.NewID[core.RefID]().String()), Attributes: trashed.Attributes,
+	}
 	staging.Attributes.Expires = computeExpiry(leaseLifetime)
-	staged, err := r.volume.Link(ctx, volume.LinkRequest{Target: staging, Fingerprint: trashed.Fingerprint, Size: trashed.Size})
+	staged, err := r.volume.Link(ctx, volume.LinkRequest{
+		Target: staging, Fingerprint: trashed.Fingerprint, Size: trashed.Size,
+	})
 	if err != nil {
 		return err
 	}

@@ -103,11 +103,14 @@ func (u *upload) appendChunk(ctx context.Context, body io.Reader, size int64) er
 		return nil
 	}
 	if u.chunkCount == maxChunkCount || size > core.MaxFileSize-u.size {
-		return fmt.Errorf("%w: an upload has at most %d chunks and %d bytes", core.ErrTooLarge, maxChunkCount, core.MaxFileSize)
+		return fmt.Errorf("%w: an upload has at most %d chunks and %d bytes",
+			core.ErrTooLarge, maxChunkCount, core.MaxFileSize)
 	}
 	result, err := u.putRenewingClaims(ctx, volume.PutRequest{Body: body, Size: size, Target: volume.Target{
-		Path:         u.getSessionPath() + core.Path(fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)),
-		Attributes:   core.Attributes{Metadata: map[string]string{keyOffset: strconv.FormatInt(u.size, 10)}, Expires: u.expires},
+		Path: u.getSessionPath() + core.Path(fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)),
+		Attributes: core.Attributes{
+			Metadata: map[string]string{keyOffset: strconv.FormatInt(u.size, 10)}, Expires: u.expires,
+		},
 		Precondition: core.Precondition{MustNotExist: true},
 	}})
 	if errors.Is(err, core.ErrPrecondition) {

@@ -28,7 +28,8 @@ func TestChunkedUploadResumesOnAnyNode(t *testing.T) {
 		c.requireError(416, "BLOB_UPLOAD_INVALID", "PATCH", location, content[2000:], "Content-Range", "2000-2999")
 		c.requireError(400, "BLOB_UPLOAD_INVALID", "PATCH", location, content[1000:], "Content-Range", "1000-1999")
 
-		truncated := httptest.NewRequest(http.MethodPatch, location, io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		truncated := httptest.NewRequest(http.MethodPatch, location,
+			io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF)))
 		truncated.SetBasicAuth(c.token.ID, c.token.Secret)
 		response := httptest.NewRecorder()
 		c.ServeHTTP(response, truncated)
@@ -36,10 +37,12 @@ func TestChunkedUploadResumesOnAnyNode(t *testing.T) {
 
 		require.Equal(t, "0-999", c.requireStatus(204, "GET", location, nil).Header().Get("Range"))
 		c.requireStatus(202, "PATCH", location, content[1000:2000])
-		response = c.requireStatus(201, "PUT", location+"?digest="+algorithm.FromBytes(content).String(), content[2000:], "Content-Range", "2000-2999")
+		response = c.requireStatus(201, "PUT", location+"?digest="+algorithm.FromBytes(content).String(),
+			content[2000:], "Content-Range", "2000-2999")
 		blobURL := response.Header().Get("Location")
 		c.requireContent(blobURL, content)
-		require.Equal(t, content[990:1010], c.requireStatus(206, "GET", blobURL, nil, "Range", "bytes=990-1009").Body.Bytes())
+		require.Equal(t, content[990:1010],
+			c.requireStatus(206, "GET", blobURL, nil, "Range", "bytes=990-1009").Body.Bytes())
 		c.requireStatus(416, "GET", blobURL, nil, "Range", "bytes=9-0")
 		c.requireError(404, "BLOB_UPLOAD_UNKNOWN", "GET", location, nil)
 	}
@@ -123,9 +126,11 @@ func TestSweepDeletesFilesOfEndedSessions(t *testing.T) {
 	}
 	location := c.startUpload("team/app")
 	c.requireStatus(202, "PATCH", location, content[:1000])
-	c.requireError(400, "DIGEST_INVALID", "PUT", location+"?digest="+digest.FromString("other").String(), content[1000:])
+	c.requireError(400, "DIGEST_INVALID", "PUT", location+"?digest="+digest.FromString("other").String(),
+		content[1000:])
 	require.Equal(t, 4, countFiles(), "the session, two chunks and their concatenation")
-	c.withVolume(&interruptedVolume{Volume: c.getVolume(), writeIndex: 1, interrupt: crashNode}).requireStatus(503, "DELETE", location, nil)
+	c.withVolume(&interruptedVolume{Volume: c.getVolume(), writeIndex: 1, interrupt: crashNode}).requireStatus(503,
+		"DELETE", location, nil)
 	require.Zero(t, countFiles())
 }
 

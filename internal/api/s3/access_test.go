@@ -18,8 +18,10 @@ import (
 func TestCredentials(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", nil)
-	f.useToken(auth.Token{ID: f.token.ID, Secret: "wrong"}).requireRefusal("SignatureDoesNotMatch", http.MethodGet, "/artifacts/key", "")
-	f.useToken(auth.NewToken("unknown", auth.AllGrants)).requireRefusal("InvalidAccessKeyId", http.MethodGet, "/artifacts/key", "")
+	f.useToken(auth.Token{ID: f.token.ID, Secret: "wrong"}).requireRefusal("SignatureDoesNotMatch", http.MethodGet,
+		"/artifacts/key", "")
+	f.useToken(auth.NewToken("unknown", auth.AllGrants)).requireRefusal("InvalidAccessKeyId", http.MethodGet,
+		"/artifacts/key", "")
 	status, _ := f.sendRequest(f.newRequest(http.MethodGet, f.server.URL+"/artifacts/key", ""))
 	require.Equal(t, http.StatusForbidden, status)
 }
@@ -53,10 +55,12 @@ func TestPresignedURLCannotLinkByUnsignedHash(t *testing.T) {
 	f := newFixture(t)
 	private := generateData(0, 128<<10)
 	f.putObject("private", private)
-	put, err := sdk.NewPresignClient(f.client).PresignPutObject(t.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: new("shared")})
+	put, err := sdk.NewPresignClient(f.client).PresignPutObject(t.Context(),
+		&sdk.PutObjectInput{Bucket: new(bucket), Key: new("shared")})
 	require.NoError(t, err)
 	hashHeader := []string{"X-Amz-Content-Sha256", fmt.Sprintf("%x", sha256.Sum256(private))}
-	_, body := f.sendRequest(f.newRequest(http.MethodPut, put.URL, string(generateData(1, len(private))), hashHeader...))
+	_, body := f.sendRequest(f.newRequest(http.MethodPut, put.URL,
+		string(generateData(1, len(private))), hashHeader...))
 	require.Contains(t, body, "XAmzContentSHA256Mismatch")
 	f.requireAbsent("shared")
 	status, body := f.sendRequest(f.newRequest(http.MethodPut, put.URL, string(private), hashHeader...))
@@ -69,10 +73,14 @@ func TestEveryOperationChecksGrantAndPrefix(t *testing.T) {
 	uploadResource := "/artifacts/key?uploadId=" + *f.createUpload("key", "", "").UploadId
 	otherPrefix := f.useToken(f.cluster.CreateToken(auth.AllGrants, "other/"))
 	for grant, requests := range map[auth.Grant][]string{
-		auth.Read:   {"GET /artifacts/key", "HEAD /artifacts/key", "GET /artifacts/key?tagging", "GET /artifacts", "GET /artifacts?uploads"},
+		auth.Read: {
+			"GET /artifacts/key", "HEAD /artifacts/key", "GET /artifacts/key?tagging", "GET /artifacts",
+			"GET /artifacts?uploads",
+		},
 		auth.Delete: {"DELETE /artifacts/key", "DELETE /artifacts", "POST /artifacts?delete"},
 		auth.Write: {
-			"PUT /artifacts/key", "PUT /artifacts", "POST /artifacts/key?uploads", "PUT " + uploadResource + "&partNumber=1",
+			"PUT /artifacts/key", "PUT /artifacts", "POST /artifacts/key?uploads",
+			"PUT " + uploadResource + "&partNumber=1",
 			"GET " + uploadResource, "POST " + uploadResource, "DELETE " + uploadResource,
 		},
 	} {
@@ -98,15 +106,21 @@ func TestPrefixWithinBucket(t *testing.T) {
 	team.requireRefusal("AccessDenied", http.MethodGet, "/artifacts?uploads", "")
 	team.requireRefusal("AccessDenied", http.MethodDelete, "/artifacts", "")
 	for _, query := range []string{"", "?partNumber=1&uploadId=" + *team.createUpload("team/copy", "", "").UploadId} {
-		team.requireRefusal("AccessDenied", http.MethodPut, "/artifacts/team/copy"+query, "", "X-Amz-Copy-Source", "artifacts/private")
+		team.requireRefusal("AccessDenied", http.MethodPut, "/artifacts/team/copy"+query,
+			"", "X-Amz-Copy-Source", "artifacts/private")
 	}
-	team.requireRefusal("NoSuchUpload", http.MethodGet, "/artifacts/team/key?uploadId="+*f.createUpload("private", "", "").UploadId, "")
+	team.requireRefusal("NoSuchUpload", http.MethodGet,
+		"/artifacts/team/key?uploadId="+*f.createUpload("private", "", "").UploadId, "")
 
 	output, err := team.client.DeleteObjects(t.Context(), &sdk.DeleteObjectsInput{
-		Bucket: new(bucket), Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("team/key")}, {Key: new("private")}}},
+		Bucket: new(bucket), Delete: &types.Delete{
+			Objects: []types.ObjectIdentifier{{Key: new("team/key")}, {Key: new("private")}},
+		},
 	})
 	require.NoError(t, err)
-	require.Equal(t, []string{"team/key", "private", "AccessDenied"}, []string{*output.Deleted[0].Key, *output.Errors[0].Key, *output.Errors[0].Code})
+	require.Equal(t, []string{"team/key", "private", "AccessDenied"}, []string{
+		*output.Deleted[0].Key, *output.Errors[0].Key, *output.Errors[0].Code,
+	})
 	f.requireAbsent("team/key")
 	f.requireObject("private", []byte("private"))
 }
@@ -114,17 +128,21 @@ func TestPrefixWithinBucket(t *testing.T) {
 func TestDerivedTokenHasGrantsForEachPrefix(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("builds/app", []byte("app"))
-	scopes, err := auth.ParseScopes([]string{"read:artifacts/builds/", "write:artifacts/releases/", "delete,link:other/"})
+	scopes, err := auth.ParseScopes([]string{
+		"read:artifacts/builds/", "write:artifacts/releases/", "delete,link:other/",
+	})
 	require.NoError(t, err)
 	derived, err := f.token.Derive(auth.Terms{Name: "job", Scopes: scopes, Expires: math.MaxInt64})
 	require.NoError(t, err)
 	job := f.useToken(*derived)
-	status, body := job.sendSigned(http.MethodPut, "/artifacts/releases/app", "", "X-Amz-Copy-Source", "artifacts/builds/app")
+	status, body := job.sendSigned(http.MethodPut,
+		"/artifacts/releases/app", "", "X-Amz-Copy-Source", "artifacts/builds/app")
 	require.Equal(t, http.StatusOK, status, body)
 	f.requireObject("releases/app", []byte("app"))
 	for _, request := range []string{
 		"GET /artifacts/releases/app", "PUT /artifacts/builds/app", "DELETE /artifacts/releases/app",
-		"GET /artifacts?prefix=releases/", "GET /artifacts?uploads&prefix=releases/", "POST /artifacts?delete", "PUT /other",
+		"GET /artifacts?prefix=releases/", "GET /artifacts?uploads&prefix=releases/",
+		"POST /artifacts?delete", "PUT /other",
 	} {
 		method, resource, _ := strings.Cut(request, " ")
 		job.requireRefusal("AccessDenied", method, resource, "")

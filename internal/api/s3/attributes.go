@@ -35,7 +35,8 @@ func parseAttributes(header http.Header) (core.Attributes, error) {
 		size += len(name) + len(value)
 	}
 	if size > maxMetadataSize {
-		return attributes, metadataTooLarge.errorf("metadata of %d bytes exceeds the limit of %d", size, maxMetadataSize)
+		return attributes, metadataTooLarge.errorf("metadata of %d bytes exceeds the limit of %d",
+			size, maxMetadataSize)
 	}
 	return attributes, nil
 }

@@ -43,7 +43,9 @@ func parseAuthorization(header http.Header, query url.Values, now time.Time) (au
 	case scheme == "" && query.Get("X-Amz-Algorithm") == signatureAlgorithm:
 		return parseQueryAuthorization(query, now)
 	case scheme != "" || query.Has("X-Amz-Algorithm") || query.Has("AWSAccessKeyId"):
-		return authorization{}, invalidRequest.errorf("the authorization mechanism is not supported: use %s (Signature Version 4)", signatureAlgorithm)
+		return authorization{},
+			invalidRequest.errorf("the authorization mechanism is not supported: use %s (Signature Version 4)",
+				signatureAlgorithm)
 	}
 	return authorization{}, accessDenied.errorf("the request is not signed")
 }
@@ -93,7 +95,8 @@ func parseQueryAuthorization(query url.Values, now time.Time) (authorization, er
 	seconds, err := strconv.ParseUint(query.Get("X-Amz-Expires"), 10, 32)
 	switch lifetime := time.Duration(seconds) * time.Second; {
 	case err != nil || lifetime > maxPresignedLifetime:
-		err = accessDenied.errorf("X-Amz-Expires %.20q is not between 0 and %.0f", query.Get("X-Amz-Expires"), maxPresignedLifetime.Seconds())
+		err = accessDenied.errorf("X-Amz-Expires %.20q is not between 0 and %.0f",
+			query.Get("X-Amz-Expires"), maxPresignedLifetime.Seconds())
 	case now.After(signed.Add(lifetime)):
 		err = accessDenied.errorf("the presigned URL expired at %s", signed.Add(lifetime).Format(timestampLayout))
 	case signed.Sub(now) > maxClockSkew:
@@ -109,8 +112,10 @@ func (a *authorization) validateFields() (time.Time, error) {
 	switch {
 	case err != nil:
 		err = accessDenied.errorf("X-Amz-Date %.40q does not have the format %s", a.timestamp, timestampLayout)
-	case date != a.timestamp[:8] || !strings.HasSuffix(a.scope, scopeSuffix) || strings.Count(a.scope, "/") != 3 || len(a.scope) > 128:
-		err = authorizationMalformed.errorf("credential scope %.80q is not %s/REGION%s", a.scope, a.timestamp[:8], scopeSuffix)
+	case date != a.timestamp[:8] || !strings.HasSuffix(a.scope, scopeSuffix) || strings.Count(a.scope, "/") != 3 ||
+		len(a.scope) > 128:
+		err = authorizationMalformed.errorf("credential scope %.80q is not %s/REGION%s",
+			a.scope, a.timestamp[:8], scopeSuffix)
 	case !a.isHeaderSigned("host"):
 		err = authorizationMalformed.errorf("the signed headers %.200q do not include host", a.signedHeaders)
 	}

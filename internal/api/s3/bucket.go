@@ -30,8 +30,10 @@ var unreachableBuckets = []string{"", "-", "v1", "v2"}
 
 // createBucket succeeds for an existing bucket, as S3 does in us-east-1. It ignores the location.
 func (c *call) createBucket() error {
-	if _, err := netip.ParseAddr(c.bucket); err == nil || len(c.bucket) < 3 || len(c.bucket) > 63 || !bucketNamePattern.MatchString(c.bucket) {
-		return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters", c.bucket)
+	if _, err := netip.ParseAddr(c.bucket); err == nil || len(c.bucket) < 3 || len(c.bucket) > 63 ||
+		!bucketNamePattern.MatchString(c.bucket) {
+		return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters",
+			c.bucket)
 	}
 	if c.request.ContentLength != 0 { // An upload whose URL lacks a key must not be acknowledged.
 		var configuration struct {

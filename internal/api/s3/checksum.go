@@ -42,8 +42,14 @@ var (
 	// checksumAlgorithms are those of the x-amz-checksum-* headers.
 	checksumAlgorithms = []*checksumAlgorithm{
 		{"CRC32", "x-amz-checksum-crc32", crc32.Size, func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
-		{"CRC32C", "x-amz-checksum-crc32c", crc32.Size, func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
-		{"CRC64NVME", "x-amz-checksum-crc64nvme", crc64nvme.Size, func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
+		{
+			"CRC32C", "x-amz-checksum-crc32c", crc32.Size,
+			func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli,
+		},
+		{
+			"CRC64NVME", "x-amz-checksum-crc64nvme", crc64nvme.Size,
+			func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME,
+		},
 		{"SHA1", "x-amz-checksum-sha1", sha1.Size, sha1.New, 0},
 		sha256Algorithm,
 	}

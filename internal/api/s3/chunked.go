@@ -34,7 +34,9 @@ type chunkedReader struct {
 }
 
 func newChunkedReader(source io.Reader, chain *signatureChain, trailerName string) *chunkedReader {
-	reader := &chunkedReader{source: bufio.NewReaderSize(source, maxChunkLineLength), chain: chain, trailerName: trailerName}
+	reader := &chunkedReader{
+		source: bufio.NewReaderSize(source, maxChunkLineLength), chain: chain, trailerName: trailerName,
+	}
 	if chain != nil {
 		reader.chunkHash = sha256.New()
 	}
@@ -94,7 +96,8 @@ func (r *chunkedReader) verifyChunk() error {
 		return nil
 	}
 	defer r.chunkHash.Reset()
-	return r.chain.verifySignature(signatureAlgorithm+"-PAYLOAD", r.chunkSignature, core.EmptyFingerprint, [sha256.Size]byte(r.chunkHash.Sum(nil)))
+	return r.chain.verifySignature(signatureAlgorithm+"-PAYLOAD", r.chunkSignature, core.EmptyFingerprint,
+		[sha256.Size]byte(r.chunkHash.Sum(nil)))
 }
 
 // readTrailer verifies the final chunk and what follows it, and returns io.EOF on success. Clients

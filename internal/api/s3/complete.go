@@ -48,7 +48,10 @@ func (c *call) completeUpload() error {
 		c.startXML(http.StatusOK)
 	}
 	state := committed.Attributes.Metadata
-	result := completeResult{Location: c.request.URL.EscapedPath(), Bucket: xmlText(c.bucket), Key: xmlText(c.key), ETag: state[uploadETagKey]}
+	result := completeResult{
+		Location: c.request.URL.EscapedPath(), Bucket: xmlText(c.bucket), Key: xmlText(c.key),
+		ETag: state[uploadETagKey],
+	}
 	if value := state[uploadChecksumKey]; value != "" {
 		result.Checksums = []namedElement{newChecksumElement(committed.getAlgorithm(), value)}
 		result.ChecksumType = getChecksumType(value)
@@ -111,7 +114,9 @@ func (c *call) commitUpload(open upload, list partList) (upload, error) {
 	}
 	listHash := list.computeHash()
 	target := volume.Target{Path: open.getWholePath(listHash), Attributes: cloneAttributes(open.Attributes)}
-	maps.DeleteFunc(target.Attributes.Metadata, func(key, _ string) bool { return strings.HasPrefix(key, uploadStatePrefix) })
+	maps.DeleteFunc(target.Attributes.Metadata, func(key, _ string) bool {
+		return strings.HasPrefix(key, uploadStatePrefix)
+	})
 	if etag, ok := combineETags(parts); ok {
 		setMetadata(&target.Attributes, etagKey, etag)
 	}
@@ -139,11 +144,14 @@ func (c *call) commitUpload(open upload, list partList) (upload, error) {
 // idempotency key, so they have one outcome, and a retry never overwrites a later write.
 func (c *call) publishObject(committed upload, precondition core.Precondition) error {
 	var uploadExpires core.Timestamp
-	_, err := c.Volume.Copy(c.ctx, committed.getWholePath(committed.Attributes.Metadata[uploadListHashKey]), func(whole core.File) (volume.Target, error) {
-		uploadExpires, whole.Attributes.Expires = whole.Attributes.Expires, 0
-		idempotency := volume.Idempotency{Key: committed.Ref.String(), Expires: committed.Attributes.Expires}
-		return volume.Target{Path: c.path, Attributes: whole.Attributes, Precondition: precondition, Idempotency: idempotency}, nil
-	})
+	_, err := c.Volume.Copy(c.ctx, committed.getWholePath(committed.Attributes.Metadata[uploadListHashKey]),
+		func(whole core.File) (volume.Target, error) {
+			uploadExpires, whole.Attributes.Expires = whole.Attributes.Expires, 0
+			idempotency := volume.Idempotency{Key: committed.Ref.String(), Expires: committed.Attributes.Expires}
+			return volume.Target{
+				Path: c.path, Attributes: whole.Attributes, Precondition: precondition, Idempotency: idempotency,
+			}, nil
+		})
 	switch {
 	case errors.Is(err, core.ErrPrecondition), errors.Is(err, core.ErrImmutable), errors.Is(err, core.ErrQuotaExceeded):
 		// Reopen the upload, so that the client can abort it or complete it again.
@@ -157,7 +165,8 @@ func (c *call) publishObject(committed upload, precondition core.Precondition) e
 	case errors.Is(err, core.ErrNotFound):
 		// While this commit stands and has not expired, only an attempt that linked the object
 		// deletes the concatenation.
-		if current, err := c.findUpload(); err != nil || current.Ref != committed.Ref || time.Until(current.Attributes.Expires.Time()) < maxClockSkew {
+		current, err := c.findUpload()
+		if err != nil || current.Ref != committed.Ref || time.Until(current.Attributes.Expires.Time()) < maxClockSkew {
 			return cmp.Or(err, errNoSuchUpload)
 		}
 	case err != nil:

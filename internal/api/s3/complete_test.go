@@ -48,15 +48,21 @@ func (i interceptor) Put(ctx context.Context, request volume.PutRequest) (volume
 	return runHook(i, "part", func() (volume.SaveResult, error) { return i.Volume.Put(ctx, request) })
 }
 
-func (i interceptor) Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error) {
-	return runHook(i, "concatenate", func() (volume.SaveResult, error) { return i.Volume.Concatenate(ctx, target, parts) })
+func (i interceptor) Concatenate(
+	ctx context.Context, target volume.Target, parts []core.File,
+) (volume.SaveResult, error) {
+	return runHook(i, "concatenate", func() (volume.SaveResult, error) {
+		return i.Volume.Concatenate(ctx, target, parts)
+	})
 }
 
 func (i interceptor) Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error) {
 	return runHook(i, "commit", func() (volume.SaveResult, error) { return i.Volume.Link(ctx, request) })
 }
 
-func (i interceptor) Copy(ctx context.Context, source core.Path, choose func(core.File) (volume.Target, error)) (volume.SaveResult, error) {
+func (i interceptor) Copy(
+	ctx context.Context, source core.Path, choose func(core.File) (volume.Target, error),
+) (volume.SaveResult, error) {
 	return runHook(i, "publish", func() (volume.SaveResult, error) { return i.Volume.Copy(ctx, source, choose) })
 }
 
@@ -83,15 +89,16 @@ func runSimulation(t *testing.T, test func(s *simulation)) {
 		})
 		handler := newHandler(cluster, interceptor{cluster.Nodes[0].Volume, s.hooks})
 		s.fixture = &fixture{T: t, cluster: cluster, token: cluster.RootToken}
-		s.client = s.newClient("http://localhost", smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
-			received := httptest.NewRequest(request.Method, request.URL.String(), request.Body)
-			received.Header, received.ContentLength = request.Header, request.ContentLength
-			received.Header.Set("Content-Length", fmt.Sprint(request.ContentLength))
-			recorder := httptest.NewRecorder()
-			handler.ServeHTTP(recorder, received)
-			s.lastResponse = fmt.Sprint(recorder.Code, " ", recorder.Body)
-			return recorder.Result(), nil
-		}))
+		s.client = s.newClient("http://localhost",
+			smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+				received := httptest.NewRequest(request.Method, request.URL.String(), request.Body)
+				received.Header, received.ContentLength = request.Header, request.ContentLength
+				received.Header.Set("Content-Length", fmt.Sprint(request.ContentLength))
+				recorder := httptest.NewRecorder()
+				handler.ServeHTTP(recorder, received)
+				s.lastResponse = fmt.Sprint(recorder.Code, " ", recorder.Body)
+				return recorder.Result(), nil
+			}))
 		s.upload = s.appendParts(s.createUpload("key", "", ""), uploadContent)
 		test(s)
 		require.Empty(t, s.hooks, "hooks that never ran")
@@ -164,7 +171,9 @@ func TestRetryResumesFailedCompletion(t *testing.T) {
 
 func TestSweepDeletesOnlyUnreachableData(t *testing.T) {
 	forEachCompletionStep(t, func(s *simulation, step string) {
-		sweepUploads := func() { require.NoError(s, s3.SweepUploads(s.Context(), s3.Config{Volume: s.cluster.Nodes[1].Volume})) }
+		sweepUploads := func() {
+			require.NoError(s, s3.SweepUploads(s.Context(), s3.Config{Volume: s.cluster.Nodes[1].Volume}))
+		}
 		s.hooks[step] = func() error { return core.ErrUnavailable }
 		s.requireCode("ServiceUnavailable", s.completeUpload(s.upload))
 		sweepUploads()

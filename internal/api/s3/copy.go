@@ -27,7 +27,9 @@ type fileSummary struct {
 }
 
 func summarizeFile(file core.File) fileSummary {
-	return fileSummary{ETag: formatETag(file), LastModified: formatTime(file.Modified), Checksums: listChecksums(file.Attributes)}
+	return fileSummary{
+		ETag: formatETag(file), LastModified: formatTime(file.Modified), Checksums: listChecksums(file.Attributes),
+	}
 }
 
 // parseCopySource returns the source path, if the token may read it.
@@ -80,7 +82,9 @@ func (c *call) copyObject(requested volume.Target) error {
 	requested.Idempotency = c.getIdempotency(requested.Path, 0)
 	result, err := c.Volume.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
 		target := requested
-		target.Attributes = core.Attributes{ContentType: file.Attributes.ContentType, Metadata: file.Attributes.Metadata}
+		target.Attributes = core.Attributes{
+			ContentType: file.Attributes.ContentType, Metadata: file.Attributes.Metadata,
+		}
 		if directive == "REPLACE" {
 			target.Attributes = replaceMetadata(file.Attributes, requested.Attributes)
 		}
@@ -115,7 +119,9 @@ func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (vol
 	}
 	rangeText := c.request.Header.Get(copySourceHeader + "-Range")
 	if rangeText == "" && algorithm == nil {
-		return c.Volume.Copy(c.ctx, source, func(file core.File) (volume.Target, error) { return target, c.checkCopyConditions(file) })
+		return c.Volume.Copy(c.ctx, source, func(file core.File) (volume.Target, error) {
+			return target, c.checkCopyConditions(file)
+		})
 	}
 	var selected volume.Range
 	_, body, err := c.Volume.Get(c.ctx, source, func(file core.File) (_ volume.Range, err error) {
@@ -144,8 +150,10 @@ func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (vol
 // parseCopyRange is stricter than a Range header: text is empty, or names both ends within size.
 func parseCopyRange(text string, size int64) (volume.Range, error) {
 	selected, isPartial, _ := api.ParseRange(text, size)
-	if text != "" && (!isPartial || text != fmt.Sprintf("bytes=%d-%d", selected.Offset, selected.Offset+selected.Length-1)) {
-		return selected, invalidArgument.errorf("%s-Range %.80q is not bytes=FIRST-LAST within the source of %d bytes", copySourceHeader, text, size)
+	if text != "" && (!isPartial ||
+		text != fmt.Sprintf("bytes=%d-%d", selected.Offset, selected.Offset+selected.Length-1)) {
+		return selected, invalidArgument.errorf("%s-Range %.80q is not bytes=FIRST-LAST within the source of %d bytes",
+			copySourceHeader, text, size)
 	}
 	return selected, nil
 }

@@ -110,7 +110,9 @@ type errorResponse struct {
 func (c *call) prepareError(err error) (status int, body errorResponse) {
 	api.PrepareError(c.writer, err)
 	code := classifyError(err)
-	return code.status, errorResponse{Code: code.name, Message: err.Error(), RequestID: c.writer.Header().Get(api.RequestIDHeader)}
+	return code.status, errorResponse{
+		Code: code.name, Message: err.Error(), RequestID: c.writer.Header().Get(api.RequestIDHeader),
+	}
 }
 
 func (c *call) writeError(err error) {

@@ -60,13 +60,17 @@ func forEachProtocol(t *testing.T, test func(f *fixture)) {
 }
 
 func newHandler(cluster *nodetest.Cluster, volume api.Volume) http.Handler {
-	return s3.NewHandler(s3.Config{Volume: volume, Tokens: cluster.Nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler)})
+	return s3.NewHandler(s3.Config{
+		Volume: volume, Tokens: cluster.Nodes[0].Mirror, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func startEndpoint(t *testing.T, protocol string) *fixture {
 	cluster := nodetest.Start(t, 3)
 	handler := newHandler(cluster, cluster.Nodes[0].Volume)
-	f := &fixture{T: t, cluster: cluster, server: httptest.NewUnstartedServer(handler), receivedBytes: new(atomic.Int64)}
+	f := &fixture{
+		T: t, cluster: cluster, server: httptest.NewUnstartedServer(handler), receivedBytes: new(atomic.Int64),
+	}
 	f.server.Listener = countingListener{f.server.Listener, f.receivedBytes}
 	if protocol == "HTTP" {
 		f.server.Start()
@@ -87,8 +91,11 @@ func (f fixture) useToken(token auth.Token) *fixture {
 
 func (f *fixture) newClient(endpoint string, httpClient sdk.HTTPClient) *sdk.Client {
 	return sdk.New(sdk.Options{
-		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", HTTPClient: httpClient, Retryer: aws.NopRetryer{},
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return f.getCredentials(), nil }),
+		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", HTTPClient: httpClient,
+		Retryer: aws.NopRetryer{},
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return f.getCredentials(), nil
+		}),
 		// These are the defaults of config.LoadDefaultConfig.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
@@ -160,9 +167,11 @@ func (f *fixture) newSignedRequest(method, resource, body string, headers ...str
 }
 
 func (f *fixture) signRequestAt(signedAt time.Time, method, resource, body string, headers ...string) *http.Request {
-	request := f.newRequest(method, f.server.URL+resource, body, append([]string{"X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD"}, headers...)...)
+	request := f.newRequest(method, f.server.URL+resource, body,
+		append([]string{"X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD"}, headers...)...)
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	require.NoError(f, signer.SignHTTP(f.Context(), f.getCredentials(), request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "any-region", signedAt))
+	require.NoError(f, signer.SignHTTP(f.Context(), f.getCredentials(), request,
+		request.Header.Get("X-Amz-Content-Sha256"), "s3", "any-region", signedAt))
 	return request
 }
 

@@ -162,7 +162,8 @@ func (c *call) listObjects() error {
 		result.ContinuationToken = c.query["continuation-token"]
 		result.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(getKey(listing.Next)))
 	} else {
-		result.Marker, result.NextMarker = new(page.encodeKey(c.query.Get("marker"))), page.encodeKey(getKey(listing.Next))
+		result.Marker = new(page.encodeKey(c.query.Get("marker")))
+		result.NextMarker = page.encodeKey(getKey(listing.Next))
 	}
 	return c.writeResult("ListBucketResult", result)
 }

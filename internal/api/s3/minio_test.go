@@ -12,7 +12,8 @@ import (
 func (f *fixture) newMinioClient(usesTrailers bool) *minio.Client {
 	client, err := minio.New(f.server.Listener.Addr().String(), &minio.Options{
 		Creds:  credentials.NewStaticV4(f.token.ID, f.token.Secret, ""),
-		Secure: f.server.TLS != nil, Transport: f.server.Client().Transport, TrailingHeaders: usesTrailers, MaxRetries: 1,
+		Secure: f.server.TLS != nil, Transport: f.server.Client().Transport,
+		TrailingHeaders: usesTrailers, MaxRetries: 1,
 	})
 	require.NoError(f, err)
 	return client
@@ -23,7 +24,8 @@ func TestMinioSpecialKeys(t *testing.T) {
 		client := f.newMinioClient(false)
 		require.NoError(f, client.MakeBucket(f.Context(), bucket, minio.MakeBucketOptions{}))
 		for _, key := range specialKeys {
-			_, err := client.PutObject(f.Context(), bucket, key, bytes.NewReader([]byte(key)), int64(len(key)), minio.PutObjectOptions{})
+			_, err := client.PutObject(f.Context(), bucket, key, bytes.NewReader([]byte(key)), int64(len(key)),
+				minio.PutObjectOptions{})
 			require.NoError(f, err, "key %q", key)
 			object, err := client.GetObject(f.Context(), bucket, key, minio.GetObjectOptions{})
 			require.NoError(f, err)
@@ -46,11 +48,14 @@ func TestMinioSpecialKeys(t *testing.T) {
 // Over HTTP, minio-go signs each chunk and the trailer.
 func TestMinioPayloadModes(t *testing.T) {
 	forEachProtocol(t, func(f *fixture) {
-		for _, options := range []minio.PutObjectOptions{{}, {SendContentMd5: true}, {Checksum: minio.ChecksumSHA256}, {Checksum: minio.ChecksumFullObjectCRC32C}} {
+		for _, options := range []minio.PutObjectOptions{
+			{}, {SendContentMd5: true}, {Checksum: minio.ChecksumSHA256}, {Checksum: minio.ChecksumFullObjectCRC32C},
+		} {
 			options.PartSize = partSize
 			for _, size := range []int{0, 200_000, partSize + 1} {
 				data := generateData(0, size)
-				_, err := f.newMinioClient(options.Checksum.IsSet()).PutObject(f.Context(), bucket, "key", bytes.NewReader(data), int64(size), options)
+				_, err := f.newMinioClient(options.Checksum.IsSet()).PutObject(f.Context(), bucket,
+					"key", bytes.NewReader(data), int64(size), options)
 				require.NoError(f, err, "%d bytes with checksum %q", size, options.Checksum)
 				f.requireObject("key", data)
 			}

@@ -37,13 +37,18 @@ func TestSpecialKeys(t *testing.T) {
 		for _, key := range specialKeys {
 			f.putObject(key, []byte(key))
 			f.requireObject(key, []byte(key))
-			_, err := f.client.CopyObject(f.Context(), &sdk.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(url.PathEscape(bucket + "/" + key))})
+			_, err := f.client.CopyObject(f.Context(), &sdk.CopyObjectInput{
+				Bucket: new(bucket), Key: new("copy"), CopySource: new(url.PathEscape(bucket + "/" + key)),
+			})
 			require.NoError(f, err)
 			f.requireObject("copy", []byte(key))
 			identifiers = append(identifiers, types.ObjectIdentifier{Key: &key})
 		}
-		require.ElementsMatch(f, append([]string{"copy"}, specialKeys...), f.listKeys(sdk.ListObjectsV2Input{MaxKeys: new(int32(4))}))
-		deleted, err := f.client.DeleteObjects(f.Context(), &sdk.DeleteObjectsInput{Bucket: new(bucket), Delete: &types.Delete{Objects: identifiers}})
+		require.ElementsMatch(f, append([]string{"copy"}, specialKeys...),
+			f.listKeys(sdk.ListObjectsV2Input{MaxKeys: new(int32(4))}))
+		deleted, err := f.client.DeleteObjects(f.Context(), &sdk.DeleteObjectsInput{
+			Bucket: new(bucket), Delete: &types.Delete{Objects: identifiers},
+		})
 		require.NoError(f, err)
 		require.Len(f, deleted.Deleted, len(specialKeys))
 		require.Equal(f, []string{"copy"}, f.listKeys(sdk.ListObjectsV2Input{}))
@@ -60,7 +65,10 @@ func TestChecksumAlgorithms(t *testing.T) {
 				_, err := f.client.PutObject(f.Context(), input)
 				require.NoError(f, err, "%s of %d bytes", algorithm, size)
 				output := f.requireObject("key", data) // The SDK verifies the returned checksum.
-				require.NotNil(f, []*string{output.ChecksumCRC32, output.ChecksumCRC32C, output.ChecksumCRC64NVME, output.ChecksumSHA1, output.ChecksumSHA256}[seed])
+				require.NotNil(f, []*string{
+					output.ChecksumCRC32, output.ChecksumCRC32C, output.ChecksumCRC64NVME, output.ChecksumSHA1,
+					output.ChecksumSHA256,
+				}[seed])
 				require.Equal(f, formatMD5ETag(data), *output.ETag)
 				require.Nil(f, output.ContentEncoding)
 			}
@@ -96,11 +104,17 @@ func TestInvalidUploadChangesNothing(t *testing.T) {
 			f.requireRefusal(test[0], http.MethodPut, "/artifacts/key", body, test[1], test[2])
 		}
 	}
-	f.requireRefusal("BadDigest", http.MethodPut, "/artifacts/key", string(generateData(0, 2<<20)), "Content-MD5", encodeMD5(original))
-	chunked := []string{"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer", "x-amz-checksum-crc32", "X-Amz-Decoded-Content-Length"}
-	f.requireRefusal("BadDigest", http.MethodPut, "/artifacts/key", "3\r\nabc\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n", append(chunked, "3")...)
+	f.requireRefusal("BadDigest", http.MethodPut, "/artifacts/key", string(generateData(0, 2<<20)),
+		"Content-MD5", encodeMD5(original))
+	chunked := []string{
+		"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer", "x-amz-checksum-crc32",
+		"X-Amz-Decoded-Content-Length",
+	}
+	f.requireRefusal("BadDigest", http.MethodPut,
+		"/artifacts/key", "3\r\nabc\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n", append(chunked, "3")...)
 	for _, wrongSize := range []string{"0", "2", "4"} {
-		f.requireRefusal("IncompleteBody", http.MethodPut, "/artifacts/key", "3\r\nabc\r\n0\r\nx-amz-checksum-crc32:NSRBwg==\r\n\r\n", append(chunked, wrongSize)...)
+		f.requireRefusal("IncompleteBody", http.MethodPut,
+			"/artifacts/key", "3\r\nabc\r\n0\r\nx-amz-checksum-crc32:NSRBwg==\r\n\r\n", append(chunked, wrongSize)...)
 	}
 	for _, query := range []string{"acl", "tagging", "retention", "partNumber=1"} {
 		f.requireRefusal("NotImplemented", http.MethodPut, "/artifacts/key?"+query, "<Document/>")
@@ -117,14 +131,16 @@ func TestTrailerKeepsAttributesWithinLimit(t *testing.T) {
 	const name = "X-Amz-Meta-Large"
 	checksum, largest := encodeSHA256([]byte("abc")), strings.Repeat("x", 7<<10-len(name))
 	// The base64 decoder skips carriage returns.
-	body := "3\r\nabc\r\n0\r\nx-amz-checksum-sha256:" + checksum[:4] + strings.Repeat("\r", 3000) + checksum[4:] + "\r\n"
+	body := "3\r\nabc\r\n0\r\nx-amz-checksum-sha256:" + checksum[:4] + strings.Repeat("\r", 3000) +
+		checksum[4:] + "\r\n"
 	headers := []string{
 		"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer", "x-amz-checksum-sha256",
 		"X-Amz-Checksum-Crc32", "NSRBwg==", "Content-MD5", encodeMD5([]byte("abc")), name, largest,
 	}
 	f.requireRefusal("MetadataTooLarge", http.MethodPut, "/artifacts/key", body, append(headers, name, largest+"x")...)
 	f.requireRefusal("InvalidRequest", http.MethodPut, "/artifacts/key", body+"x-amz-meta-late:1\r\n", headers...)
-	f.requireRefusal("NotImplemented", http.MethodPut, "/artifacts/key", "0\r\nx-amz-meta-late:1\r\n", append(headers, "X-Amz-Trailer", "x-amz-meta-late")...)
+	f.requireRefusal("NotImplemented", http.MethodPut,
+		"/artifacts/key", "0\r\nx-amz-meta-late:1\r\n", append(headers, "X-Amz-Trailer", "x-amz-meta-late")...)
 	status, response := f.sendSigned(http.MethodPut, "/artifacts/key", body, headers...)
 	require.Equal(t, http.StatusOK, status, response)
 
@@ -142,26 +158,36 @@ func TestMetadataRangesAndCopies(t *testing.T) {
 	f := newFixture(t)
 	data := []byte("0123456789")
 	input := newPutInput("source", data)
-	input.ContentType, input.CacheControl, input.Metadata = new("text/plain"), new("no-cache"), map[string]string{"commit": "a  b"}
+	input.ContentType = new("text/plain")
+	input.CacheControl = new("no-cache")
+	input.Metadata = map[string]string{"commit": "a  b"}
 	_, err := f.client.PutObject(t.Context(), input)
 	require.NoError(t, err)
 
-	partial, err := f.client.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: new(bucket), Key: new("source"), Range: new("bytes=2-4"), ResponseContentType: new("a/b")})
+	partial, err := f.client.GetObject(t.Context(), &sdk.GetObjectInput{
+		Bucket: new(bucket), Key: new("source"), Range: new("bytes=2-4"), ResponseContentType: new("a/b"),
+	})
 	require.NoError(t, err)
 	require.Equal(t, "234", string(f.readAll(partial.Body)))
 	require.Equal(t, "a/b", *partial.ContentType)
 	require.Nil(t, partial.ChecksumCRC32)
-	_, err = f.client.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: new(bucket), Key: new("source"), IfNoneMatch: partial.ETag})
+	_, err = f.client.GetObject(t.Context(), &sdk.GetObjectInput{
+		Bucket: new(bucket), Key: new("source"), IfNoneMatch: partial.ETag,
+	})
 	f.requireCode("NotModified", err)
 	notModified, _ := errors.AsType[*smithyhttp.ResponseError](err)
 	require.NotContains(t, notModified.Response.Header, "X-Amz-Checksum-Crc32")
 	f.requireRefusal("InvalidRange", http.MethodGet, "/artifacts/source", "", "Range", "bytes=10-")
 
-	copyInput := &sdk.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new("artifacts/source"), Metadata: map[string]string{"new": "1"}}
+	copyInput := &sdk.CopyObjectInput{
+		Bucket: new(bucket), Key: new("copy"), CopySource: new("artifacts/source"),
+		Metadata: map[string]string{"new": "1"},
+	}
 	_, err = f.client.CopyObject(t.Context(), copyInput)
 	require.NoError(t, err)
 	output := f.requireObject("copy", data)
-	require.Equal(t, []any{input.Metadata, input.ContentType, input.CacheControl}, []any{output.Metadata, output.ContentType, output.CacheControl})
+	require.Equal(t, []any{input.Metadata, input.ContentType, input.CacheControl},
+		[]any{output.Metadata, output.ContentType, output.CacheControl})
 
 	copyInput.MetadataDirective = types.MetadataDirectiveReplace
 	_, err = f.client.CopyObject(t.Context(), copyInput)
@@ -197,9 +223,12 @@ func TestConditionsAcceptEveryETagForm(t *testing.T) {
 		requireStatus(http.StatusNotModified, http.MethodHead, "/artifacts/key", "If-None-Match", etag)
 		requireStatus(http.StatusOK, http.MethodGet, "/artifacts/key", "If-Match", etag)
 		requireStatus(http.StatusNotModified, http.MethodGet, "/artifacts/key", "If-None-Match", etag)
-		requireStatus(http.StatusPartialContent, http.MethodGet, "/artifacts/key", "If-Range", etag, "Range", "bytes=1-2")
-		requireStatus(http.StatusOK, http.MethodPut, "/artifacts/copy", "X-Amz-Copy-Source", "artifacts/key", "X-Amz-Copy-Source-If-Match", etag)
-		requireStatus(http.StatusPreconditionFailed, http.MethodPut, "/artifacts/copy", "X-Amz-Copy-Source", "artifacts/key", "X-Amz-Copy-Source-If-None-Match", etag)
+		requireStatus(http.StatusPartialContent, http.MethodGet, "/artifacts/key", "If-Range", etag,
+			"Range", "bytes=1-2")
+		requireStatus(http.StatusOK, http.MethodPut,
+			"/artifacts/copy", "X-Amz-Copy-Source", "artifacts/key", "X-Amz-Copy-Source-If-Match", etag)
+		requireStatus(http.StatusPreconditionFailed, http.MethodPut,
+			"/artifacts/copy", "X-Amz-Copy-Source", "artifacts/key", "X-Amz-Copy-Source-If-None-Match", etag)
 		requireStatus(http.StatusPreconditionFailed, http.MethodDelete, "/artifacts/key", "If-Match", `"other"`)
 		requireStatus(http.StatusNoContent, http.MethodDelete, "/artifacts/key", "If-Match", etag)
 		requireStatus(http.StatusNotFound, http.MethodPut, "/artifacts/key", "If-Match", etag)
@@ -216,14 +245,17 @@ func TestDuplicateSendsNoBodyOnlyWithLinkGrant(t *testing.T) {
 	for _, grants := range []auth.Grant{auth.Write, auth.Write | auth.Link} {
 		f.receivedBytes.Store(0)
 		key := fmt.Sprint(int(grants))
-		status, _ := f.useToken(f.cluster.CreateToken(grants)).sendSigned(http.MethodPut, "/artifacts/"+key, string(data), headers...)
+		status, _ := f.useToken(f.cluster.CreateToken(grants)).sendSigned(http.MethodPut, "/artifacts/"+key,
+			string(data), headers...)
 		require.Equal(t, http.StatusOK, status)
-		require.Equal(t, grants&auth.Link != 0, f.receivedBytes.Load() < 4096, "received %d bytes", f.receivedBytes.Load())
+		require.Equal(t, grants&auth.Link != 0, f.receivedBytes.Load() < 4096, "received %d bytes",
+			f.receivedBytes.Load())
 		f.requireObject(key, data)
 	}
 
 	// A checksum that was not verified must not reach readers.
-	status, _ := f.sendSigned(http.MethodPut, "/artifacts/unverified", string(data), append(headers, "X-Amz-Checksum-Crc32", "AAAAAA==")...)
+	status, _ := f.sendSigned(http.MethodPut, "/artifacts/unverified", string(data),
+		append(headers, "X-Amz-Checksum-Crc32", "AAAAAA==")...)
 	require.Equal(t, http.StatusOK, status)
 	require.Nil(t, f.requireObject("unverified", data).ChecksumCRC32)
 	input := newPutInput("unverified", data)

@@ -34,7 +34,10 @@ type operation struct {
 var operations = []operation{
 	{objectLevel, http.MethodPut, "uploadId", "upload_part", auth.Write, (*call).uploadPart, []string{"partNumber"}},
 	{objectLevel, http.MethodPut, "", "put_object", auth.Write, (*call).putObject, nil},
-	{objectLevel, http.MethodGet, "uploadId", "list_parts", auth.Write, (*call).listParts, []string{"max-parts", "part-number-marker"}},
+	{
+		objectLevel, http.MethodGet, "uploadId", "list_parts", auth.Write, (*call).listParts,
+		[]string{"max-parts", "part-number-marker"},
+	},
 	{objectLevel, http.MethodGet, "tagging", "get_object_tagging", auth.Read, (*call).getObjectTagging, nil},
 	{objectLevel, http.MethodGet, "", "get_object", auth.Read, (*call).getObject, getObjectParameters},
 	{objectLevel, http.MethodHead, "", "head_object", auth.Read, (*call).getObject, getObjectParameters},
@@ -44,13 +47,19 @@ var operations = []operation{
 	{objectLevel, http.MethodPost, "uploadId", "complete_multipart_upload", auth.Write, (*call).completeUpload, nil},
 	{bucketLevel, http.MethodGet, "location", "get_bucket_location", 0, (*call).getBucketLocation, nil},
 	{bucketLevel, http.MethodGet, "versioning", "get_bucket_versioning", 0, (*call).getBucketVersioning, nil},
-	{bucketLevel, http.MethodGet, "uploads", "list_multipart_uploads", auth.Read, (*call).listUploads, listUploadsParameters},
+	{
+		bucketLevel, http.MethodGet, "uploads", "list_multipart_uploads", auth.Read, (*call).listUploads,
+		listUploadsParameters,
+	},
 	{bucketLevel, http.MethodGet, "", "list_objects", auth.Read, (*call).listObjects, listObjectsParameters},
 	{bucketLevel, http.MethodHead, "", "head_bucket", 0, (*call).checkBucketExists, nil},
 	{bucketLevel, http.MethodPut, "", "create_bucket", auth.Write, (*call).createBucket, nil},
 	{bucketLevel, http.MethodDelete, "", "delete_bucket", auth.Delete, (*call).deleteBucket, nil},
 	{bucketLevel, http.MethodPost, "delete", "delete_objects", auth.Delete, (*call).deleteObjects, nil},
-	{serviceLevel, http.MethodGet, "", "list_buckets", auth.Read, (*call).listBuckets, []string{"prefix", "max-buckets", "continuation-token"}},
+	{
+		serviceLevel, http.MethodGet, "", "list_buckets", auth.Read, (*call).listBuckets,
+		[]string{"prefix", "max-buckets", "continuation-token"},
+	},
 }
 
 // unsupportedHeaderPrefixes start the names of headers that would be unsafe to ignore.
@@ -68,7 +77,8 @@ func (c *call) selectOperation() (*operation, error) {
 	}
 	for index := range operations {
 		candidate := &operations[index]
-		if candidate.level == level && candidate.method == c.request.Method && (candidate.subresource == "" || c.query.Has(candidate.subresource)) {
+		if candidate.level == level && candidate.method == c.request.Method &&
+			(candidate.subresource == "" || c.query.Has(candidate.subresource)) {
 			return candidate, c.checkSupported(candidate)
 		}
 	}
@@ -100,5 +110,7 @@ func isHeaderSupported(name, value string) bool {
 	case "X-Amz-Bucket-Object-Lock-Enabled":
 		return strings.EqualFold(value, "false")
 	}
-	return !slices.ContainsFunc(unsupportedHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	return !slices.ContainsFunc(unsupportedHeaderPrefixes, func(prefix string) bool {
+		return strings.HasPrefix(name, prefix)
+	})
 }

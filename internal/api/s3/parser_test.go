@@ -43,14 +43,17 @@ func (testTokenSource) LookupToken(_ context.Context, id string) (*auth.Token, e
 func signRequest(t testing.TB, path string, query url.Values) (signed, presigned *http.Request) {
 	credentials := aws.Credentials{AccessKeyID: testToken.ID, SecretAccessKey: testToken.Secret}
 	sdkSigner := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	signed, err := http.NewRequest(http.MethodGet, "http://localhost/"+httpbinding.EscapePath(path, false)+"?"+query.Encode(), nil)
+	signed, err := http.NewRequest(http.MethodGet,
+		"http://localhost/"+httpbinding.EscapePath(path, false)+"?"+query.Encode(), nil)
 	require.NoError(t, err)
-	presignedURL, _, err := sdkSigner.PresignHTTP(t.Context(), credentials, signed, unsignedPayload, "s3", "us-east-1", signingTime)
+	presignedURL, _, err := sdkSigner.PresignHTTP(t.Context(), credentials, signed, unsignedPayload,
+		"s3", "us-east-1", signingTime)
 	require.NoError(t, err)
 	presigned, err = http.NewRequest(http.MethodGet, presignedURL, nil)
 	require.NoError(t, err)
 	signed.Header.Set(payloadHashHeader, unsignedPayload)
-	require.NoError(t, sdkSigner.SignHTTP(t.Context(), credentials, signed, unsignedPayload, "s3", "us-east-1", signingTime))
+	require.NoError(t, sdkSigner.SignHTTP(t.Context(), credentials, signed, unsignedPayload,
+		"s3", "us-east-1", signingTime))
 	return signed, presigned
 }
 
@@ -112,7 +115,8 @@ func FuzzChunkedReader(f *testing.F) {
 		}
 		_, err := io.ReadAll(newChunkedReader(bytes.NewReader(encoded), nil, ""))
 		require.Equal(t, incompleteBody, classifyError(err))
-		reader := newChunkedReader(iotest.OneByteReader(strings.NewReader(string(encoded)+"0\r\nName: value\r\n\r\n")), nil, "name")
+		reader := newChunkedReader(iotest.OneByteReader(strings.NewReader(string(encoded)+"0\r\nName: value\r\n\r\n")),
+			nil, "name")
 		decoded, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.Equal(t, []string{string(data), "value"}, []string{string(decoded), reader.trailerValue})
@@ -129,7 +133,8 @@ func FuzzSignedChunks(f *testing.F) {
 	request, err := http.NewRequest(http.MethodPut, "http://localhost/bucket/key", strings.NewReader(content))
 	require.NoError(f, err)
 	request.Trailer = http.Header{trailerName: {trailerValue}}
-	request = signer.StreamingSignV4(request, testToken.ID, testToken.Secret, "", "us-east-1", int64(len(content)), signingTime, closableHash{sha256.New()})
+	request = signer.StreamingSignV4(request, testToken.ID, testToken.Secret, "", "us-east-1", int64(len(content)),
+		signingTime, closableHash{sha256.New()})
 	authenticated, err := newVerifier(testTokenSource{}).authenticateRequest(request, nil, signingTime)
 	require.NoError(f, err)
 	original, err := io.ReadAll(request.Body)
@@ -154,7 +159,8 @@ func FuzzCopyRange(f *testing.F) {
 	f.Add("bytes=0--1", uint32(0))
 	f.Fuzz(func(t *testing.T, text string, size uint32) {
 		if selected, err := parseCopyRange(text, int64(size)); err == nil && text != "" {
-			require.True(t, selected.Offset >= 0 && selected.Length > 0 && selected.Offset+selected.Length <= int64(size))
+			require.True(t, selected.Offset >= 0 && selected.Length > 0 &&
+				selected.Offset+selected.Length <= int64(size))
 		}
 	})
 }
@@ -170,7 +176,8 @@ func FuzzCombineCRC(f *testing.F) {
 				return digest.Sum(nil)
 			}
 			if algorithm.polynomial != 0 {
-				require.Equal(t, computeDigest(slices.Concat(first, second)), algorithm.combineCRC(computeDigest(first), computeDigest(second), int64(len(second))))
+				require.Equal(t, computeDigest(slices.Concat(first, second)),
+					algorithm.combineCRC(computeDigest(first), computeDigest(second), int64(len(second))))
 			}
 		}
 	})

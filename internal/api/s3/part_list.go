@@ -44,7 +44,8 @@ func (c *call) readPartList() (list partList, err error) {
 	}
 	for index, part := range list.Parts {
 		if index > 0 && part.PartNumber <= list.Parts[index-1].PartNumber {
-			return list, invalidPartOrder.errorf("part %d is listed after part %d", part.PartNumber, list.Parts[index-1].PartNumber)
+			return list, invalidPartOrder.errorf("part %d is listed after part %d",
+				part.PartNumber, list.Parts[index-1].PartNumber)
 		}
 		list.Parts[index].ETag = `"` + strings.Trim(part.ETag, "\" \t\r\n") + `"`
 	}
@@ -76,12 +77,15 @@ func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
 		}
 		file := stored.Files[storedIndex]
 		if file.Size < minPartSize && index < len(files)-1 {
-			return nil, entityTooSmall.errorf("part %d has %d bytes, but only the last part may have fewer than %d", part.PartNumber, file.Size, minPartSize)
+			return nil, entityTooSmall.errorf("part %d has %d bytes, but only the last part may have fewer than %d",
+				part.PartNumber, file.Size, minPartSize)
 		}
 		files[index], totalSize = file, totalSize+file.Size
 	}
-	if declared := c.request.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != strconv.FormatInt(totalSize, 10) {
-		return nil, invalidRequest.errorf("X-Amz-Mp-Object-Size is %.40q, but the parts have %d bytes", declared, totalSize)
+	declared := c.request.Header.Get("X-Amz-Mp-Object-Size")
+	if declared != "" && declared != strconv.FormatInt(totalSize, 10) {
+		return nil, invalidRequest.errorf("X-Amz-Mp-Object-Size is %.40q, but the parts have %d bytes",
+			declared, totalSize)
 	}
 	return files, nil
 }
@@ -115,9 +119,11 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 		value := cmp.Or(listed, verified)
 		switch {
 		case value == "" && declaredAlgorithm != nil:
-			return invalidRequest.errorf("the object's %s cannot be verified, because part %d has none", algorithm.name, part.PartNumber)
+			return invalidRequest.errorf("the object's %s cannot be verified, because part %d has none",
+				algorithm.name, part.PartNumber)
 		case verified != "" && value != verified:
-			return invalidPart.errorf("part %d has the %s %s, not %.100q", part.PartNumber, algorithm.name, verified, listed)
+			return invalidPart.errorf("part %d has the %s %s, not %.100q",
+				part.PartNumber, algorithm.name, verified, listed)
 		case value != "":
 			if digests[index], err = algorithm.decodeDigest(value); err != nil {
 				return err
@@ -128,7 +134,8 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 	checksumType := cmp.Or(open.Attributes.Metadata[uploadChecksumTypeKey], getChecksumType(declared))
 	actual, suffix := combineChecksums(algorithm, checksumType, digests, parts)
 	if declaredAlgorithm != nil && strings.TrimSuffix(declared, suffix) != actual {
-		return badDigest.errorf("declared %s %.100q, but the parts combine to %s", algorithm.name, declared, actual+suffix)
+		return badDigest.errorf("declared %s %.100q, but the parts combine to %s",
+			algorithm.name, declared, actual+suffix)
 	}
 	if isVerified {
 		setMetadata(attributes, algorithm.metadataKey, actual+suffix)
@@ -137,7 +144,9 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 }
 
 // combineChecksums returns the checksum of an object and, if it is composite, its part count suffix.
-func combineChecksums(algorithm *checksumAlgorithm, checksumType string, digests [][]byte, parts []core.File) (value, suffix string) {
+func combineChecksums(
+	algorithm *checksumAlgorithm, checksumType string, digests [][]byte, parts []core.File,
+) (value, suffix string) {
 	if checksumType == fullObjectChecksum && algorithm.polynomial != 0 {
 		var crc []byte
 		for index, digest := range digests {

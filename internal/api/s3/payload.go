@@ -66,14 +66,16 @@ func (c *call) openPayload(source io.Reader) (body *payload, err error) {
 		err = body.decodeChunks(header, &c.chain)
 	default:
 		if body.fingerprint, err = core.ParseFingerprint(mode); errors.Is(err, core.ErrInvalid) {
-			err = invalidArgument.errorf("%s %.80q is neither a SHA-256 nor a supported payload mode", payloadHashHeader, mode)
+			err = invalidArgument.errorf("%s %.80q is neither a SHA-256 nor a supported payload mode",
+				payloadHashHeader, mode)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	if body.chunks == nil && (header[decodedLengthHeader] != nil || header[trailerHeader] != nil) {
-		return nil, invalidRequest.errorf("%s and %s require a STREAMING mode in %s", decodedLengthHeader, trailerHeader, payloadHashHeader)
+		return nil, invalidRequest.errorf("%s and %s require a STREAMING mode in %s",
+			decodedLengthHeader, trailerHeader, payloadHashHeader)
 	}
 	if values := header["Content-Md5"]; values != nil {
 		err = body.addChecksum(md5Algorithm, values[0])
@@ -97,7 +99,8 @@ func (c *call) openChecksummedPayload(source io.Reader) (*payload, error) {
 // findChecksumHeader returns a nil algorithm if header has no x-amz-checksum-* value.
 func findChecksumHeader(header http.Header) (algorithm *checksumAlgorithm, value string, err error) {
 	for name, values := range header {
-		if !strings.HasPrefix(name, checksumHeaderPrefix) || name == checksumAlgorithmHeader || name == checksumModeHeader || name == checksumTypeHeader {
+		if !strings.HasPrefix(name, checksumHeaderPrefix) || name == checksumAlgorithmHeader ||
+			name == checksumModeHeader || name == checksumTypeHeader {
 			continue
 		}
 		if algorithm != nil {
@@ -193,7 +196,8 @@ func (p *payload) verifyChecksums() (err error) {
 			}
 		}
 		if actual := declared.hash.Sum(nil); !bytes.Equal(actual, declared.expected) {
-			return badDigest.errorf("declared %s %s, but the body has %s", declared.algorithm.name, encodeChecksum(declared.expected), encodeChecksum(actual))
+			return badDigest.errorf("declared %s %s, but the body has %s",
+				declared.algorithm.name, encodeChecksum(declared.expected), encodeChecksum(actual))
 		}
 	}
 	return nil

@@ -11,7 +11,9 @@ import (
 const invocationHeader = "Amz-Sdk-Invocation-Id"
 
 // sendAttempt sends one attempt of an SDK's call, signed at signedAt, and returns the status.
-func (f *fixture) sendAttempt(invocation string, signedAt time.Time, method, resource, body string, headers ...string) int {
+func (f *fixture) sendAttempt(
+	invocation string, signedAt time.Time, method, resource, body string, headers ...string,
+) int {
 	f.Helper()
 	request := f.signRequestAt(signedAt, method, resource, body, headers...)
 	request.Header.Set(invocationHeader, invocation) // botocore adds it after the signature
@@ -57,7 +59,8 @@ func TestRepeatedInvocation(t *testing.T) {
 	}
 
 	repeat("conditional create", http.MethodPut, object, "first", putLater, "If-None-Match", "*")
-	repeat("delete objects", http.MethodPost, "/"+bucket+"?delete", "<Delete><Object><Key>object</Key></Object></Delete>", putLater)
+	repeat("delete objects", http.MethodPost, "/"+bucket+"?delete",
+		"<Delete><Object><Key>object</Key></Object></Delete>", putLater)
 	etag := *f.requireObject("object", []byte("later")).ETag
 	repeat("copy", http.MethodPut, "/"+bucket+"/copy", "", func() { deletePath(object) }, "X-Amz-Copy-Source", object)
 	repeat("delete of an absent key", http.MethodDelete, object, "", putLater, "If-Match", etag)

@@ -110,7 +110,8 @@ func (s *signatureChain) verifySignature(algorithm, signature string, digests ..
 	for _, digest := range digests {
 		message = hex.AppendEncode(append(message, '\n'), digest[:])
 	}
-	if expected := hex.AppendEncode(message[:0], computeHMAC(s.key, message)); !hmac.Equal(expected, []byte(signature)) {
+	expected := hex.AppendEncode(message[:0], computeHMAC(s.key, message))
+	if !hmac.Equal(expected, []byte(signature)) {
 		return signatureMismatch.errorf("the %s signature does not match: check the secret access key", algorithm)
 	}
 	s.previous = signature
@@ -125,7 +126,9 @@ func appendCanonicalRequest(buffer []byte, r *http.Request, query url.Values, pa
 	for name := range strings.SplitSeq(parsed.signedHeaders, ";") {
 		// Distinct names keep the canonical request within the size of the actual one.
 		if name <= previousName || name != strings.ToLower(name) {
-			return nil, authorizationMalformed.errorf("the signed headers %.200q are not sorted, distinct and in lower case", parsed.signedHeaders)
+			return nil,
+				authorizationMalformed.errorf("the signed headers %.200q are not sorted, distinct and in lower case",
+					parsed.signedHeaders)
 		}
 		previousName = name
 		buffer = append(append(buffer, name...), ':')
@@ -171,7 +174,9 @@ func appendHeaderValues(buffer []byte, r *http.Request, name string) []byte {
 			buffer = append(buffer, ',')
 		}
 		separator := ""
-		for word := range strings.FieldsFuncSeq(value, func(character rune) bool { return character == ' ' || character == '\t' }) {
+		for word := range strings.FieldsFuncSeq(value, func(character rune) bool {
+			return character == ' ' || character == '\t'
+		}) {
 			buffer, separator = append(append(buffer, separator...), word...), " "
 		}
 	}
@@ -183,7 +188,8 @@ func appendHeaderValues(buffer []byte, r *http.Request, name string) []byte {
 func appendEscaped(buffer []byte, text string, keepsSlash bool) []byte {
 	const digits = "0123456789ABCDEF"
 	for _, b := range []byte(text) {
-		if 'a' <= b && b <= 'z' || 'A' <= b && b <= 'Z' || '0' <= b && b <= '9' || b == '-' || b == '.' || b == '_' || b == '~' || b == '/' && keepsSlash {
+		if 'a' <= b && b <= 'z' || 'A' <= b && b <= 'Z' || '0' <= b && b <= '9' || b == '-' || b == '.' || b == '_' ||
+			b == '~' || b == '/' && keepsSlash {
 			buffer = append(buffer, b)
 		} else {
 			buffer = append(buffer, '%', digits[b>>4], digits[b&15])

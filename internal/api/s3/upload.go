@@ -57,7 +57,8 @@ const (
 	uploadChecksumKey = uploadStatePrefix + "checksum"
 )
 
-var errNoSuchUpload = noSuchUpload.errorf("uploadId names no open upload of this key: it was completed, was aborted or has expired")
+var errNoSuchUpload = noSuchUpload.errorf("uploadId names no open upload of this key: it was completed, " +
+	"was aborted or has expired")
 
 // upload is one version of the marker of a multipart upload.
 type upload struct{ core.File }
@@ -163,7 +164,8 @@ func (c *call) selectUploadChecksum(attributes *core.Attributes) error {
 	}
 	checksumType = cmp.Or(strings.ToUpper(c.request.Header.Get(checksumTypeHeader)), checksumType)
 	if checksumType != compositeChecksum && (checksumType != fullObjectChecksum || algorithm.polynomial == 0) {
-		return invalidRequest.errorf("checksum type %.40q is not valid for the algorithm %s", checksumType, algorithm.name)
+		return invalidRequest.errorf("checksum type %.40q is not valid for the algorithm %s",
+			checksumType, algorithm.name)
 	}
 	setMetadata(attributes, uploadAlgorithmKey, algorithm.name)
 	setMetadata(attributes, uploadChecksumTypeKey, checksumType)
@@ -176,7 +178,8 @@ func (c *call) selectUploadChecksum(attributes *core.Attributes) error {
 func (c *call) uploadPart() error {
 	number, err := strconv.Atoi(c.query.Get("partNumber"))
 	if err != nil || number < 1 || number > maxPartNumber {
-		return invalidArgument.errorf("partNumber %.20q is not between 1 and %d", c.query.Get("partNumber"), maxPartNumber)
+		return invalidArgument.errorf("partNumber %.20q is not between 1 and %d",
+			c.query.Get("partNumber"), maxPartNumber)
 	}
 	open, err := c.findOpenUpload()
 	if err != nil {
@@ -226,7 +229,9 @@ func (c *call) abortUpload() error {
 		if err != nil {
 			return err
 		}
-		err = c.Volume.Delete(c.ctx, volume.DeleteRequest{Path: open.Path, Precondition: core.Precondition{Ref: open.Ref}})
+		err = c.Volume.Delete(c.ctx, volume.DeleteRequest{
+			Path: open.Path, Precondition: core.Precondition{Ref: open.Ref},
+		})
 		if errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrNotFound) {
 			continue // Another request changed the state.
 		}

@@ -8,7 +8,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-var listUploadsParameters = []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}
+var listUploadsParameters = []string{
+	"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker",
+}
 
 type partEntry struct {
 	PartNumber int
@@ -43,13 +45,16 @@ func (c *call) listParts() error {
 		return err
 	}
 	prefix := open.getPartPrefix()
-	listing, err := c.listOnePage(core.ListRequest{Prefix: prefix, After: open.getPartPath(result.PartNumberMarker), Limit: result.MaxParts})
+	listing, err := c.listOnePage(core.ListRequest{
+		Prefix: prefix, After: open.getPartPath(result.PartNumberMarker), Limit: result.MaxParts,
+	})
 	if err != nil {
 		return err
 	}
 	for _, part := range listing.Files {
 		number, _ := strconv.Atoi(string(part.Path[len(prefix):])) // written by getPartPath
-		result.Parts, result.NextPartNumberMarker = append(result.Parts, partEntry{number, part.Size, summarizeFile(part)}), number
+		result.Parts = append(result.Parts, partEntry{number, part.Size, summarizeFile(part)})
+		result.NextPartNumberMarker = number
 	}
 	result.IsTruncated = listing.Next != ""
 	return c.writeResult("ListPartsResult", result)
@@ -76,16 +81,19 @@ func (c *call) listUploads() error {
 		return err
 	}
 	// Either could match within the separator and upload ID that follow a key.
-	if request.Delimiter != "" && request.Delimiter != "/" || strings.Contains(string(request.Prefix), uploadIDSeparator) {
+	if request.Delimiter != "" && request.Delimiter != "/" ||
+		strings.Contains(string(request.Prefix), uploadIDSeparator) {
 		return notImplemented.errorf(`listing uploads with a delimiter other than "/", or with U+0001 in the prefix, is not implemented`)
 	}
 	request.Prefix = uploadMarkerPrefix + request.Prefix
 	keyMarker, idMarker := c.query.Get("key-marker"), c.query.Get("upload-id-marker")
 	if keyMarker != "" {
-		request.After = formatMarkerPath(c.path+core.Path(keyMarker), cmp.Or(idMarker, "~")) // "~" sorts after every ID.
+		// "~" sorts after every ID.
+		request.After = formatMarkerPath(c.path+core.Path(keyMarker), cmp.Or(idMarker, "~"))
 	}
 	result := listUploadsResult{
-		Bucket: xmlText(c.bucket), KeyMarker: page.encodeKey(keyMarker), UploadIDMarker: idMarker, MaxUploads: request.Limit, listPage: page,
+		Bucket: xmlText(c.bucket), KeyMarker: page.encodeKey(keyMarker), UploadIDMarker: idMarker,
+		MaxUploads: request.Limit, listPage: page,
 	}
 	// Committed uploads are omitted, so one page of the response may take several of the volume.
 	for hasMore := true; hasMore && request.Limit > 0; hasMore = result.IsTruncated {
@@ -115,7 +123,9 @@ func (r *listUploadsResult) addMarkers(listing core.Listing, bucketPrefix core.P
 	}
 	for _, marker := range listing.Files {
 		if key, id := splitPath(marker.Path); !(upload{marker}).isCommitted() {
-			r.Uploads = append(r.Uploads, uploadEntry{Key: key, UploadID: id, Initiated: formatTime(marker.Modified), StorageClass: storageClass})
+			r.Uploads = append(r.Uploads, uploadEntry{
+				Key: key, UploadID: id, Initiated: formatTime(marker.Modified), StorageClass: storageClass,
+			})
 		}
 	}
 	r.IsTruncated = listing.Next != ""

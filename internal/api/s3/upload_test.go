@@ -18,18 +18,24 @@ import (
 // completion accumulates the parts of an upload.
 type completion = sdk.CompleteMultipartUploadInput
 
-func (f *fixture) createUpload(key string, algorithm types.ChecksumAlgorithm, checksumType types.ChecksumType) *completion {
+func (f *fixture) createUpload(
+	key string, algorithm types.ChecksumAlgorithm, checksumType types.ChecksumType,
+) *completion {
 	f.Helper()
 	output, err := f.client.CreateMultipartUpload(f.Context(), &sdk.CreateMultipartUploadInput{
-		Bucket: new(bucket), Key: &key, ChecksumAlgorithm: algorithm, ChecksumType: checksumType, Metadata: map[string]string{"build": "7"},
+		Bucket: new(bucket), Key: &key, ChecksumAlgorithm: algorithm, ChecksumType: checksumType,
+		Metadata: map[string]string{"build": "7"},
 	})
 	require.NoError(f, err)
-	return &completion{Bucket: new(bucket), Key: &key, UploadId: output.UploadId, MultipartUpload: &types.CompletedMultipartUpload{}}
+	return &completion{
+		Bucket: new(bucket), Key: &key, UploadId: output.UploadId, MultipartUpload: &types.CompletedMultipartUpload{},
+	}
 }
 
 func (f *fixture) uploadPart(upload *completion, number int32, data []byte) (*sdk.UploadPartOutput, error) {
 	return f.client.UploadPart(f.Context(), &sdk.UploadPartInput{
-		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: &number, Body: bytes.NewReader(data),
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: &number,
+		Body: bytes.NewReader(data),
 	})
 }
 
@@ -39,7 +45,9 @@ func (f *fixture) appendParts(upload *completion, parts ...[]byte) *completion {
 		number := int32(len(upload.MultipartUpload.Parts) + 1)
 		output, err := f.uploadPart(upload, number, data)
 		require.NoError(f, err)
-		upload.MultipartUpload.Parts = append(upload.MultipartUpload.Parts, types.CompletedPart{PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32})
+		upload.MultipartUpload.Parts = append(upload.MultipartUpload.Parts, types.CompletedPart{
+			PartNumber: &number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32,
+		})
 	}
 	return upload
 }
@@ -50,12 +58,15 @@ func (f *fixture) completeUpload(upload *completion) error {
 }
 
 func (f *fixture) abortUpload(upload *completion) error {
-	_, err := f.client.AbortMultipartUpload(f.Context(), &sdk.AbortMultipartUploadInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId})
+	_, err := f.client.AbortMultipartUpload(f.Context(), &sdk.AbortMultipartUploadInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId,
+	})
 	return err
 }
 
 func (f *fixture) listHiddenFiles(prefix core.Path) []core.File {
-	listing, err := f.cluster.Nodes[1].Volume.List(f.Context(), core.ListRequest{Prefix: core.HiddenPrefix + "s3/" + prefix})
+	listing, err := f.cluster.Nodes[1].Volume.List(f.Context(),
+		core.ListRequest{Prefix: core.HiddenPrefix + "s3/" + prefix})
 	require.NoError(f, err)
 	return listing.Files
 }
@@ -63,8 +74,11 @@ func (f *fixture) listHiddenFiles(prefix core.Path) []core.File {
 func TestMultipartFingerprintIsIndependentOfParts(t *testing.T) {
 	forEachProtocol(t, func(f *fixture) {
 		data := generateData(0, partSize+1000)
-		for offset, checksumType := range []types.ChecksumType{types.ChecksumTypeComposite, types.ChecksumTypeFullObject} {
-			upload := f.appendParts(f.createUpload("key", "CRC32", checksumType), data[:partSize+offset], data[partSize+offset:])
+		for offset, checksumType := range []types.ChecksumType{
+			types.ChecksumTypeComposite, types.ChecksumTypeFullObject,
+		} {
+			upload := f.appendParts(f.createUpload("key", "CRC32", checksumType), data[:partSize+offset],
+				data[partSize+offset:])
 			upload.ChecksumCRC32 = new("AAAAAA==")
 			f.requireCode("BadDigest", f.completeUpload(upload))
 			upload.ChecksumCRC32 = nil
@@ -113,17 +127,21 @@ func TestUploadPartCopy(t *testing.T) {
 		for index, sourceRange := range []*string{nil, new("bytes=10-19")} {
 			number := int32(index + 1)
 			output, err := f.client.UploadPartCopy(t.Context(), &sdk.UploadPartCopyInput{
-				Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: &number, CopySource: new("artifacts/source"), CopySourceRange: sourceRange,
+				Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: &number,
+				CopySource: new("artifacts/source"), CopySourceRange: sourceRange,
 			})
 			require.NoError(t, err)
-			upload.MultipartUpload.Parts = append(upload.MultipartUpload.Parts, types.CompletedPart{PartNumber: &number, ETag: output.CopyPartResult.ETag})
+			upload.MultipartUpload.Parts = append(upload.MultipartUpload.Parts,
+				types.CompletedPart{PartNumber: &number, ETag: output.CopyPartResult.ETag})
 		}
 		for _, invalid := range []string{"bytes=0-", "bytes=-1", "0-1", "bytes=0-99999999"} {
-			f.requireRefusal("InvalidArgument", http.MethodPut, "/artifacts/key?partNumber=3&uploadId="+*upload.UploadId, "",
+			f.requireRefusal("InvalidArgument", http.MethodPut,
+				"/artifacts/key?partNumber=3&uploadId="+*upload.UploadId, "",
 				"X-Amz-Copy-Source", "artifacts/source", "X-Amz-Copy-Source-Range", invalid)
 		}
 		require.NoError(t, f.completeUpload(upload))
-		require.Equal(t, algorithm != "", f.requireObject("key", slices.Concat(data, data[10:20])).ChecksumCRC64NVME != nil)
+		require.Equal(t, algorithm != "",
+			f.requireObject("key", slices.Concat(data, data[10:20])).ChecksumCRC64NVME != nil)
 	}
 }
 
@@ -149,7 +167,9 @@ func TestListUploadsAndParts(t *testing.T) {
 	require.Equal(t, []string{"a", "a", "a b", "b/", "c"}, names)
 
 	var sizes []int64
-	partsInput := &sdk.ListPartsInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, MaxParts: new(int32(2))}
+	partsInput := &sdk.ListPartsInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, MaxParts: new(int32(2)),
+	}
 	for paginator := sdk.NewListPartsPaginator(f.client, partsInput); paginator.HasMorePages(); {
 		page, err := paginator.NextPage(t.Context())
 		require.NoError(t, err)

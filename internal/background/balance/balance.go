@@ -53,7 +53,8 @@ func NewTask(mirror *control.Mirror, service *control.Service, thresholds Thresh
 	return func(ctx context.Context, leader *shard.Leader) {
 		t := &task{
 			Thresholds: thresholds, mirror: mirror, leader: leader, unpublished: make(chan control.DirectoryEntry, 1),
-			resizer: resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount}, summaries: summaries,
+			resizer:   resizePlanner{Thresholds: thresholds, operationCount: leader.GetLoad().OperationCount},
+			summaries: summaries,
 		}
 		t.startMeasurement()
 		descriptor := leader.GetStatus().Descriptor

@@ -98,7 +98,9 @@ func (p *planInput) planAction() action {
 		return action{}
 	case len(voters) > target:
 		return p.planRemoval(voters)
-	case !p.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool { return !voter.AcceptsReplicas() }):
+	case !p.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool {
+		return !voter.AcceptsReplicas()
+	}):
 		return action{}
 	case countFunc(voters, p.isAvailable) < len(voters):
 		return action{operation: wait}
@@ -160,8 +162,12 @@ func (p *planInput) planRemoval(voters []core.Member) action {
 // Dead hosts never reduce it below 3: a dead voter costs a shard of 3 nothing, and may return.
 func (p *planInput) computeVoterTarget(voterCount int) int {
 	members, target := maps.Values(p.members), SmallClusterVoters
-	hostCount := core.CountHosts(members, max(p.largeClusterHosts, largeClusterVoters), func(member core.Member) bool { return !member.NeedsReplacement() })
-	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool { return member.Role == core.Active })
+	hostCount := core.CountHosts(members, max(p.largeClusterHosts, largeClusterVoters), func(member core.Member) bool {
+		return !member.NeedsReplacement()
+	})
+	activeCount := core.CountHosts(members, SmallClusterVoters, func(member core.Member) bool {
+		return member.Role == core.Active
+	})
 	if hostCount >= p.largeClusterHosts || (voterCount >= largeClusterVoters && 4*hostCount >= 3*p.largeClusterHosts) {
 		target = largeClusterVoters
 	}
@@ -200,7 +206,8 @@ func (p *planInput) chooseCandidate(voters []core.Member) (core.Member, bool) {
 	}
 	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
 		return rank{
-			toInt(member.ID == p.avoided), toInt(!p.isInGroup(member)), countSameZone(voters, member), p.getLoad(member),
+			toInt(member.ID == p.avoided), toInt(!p.isInGroup(member)), countSameZone(voters, member),
+			p.getLoad(member),
 		}
 	})), true
 }
@@ -233,7 +240,9 @@ func isFitToLead(member core.Member) bool { return !member.NeedsReplacement() &&
 
 // chooseSuccessor returns the other voter that is best suited to lead.
 func (p *planInput) chooseSuccessor(voters []core.Member) (core.NodeID, bool) {
-	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.ID == p.leader || !p.isAvailable(voter) })
+	eligible := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool {
+		return voter.ID == p.leader || !p.isAvailable(voter)
+	})
 	if len(eligible) == 0 {
 		return 0, false
 	}
@@ -295,7 +304,9 @@ func countHosts(members []core.Member) int {
 
 // CountAcceptingHosts returns the number of hosts that have a member that accepts replicas.
 func CountAcceptingHosts(members []core.Member) int {
-	return core.CountHosts(slices.Values(members), len(members), func(member core.Member) bool { return member.AcceptsReplicas() })
+	return core.CountHosts(slices.Values(members), len(members), func(member core.Member) bool {
+		return member.AcceptsReplicas()
+	})
 }
 
 func countSameHost(members []core.Member, reference core.Member) int {

@@ -25,7 +25,8 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 		for attribute := range strings.FieldsSeq(attributes) {
 			switch name, value, _ := strings.Cut(attribute, "="); name {
 			case "voter", "learner":
-				p.descriptor.Replicas = append(p.descriptor.Replicas, shard.Replica{Node: id, IsLearner: name == "learner"})
+				p.descriptor.Replicas = append(p.descriptor.Replicas,
+					shard.Replica{Node: id, IsLearner: name == "learner"})
 			case "host":
 				member.Host = value
 			case "zone":
@@ -135,7 +136,9 @@ func TestPlansConverge(t *testing.T) {
 		var shards []*planInput
 		for range shardCount {
 			p := new(*cluster)
-			p.descriptor = shard.Descriptor{ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}}}
+			p.descriptor = shard.Descriptor{
+				ID: shard.ID(random.Uint64()), Kind: shard.Index, Replicas: []shard.Replica{{Node: 1}},
+			}
 			p.addToCounts(1)
 			shards = append(shards, p)
 		}
@@ -172,10 +175,14 @@ func (p *planInput) applyNextAction() bool {
 	p.addToCounts(-1)
 	defer p.addToCounts(1)
 	next := p.planAction()
-	others := slices.DeleteFunc(slices.Clone(p.descriptor.Replicas), func(replica shard.Replica) bool { return replica.Node == next.node })
+	others := slices.DeleteFunc(slices.Clone(p.descriptor.Replicas), func(replica shard.Replica) bool {
+		return replica.Node == next.node
+	})
 	switch next.operation {
 	case addLearner, promoteLearner:
-		p.descriptor.Replicas = slices.Concat(others, []shard.Replica{{Node: next.node, IsLearner: next.operation == addLearner}})
+		p.descriptor.Replicas = slices.Concat(others, []shard.Replica{
+			{Node: next.node, IsLearner: next.operation == addLearner},
+		})
 	case removeReplica:
 		p.descriptor.Replicas = others
 	case transferLeadership:

@@ -21,29 +21,42 @@ func TestPlanResize(t *testing.T) {
 		isSaturated bool
 		expected    resize
 	}{
-		"small":                  {rowCount: 5000},
-		"large":                  {rowCount: 10_001, expected: resize{splitsAtMedian: true}},
-		"below the split rate":   {rate: 999, getBuild: getUniformBuild},
-		"uniform load":           {rate: 1000, getBuild: getUniformBuild, expected: resize{splitKey: "builds/0050"}},
-		"no spare host":          {rate: 1000, getBuild: getUniformBuild, isSaturated: true},
-		"concurrent builds":      {rate: 1000, getBuild: func(interval, sample int) int { return 10*interval + sample }, expected: resize{splitKey: "builds/0050"}},
-		"sequential builds":      {rate: 1000, getBuild: func(interval, sample int) int { return 100*interval + sample }},
-		"one hot key":            {rate: 1000, getBuild: func(_, sample int) int { return min(sample, 10) }},
-		"not a fingerprint":      {descriptor: shard.Descriptor{Kind: shard.Index}, rate: 1000, getBuild: getUniformBuild},
-		"emptied":                {descriptor: shard.Descriptor{Start: "a"}, expected: resize{mergesLeft: true}},
-		"empty but busy":         {descriptor: shard.Descriptor{Start: "a"}, rate: 300},
-		"not empty":              {descriptor: shard.Descriptor{Start: "a"}, rowCount: 1001},
-		"initial index boundary": {descriptor: shard.Descriptor{Kind: shard.Index, Start: ListInitialSplitKeys()[shard.Index][0]}},
+		"small":                {rowCount: 5000},
+		"large":                {rowCount: 10_001, expected: resize{splitsAtMedian: true}},
+		"below the split rate": {rate: 999, getBuild: getUniformBuild},
+		"uniform load":         {rate: 1000, getBuild: getUniformBuild, expected: resize{splitKey: "builds/0050"}},
+		"no spare host":        {rate: 1000, getBuild: getUniformBuild, isSaturated: true},
+		"concurrent builds": {
+			rate: 1000, getBuild: func(interval, sample int) int { return 10*interval + sample },
+			expected: resize{splitKey: "builds/0050"},
+		},
+		"sequential builds": {
+			rate: 1000, getBuild: func(interval, sample int) int { return 100*interval + sample },
+		},
+		"one hot key": {rate: 1000, getBuild: func(_, sample int) int { return min(sample, 10) }},
+		"not a fingerprint": {
+			descriptor: shard.Descriptor{Kind: shard.Index}, rate: 1000, getBuild: getUniformBuild,
+		},
+		"emptied":        {descriptor: shard.Descriptor{Start: "a"}, expected: resize{mergesLeft: true}},
+		"empty but busy": {descriptor: shard.Descriptor{Start: "a"}, rate: 300},
+		"not empty":      {descriptor: shard.Descriptor{Start: "a"}, rowCount: 1001},
+		"initial index boundary": {
+			descriptor: shard.Descriptor{Kind: shard.Index, Start: ListInitialSplitKeys()[shard.Index][0]},
+		},
 	} {
 		planner := resizePlanner{Thresholds: Thresholds{SplitRows: 10_000, SplitRate: 1000}}
 		var actual resize
 		for interval := 0; interval < 10 && actual == (resize{}); interval++ {
 			load := shard.Load{OperationCount: test.rate * int64(interval+1)}
 			for sample := 0; sample < 100 && test.getBuild != nil; sample++ {
-				load.RecentKeys = append(load.RecentKeys, shard.Key(fmt.Sprintf("builds/%04d", test.getBuild(interval, sample))))
+				load.RecentKeys = append(load.RecentKeys,
+					shard.Key(fmt.Sprintf("builds/%04d", test.getBuild(interval, sample))))
 			}
 			slices.Sort(load.RecentKeys)
-			actual = planner.planResize(measurement{descriptor: test.descriptor, rowCount: test.rowCount, load: load, elapsed: time.Second, hasSpareHost: !test.isSaturated})
+			actual = planner.planResize(measurement{
+				descriptor: test.descriptor, rowCount: test.rowCount, load: load, elapsed: time.Second,
+				hasSpareHost: !test.isSaturated,
+			})
 		}
 		require.Equal(t, test.expected, actual, name)
 	}
@@ -51,8 +64,11 @@ func TestPlanResize(t *testing.T) {
 
 func TestLargeClusterWithFewShardsSplitsAtLowerRate(t *testing.T) {
 	planner := resizePlanner{Thresholds: Thresholds{SplitRate: 1600, LargeClusterHosts: 12}}
-	for _, test := range []struct{ shardCount, hostCount, expectedRate int }{{1, 8, 1600}, {1, 64, 100}, {16, 64, 400}, {500, 64, 1600}} {
-		require.EqualValues(t, test.expectedRate, planner.computeSplitRate(measurement{shardCount: test.shardCount, hostCount: test.hostCount}), test)
+	for _, test := range []struct{ shardCount, hostCount, expectedRate int }{
+		{1, 8, 1600}, {1, 64, 100}, {16, 64, 400}, {500, 64, 1600},
+	} {
+		require.EqualValues(t, test.expectedRate,
+			planner.computeSplitRate(measurement{shardCount: test.shardCount, hostCount: test.hostCount}), test)
 	}
 }
 
@@ -79,7 +95,9 @@ func TestInexactRowCounterIsCorrected(t *testing.T) {
 		})
 		var actual resize
 		for range quietChecksToMerge {
-			actual = planner.planResize(measurement{descriptor: shard.Descriptor{Start: "a"}, rowCount: rowCount, elapsed: time.Second})
+			actual = planner.planResize(measurement{
+				descriptor: shard.Descriptor{Start: "a"}, rowCount: rowCount, elapsed: time.Second,
+			})
 		}
 		require.Equal(t, test.expected, actual, name)
 		require.Equal(t, test.expectsScan, hasScanned, name)

@@ -48,8 +48,10 @@ func (c *summaryCache) getSummary(mirror *control.Mirror) *mirrorSummary {
 func newMirrorSummary(members []core.Member, directory []control.DirectoryEntry) *mirrorSummary {
 	s := &mirrorSummary{
 		members: make(map[core.NodeID]core.Member, len(members)), hostCount: CountAcceptingHosts(members),
-		entries: make(map[shard.ID]*control.DirectoryEntry, len(directory)), replicaCounts: make(map[core.NodeID]int, len(members)),
-		shardCounts: map[shard.Kind]int{}, busyCounts: map[shard.Kind]int{}, leaderCounts: map[bool]map[core.NodeID]int{false: {}, true: {}},
+		entries:       make(map[shard.ID]*control.DirectoryEntry, len(directory)),
+		replicaCounts: make(map[core.NodeID]int, len(members)),
+		shardCounts:   map[shard.Kind]int{}, busyCounts: map[shard.Kind]int{},
+		leaderCounts: map[bool]map[core.NodeID]int{false: {}, true: {}},
 	}
 	s.rings = newVoterRings(members)
 	for _, member := range members {

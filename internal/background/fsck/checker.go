@@ -42,7 +42,10 @@ var errShardUnavailable = fmt.Errorf("%w: a shard did not answer", core.ErrUnava
 
 // New returns a Checker and registers its handlers.
 func New(config Config) *Checker {
-	c := &Checker{config: config, namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router), group: core.NewGroup()}
+	c := &Checker{
+		config: config, namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
+		group: core.NewGroup(),
+	}
 	auditMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveAudit))
 	presenceMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.servePresence))
 	return c

@@ -25,7 +25,8 @@ func (a *audit) checkEntries(ctx context.Context) error {
 		keysByNode := map[core.NodeID][]blob.Key{}
 		for _, entry := range entries {
 			for _, location := range entry.Value.ListLocations() {
-				keysByNode[location.Node] = append(keysByNode[location.Node], blob.Key{Fingerprint: index.DecodeKey(entry.Key), ID: location.Blob})
+				keysByNode[location.Node] = append(keysByNode[location.Node],
+					blob.Key{Fingerprint: index.DecodeKey(entry.Key), ID: location.Blob})
 			}
 		}
 		isIntact, err := a.findIntactBlobs(ctx, keysByNode)
@@ -44,12 +45,15 @@ func (a *audit) checkEntries(ctx context.Context) error {
 	return err
 }
 
-func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool) {
+func (a *audit) checkEntry(
+	fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool,
+) {
 	report := a.report
 	report.EntryCount++
 	report.DistinctBytes += entry.Size
 	if refCount != entry.RefCount {
-		report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs", fingerprint, entry.RefCount, refCount)
+		report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs",
+			fingerprint, entry.RefCount, refCount)
 	}
 	if entry.RefCount == 0 {
 		report.recordProblem(AwaitingReclaims, 1, "SHA-256 %s", fingerprint)
@@ -65,7 +69,8 @@ func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, ref
 		return core.Unknown
 	})
 	for _, location := range probed.SelectLocations(core.Missing) {
-		report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s", location.Blob, fingerprint, location.Node)
+		report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s",
+			location.Blob, fingerprint, location.Node)
 	}
 	if probed.CombinePresence() != core.Present {
 		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
@@ -84,7 +89,8 @@ func (a *audit) checkRedundancy(probed redundancy.ProbeResult, target core.Schem
 		report.recordProblem(UnderReplicated, 1, "SHA-256 %s survives %d host failures, not %d",
 			fingerprint, tolerance, requiredTolerance)
 	case a.topology.PlanStep(probed, target, 0).Action == redundancy.Trim:
-		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d blobs for %s", fingerprint, len(probed.Presence), target)
+		report.recordProblem(SurplusReplicas, 1, "SHA-256 %s has %d blobs for %s",
+			fingerprint, len(probed.Presence), target)
 	case scheme != target || len(probed.Presence) != target.CountBlobs():
 		report.recordProblem(AwaitingEncoding, 1, "SHA-256 %s has %s, and will have %s", fingerprint, scheme, target)
 	case a.topology.AssessPlacement(probed.Content) == redundancy.Misplaced:

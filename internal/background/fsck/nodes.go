@@ -74,7 +74,9 @@ func (a *audit) auditNode(ctx context.Context, node core.NodeID) (*Report, error
 	return auditMethod.Call(ctx, a.config.Router.Endpoint(), node, &auditRequest{VerifyBytes: a.verifyBytes})
 }
 
-func (a *audit) findIntactBlobs(ctx context.Context, keysByNode map[core.NodeID][]blob.Key) (map[core.BlobID]bool, error) {
+func (a *audit) findIntactBlobs(
+	ctx context.Context, keysByNode map[core.NodeID][]blob.Key,
+) (map[core.BlobID]bool, error) {
 	isIntact := map[core.BlobID]bool{}
 	var mu sync.Mutex
 	var calls errgroup.Group
@@ -122,20 +124,25 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 		return nil, err
 	}
 	report, self := &Report{Problems: map[string]Finding{}}, c.config.Router.Endpoint().Self()
-	for problem, count := range map[Problem]int64{MissingBlobs: files.MissingBlobs, CorruptBlobs: files.CorruptBlobs, OrphanedFiles: files.OrphanedFiles} {
+	for problem, count := range map[Problem]int64{
+		MissingBlobs: files.MissingBlobs, CorruptBlobs: files.CorruptBlobs, OrphanedFiles: files.OrphanedFiles,
+	} {
 		report.recordProblem(problem, count, "node %s: %s", self, strings.Join(files.Examples, "; "))
 	}
 	report.recordProblem(UnmovedBlobs, files.UnmovedBlobs, "node %s: %d blobs", self, files.UnmovedBlobs)
 	usage := c.config.Blobs.GetUsage()
-	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed", self, usage.PendingCount, usage.UploadCount)
-	report.recordProblem(UncompressedBlobs, usage.CountUncompressed(), "node %s: %d blobs", self, usage.CountUncompressed())
+	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed",
+		self, usage.PendingCount, usage.UploadCount)
+	report.recordProblem(UncompressedBlobs, usage.CountUncompressed(), "node %s: %d blobs",
+		self, usage.CountUncompressed())
 	report.recordProblem(GarbageBytes, usage.GarbageBytes, "node %s: %d bytes", self, usage.GarbageBytes)
 	return report, maintenance.VisitBlobs(c.config.Blobs.Scan, func(infos []blob.Info) error {
 		for _, info := range infos {
 			report.BlobCount++
 			report.PhysicalBytes += info.StoredSize
 		}
-		orphaned, err := selectByOutcome(infos, index.BlobResolver.Inspect(ctx, c.config.Router, maintenance.ListBlobItems(infos)), fence.Absent)
+		orphaned, err := selectByOutcome(infos,
+			index.BlobResolver.Inspect(ctx, c.config.Router, maintenance.ListBlobItems(infos)), fence.Absent)
 		for _, info := range orphaned {
 			report.recordProblem(OrphanedBlobs, 1, "blob %s on node %s", info.Key.ID, self)
 		}

@@ -34,7 +34,8 @@ const (
 	MisplacedVoters   Problem = "misplaced_voters"   // a shard whose voters share a host, or a zone without need
 	PendingRefs       Problem = "pending_refs"       // a ref of format 1 that is not resolved yet
 	PendingBlobs      Problem = "pending_blobs"      // a blob that is not sealed or not resolved yet
-	UnmovedBlobs      Problem = "unmoved_blobs"      // a large blob that has yet to move to a disk, or off a draining one
+	// a large blob that has yet to move to a disk, or off a draining one
+	UnmovedBlobs      Problem = "unmoved_blobs"
 	UncompressedBlobs Problem = "uncompressed_blobs" // a blob that awaits compression
 	GarbageBytes      Problem = "garbage_bytes"      // a byte of a deleted small blob that is not erased yet
 	OutboxRows        Problem = "outbox_rows"        // a queued acquisition, release or deletion
@@ -88,6 +89,7 @@ func (r *Report) addFinding(problem string, added Finding) {
 	if Problem(problem) == LostEntries || Problem(problem) == DanglingLinks {
 		limit = maxLossExamples
 	}
-	finding.Examples = append(finding.Examples, added.Examples[:min(len(added.Examples), limit-len(finding.Examples))]...)
+	finding.Examples = append(finding.Examples,
+		added.Examples[:min(len(added.Examples), limit-len(finding.Examples))]...)
 	r.Problems[problem] = finding
 }

@@ -35,7 +35,9 @@ func TestVerdictNeedsASeriesOfSamples(t *testing.T) {
 func TestSchedulingMeterReturnsTheMeanSinceThePreviousCall(t *testing.T) {
 	var meter SchedulingMeter
 	advance := func(counts ...uint64) time.Duration {
-		return meter.advance(&metrics.Float64Histogram{Counts: counts, Buckets: []float64{math.Inf(-1), 0, 1, 4, math.Inf(1)}})
+		return meter.advance(&metrics.Float64Histogram{
+			Counts: counts, Buckets: []float64{math.Inf(-1), 0, 1, 4, math.Inf(1)},
+		})
 	}
 	require.Equal(t, 250*time.Millisecond, advance(0, 3, 1, 0))
 	require.Equal(t, 2500*time.Millisecond, advance(0, 3, 2, 1))

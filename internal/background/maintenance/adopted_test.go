@@ -97,7 +97,9 @@ func TestAdoptedBlobIsRemovedByALaterAudit(t *testing.T) {
 			config.Blob.BlockSize, config.EpochInterval = 4096, time.Second
 		})
 		oldDisk := cluster.Disks[0].CrashClone(vfs.CrashCloneCfg{})
-		request := volume.PutRequest{Target: volume.Target{Path: "a"}, Body: bytes.NewReader(make([]byte, 10_000)), Size: 10_000}
+		request := volume.PutRequest{
+			Target: volume.Target{Path: "a"}, Body: bytes.NewReader(make([]byte, 10_000)), Size: 10_000,
+		}
 		_, err := cluster.Nodes[0].Volume.Put(t.Context(), request)
 		require.NoError(t, err)
 		cluster.StopNode(0)

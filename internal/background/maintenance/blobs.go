@@ -114,9 +114,10 @@ func (s *Service) watchBlobs(ctx context.Context) {
 		usage, dueEpoch := s.config.Blobs.GetUsage(), s.getResolveEpoch()
 		isNewEpoch := dueEpoch != resolvedEpoch
 		if usage.CorruptCount > 0 && (isNewEpoch || usage.CorruptCount > reportedCount) {
-			s.logFailure(ctx, "report corrupt blobs", VisitBlobs(s.config.Blobs.ListCorrupt, func(infos []blob.Info) error {
-				return s.index.RequestRepairs(ctx, listFingerprints(infos))
-			}))
+			s.logFailure(ctx, "report corrupt blobs",
+				VisitBlobs(s.config.Blobs.ListCorrupt, func(infos []blob.Info) error {
+					return s.index.RequestRepairs(ctx, listFingerprints(infos))
+				}))
 		}
 		if usage.PendingCount == 0 {
 			s.resolution.setFailing(false)

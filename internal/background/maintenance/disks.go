@@ -50,7 +50,9 @@ func (s *Service) watchOfflineDisks(ctx context.Context) {
 // and then repeats only the batches that have failed.
 func (s *Service) reportOfflineDisk(ctx context.Context, id disk.ID) error {
 	var failedBatches [][]core.Fingerprint
-	listBlobs := func(after blob.Key, limit int) ([]blob.Info, error) { return s.config.Blobs.ScanDisk(id, after, limit) }
+	listBlobs := func(after blob.Key, limit int) ([]blob.Info, error) {
+		return s.config.Blobs.ScanDisk(id, after, limit)
+	}
 	requestRepairs := func(batch []core.Fingerprint) bool {
 		ctx, cancel := context.WithTimeout(ctx, repairRequestTimeout)
 		defer cancel()

@@ -55,7 +55,8 @@ func TestFailingRepairDelaysNoOther(t *testing.T) {
 		first := nodetest.Start(t, 2, delayReads(computeFingerprint(files[0]).String(), 20*time.Second)).Nodes[0]
 		for _, file := range files[:2] {
 			putFile(t, first, file)
-			require.NoError(t, index.NewClient(first.Router).RequestRepairs(t.Context(), []core.Fingerprint{loseOnlyBlob(t, first)}))
+			require.NoError(t, index.NewClient(first.Router).RequestRepairs(t.Context(),
+				[]core.Fingerprint{loseOnlyBlob(t, first)}))
 			time.Sleep(3 * time.Second)
 		}
 		require.EqualValues(t, 1, first.Blobs.GetUsage().BlobCount)
@@ -64,20 +65,26 @@ func TestFailingRepairDelaysNoOther(t *testing.T) {
 
 func TestDeadNodeIsRepairedBeforeADrainEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 5, delayReads("files-", 1900*time.Millisecond), func(config *node.Config) { config.DeadTimeout = 2 * time.Second })
+		cluster := nodetest.Start(t, 5, delayReads("files-", 1900*time.Millisecond), func(config *node.Config) {
+			config.DeadTimeout = 2 * time.Second
+		})
 		draining, dying := cluster.Nodes[0], cluster.Nodes[1]
 		putFilesInFirstShard(t, draining, 320)
 		require.NoError(t, dying.DrainMember(t.Context(), draining.ID()))
 		time.Sleep(5 * time.Second)
 		file := listFilesOfFirstShard()[0]
 		putFile(t, dying, file)
-		_, err := dying.Volume.Link(t.Context(), volume.LinkRequest{Target: volume.Target{Path: "second"}, Fingerprint: computeFingerprint(file), Size: fileSize})
+		_, err := dying.Volume.Link(t.Context(), volume.LinkRequest{
+			Target: volume.Target{Path: "second"}, Fingerprint: computeFingerprint(file), Size: fileSize,
+		})
 		require.NoError(t, err)
 		cluster.StopNode(1)
 		time.Sleep(20 * time.Second)
 		entry, err := index.NewClient(draining.Router).Lookup(t.Context(), computeFingerprint(file))
 		require.NoError(t, err)
-		require.False(t, slices.ContainsFunc(entry.Replicas, func(location core.Location) bool { return location.Node == dying.ID() }))
+		require.False(t, slices.ContainsFunc(entry.Replicas, func(location core.Location) bool {
+			return location.Node == dying.ID()
+		}))
 		require.Positive(t, draining.Blobs.GetUsage().BlobCount, "the drain is still in progress")
 	})
 }
@@ -95,7 +102,9 @@ func (d deletionDropper) Call(ctx context.Context, address string, request []byt
 
 func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 2, func(config *node.Config) { config.Transport = deletionDropper{config.Transport} })
+		cluster := nodetest.Start(t, 2, func(config *node.Config) {
+			config.Transport = deletionDropper{config.Transport}
+		})
 		files := listFilesOfFirstShard()[:6]
 		for _, file := range files {
 			putFile(t, cluster.Nodes[0], file)
@@ -103,7 +112,9 @@ func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 		waitForBlobCount(t, cluster, 12)
 		hasFailingCleanup := func(n *node.Node) bool { return n.Maintenance.HasFailingCleanup() }
 		for position, file := range files {
-			require.NoError(t, cluster.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{Path: core.Path(strconv.Itoa(file))}))
+			require.NoError(t, cluster.Nodes[0].Volume.Delete(t.Context(), volume.DeleteRequest{
+				Path: core.Path(strconv.Itoa(file)),
+			}))
 			require.Eventually(t, func() bool {
 				_, err := index.NewClient(cluster.Nodes[0].Router).Lookup(t.Context(), computeFingerprint(file))
 				return errors.Is(err, core.ErrContentMissing)
@@ -113,7 +124,8 @@ func TestFailingNodeDelaysNoOtherDeletion(t *testing.T) {
 			require.EqualValues(t, 11-position, blobCount, "the index leader has deleted its own blobs")
 			if position == 0 {
 				time.Sleep(10 * time.Second) // the first timeout
-				require.False(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup), "a brief failure is not reported")
+				require.False(t, slices.ContainsFunc(cluster.Nodes, hasFailingCleanup),
+					"a brief failure is not reported")
 			}
 		}
 		time.Sleep(time.Minute)

@@ -95,9 +95,13 @@ func TestCommitDelayedPastTheSecondAuditIsFenced(t *testing.T) {
 		require.NoError(t, cluster.StartNode(0))
 		time.Sleep(4 * time.Minute)
 		for firstByte := range 256 {
-			ref := index.Ref{Fingerprint: core.Fingerprint{byte(firstByte)}, ID: core.NewID[core.RefID](), Path: "late", Epoch: sealedEpoch}
+			ref := index.Ref{
+				Fingerprint: core.Fingerprint{byte(firstByte)}, ID: core.NewID[core.RefID](), Path: "late",
+				Epoch: sealedEpoch,
+			}
 			sealed := core.Content{Size: fileSize, Replicas: []core.Location{lostBlob}}
-			outcome, err := index.NewClient(cluster.Nodes[1].Router).Commit(t.Context(), index.Acquisition{Ref: ref, Sealed: sealed})
+			outcome, err := index.NewClient(cluster.Nodes[1].Router).Commit(t.Context(),
+				index.Acquisition{Ref: ref, Sealed: sealed})
 			require.NoError(t, err)
 			require.Equal(t, index.BelowFloor, outcome)
 		}
@@ -130,7 +134,8 @@ func TestRequestedRepairCoversAnEntryWithoutRefs(t *testing.T) {
 		putFile(t, first, 1)
 		require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "1"}))
 		time.Sleep(10 * time.Second)
-		require.NoError(t, index.NewClient(first.Router).RequestRepairs(t.Context(), []core.Fingerprint{loseOnlyBlob(t, first)}))
+		require.NoError(t, index.NewClient(first.Router).RequestRepairs(t.Context(),
+			[]core.Fingerprint{loseOnlyBlob(t, first)}))
 		time.Sleep(10 * time.Second)
 		report, err := first.Fsck.Run(t.Context(), true)
 		require.NoError(t, err)

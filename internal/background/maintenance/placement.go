@@ -66,7 +66,8 @@ func (s *Service) getFailureDomain() failureDomain {
 func (s *Service) HasMisplacedContent() bool {
 	audited := *s.placement.auditedDomain.Load()
 	hasMoved := audited != failureDomain{} && audited != s.getFailureDomain()
-	awaitsAudit := hasMoved || s.placement.mayMoveConfined(s.config.Repairer.GetTopology()) || s.placement.isReassessing.Load()
+	awaitsAudit := hasMoved || s.placement.mayMoveConfined(s.config.Repairer.GetTopology()) ||
+		s.placement.isReassessing.Load()
 	return awaitsAudit || s.placement.hasFindings.Load() || s.placement.hasPendingFindings.Load()
 }
 
@@ -148,7 +149,9 @@ func (s *Service) inspectAllBlobs(ctx context.Context, waitsForRepairs bool) err
 
 // inspectBlobs reports whether an entry lists each of infos now, and requests the repair of those
 // entries that are misplaced. If that request fails, all outcomes are fence.Unknown.
-func (s *Service) inspectBlobs(ctx context.Context, infos []blob.Info) (outcomes []fence.Outcome, misplaced []core.Fingerprint) {
+func (s *Service) inspectBlobs(
+	ctx context.Context, infos []blob.Info,
+) (outcomes []fence.Outcome, misplaced []core.Fingerprint) {
 	outcomes = make([]fence.Outcome, len(infos))
 	entries := s.index.LookupAll(ctx, listFingerprints(infos))
 	topology := s.config.Repairer.GetTopology()

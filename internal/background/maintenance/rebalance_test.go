@@ -44,7 +44,9 @@ func TestDiskDrainMovesBlobsToOtherHostsWhenOtherDisksAreFull(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		blobs := cluster.Nodes[0].Blobs
 		statuses := blobs.ListDisks()
-		drained := statuses[slices.IndexFunc(statuses, func(status disk.Status) bool { return status.Directory == drainedDirectory })]
+		drained := statuses[slices.IndexFunc(statuses, func(status disk.Status) bool {
+			return status.Directory == drainedDirectory
+		})]
 		require.EqualValues(t, fileCount, drained.BlobCount)
 
 		require.NoError(t, blobs.SetDiskDraining(drained.ID, true))

@@ -22,7 +22,8 @@ import (
 func shareContent(t *testing.T, n *node.Node, fingerprint core.Fingerprint) {
 	for number := range 99 {
 		target := volume.Target{Path: core.Path(fmt.Sprintf("link/%s/%d", fingerprint, number))}
-		_, err := n.Volume.Link(t.Context(), volume.LinkRequest{Target: target, Fingerprint: fingerprint, Size: fileSize})
+		_, err := n.Volume.Link(t.Context(),
+			volume.LinkRequest{Target: target, Fingerprint: fingerprint, Size: fileSize})
 		require.NoError(t, err)
 	}
 }
@@ -33,7 +34,9 @@ func putFilesInFirstShard(t *testing.T, n *node.Node, count int) (fingerprints [
 		body := fmt.Sprintf("%-*d", fileSize, number)
 		if fingerprint := sha256.Sum256([]byte(body)); fingerprint[0] < 16 {
 			target := volume.Target{Path: core.Path(fmt.Sprint("first-shard/", number))}
-			_, err := n.Volume.Put(t.Context(), volume.PutRequest{Target: target, Body: strings.NewReader(body), Size: fileSize})
+			_, err := n.Volume.Put(t.Context(), volume.PutRequest{
+				Target: target, Body: strings.NewReader(body), Size: fileSize,
+			})
 			require.NoError(t, err)
 			fingerprints = append(fingerprints, fingerprint)
 		}
@@ -56,7 +59,9 @@ func countReplicasOnNode(t *testing.T, n *node.Node, holder core.NodeID, fingerp
 func TestReplicasTrimmedDuringAZoneOutageSpreadAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		zones := map[string]string{"host-0": "a", "host-1": "a", "host-2": "b"}
-		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Zone, config.DeadTimeout = zones[config.Host], 10*time.Second })
+		cluster := nodetest.Start(t, 3, func(config *node.Config) {
+			config.Zone, config.DeadTimeout = zones[config.Host], 10*time.Second
+		})
 		first, returning, fingerprint := cluster.Nodes[0], cluster.Nodes[2].ID(), computeFingerprint(1)
 		time.Sleep(30 * time.Second)
 		putFile(t, first, 1)
@@ -79,7 +84,9 @@ func TestReplicasTrimmedDuringAZoneOutageSpreadAfterIt(t *testing.T) {
 func TestRepairStartsWithTheLeastRedundantEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const repairConcurrency = 16
-		cluster := nodetest.Start(t, 4, delayReads("files-", time.Second), func(config *node.Config) { config.DeadTimeout = 15 * time.Second })
+		cluster := nodetest.Start(t, 4, delayReads("files-", time.Second), func(config *node.Config) {
+			config.DeadTimeout = 15 * time.Second
+		})
 		dying, survivor := cluster.Nodes[0], cluster.Nodes[1]
 		fingerprints := putFilesInFirstShard(t, dying, 2*repairConcurrency)
 		withThreeReplicas, withTwoReplicas := fingerprints[:repairConcurrency], fingerprints[repairConcurrency:]
@@ -93,7 +100,8 @@ func TestRepairStartsWithTheLeastRedundantEntries(t *testing.T) {
 		require.Equal(t, len(fingerprints), countUnrepaired(fingerprints))
 
 		cluster.StopNode(0)
-		require.Eventually(t, func() bool { return countUnrepaired(withTwoReplicas) == 0 }, time.Minute, 200*time.Millisecond)
+		require.Eventually(t, func() bool { return countUnrepaired(withTwoReplicas) == 0 }, time.Minute,
+			200*time.Millisecond)
 		require.Equal(t, repairConcurrency, countUnrepaired(withThreeReplicas))
 	})
 }

@@ -58,7 +58,8 @@ func (s *Scan) isExempt(file core.File) bool {
 
 // isNested reports whether other is a rule that takes some paths away from Rule.
 func (s *Scan) isNested(other *core.Policy) bool {
-	return other != nil && other.HasRetention() && other.Prefix != s.Rule.Prefix && other.Prefix.HasPrefix(s.Rule.Prefix)
+	return other != nil && other.HasRetention() && other.Prefix != s.Rule.Prefix &&
+		other.Prefix.HasPrefix(s.Rule.Prefix)
 }
 
 // omitNewest removes from expired the files that Rule.KeepLastCount exempts.

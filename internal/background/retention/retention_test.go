@@ -20,7 +20,9 @@ import (
 
 func savePaths(t *testing.T, through *node.Node, prefix string, count int) {
 	for index := range count {
-		require.NoError(t, savePath(t.Context(), through, volume.Target{Path: core.Path(fmt.Sprintf("%s%03d", prefix, index))}))
+		require.NoError(t, savePath(t.Context(), through, volume.Target{
+			Path: core.Path(fmt.Sprintf("%s%03d", prefix, index)),
+		}))
 	}
 }
 
@@ -41,8 +43,11 @@ func TestLongestPrefixAppliesAcrossShards(t *testing.T) {
 		for _, prefix := range []string{"a/", "ci/", "ci/release/", "z/"} {
 			savePaths(t, member, prefix, 20)
 		}
-		for prefix, maxAge := range map[core.Path]time.Duration{"ci/": time.Minute, "ci/release/": 2 * time.Minute, "z/": 2 * time.Minute} {
-			require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{Prefix: prefix, MaxAge: maxAge}))
+		for prefix, maxAge := range map[core.Path]time.Duration{
+			"ci/": time.Minute, "ci/release/": 2 * time.Minute, "z/": 2 * time.Minute,
+		} {
+			require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart,
+				core.Policy{Prefix: prefix, MaxAge: maxAge}))
 		}
 		time.Sleep(55 * time.Second)
 		require.Greater(t, len(member.Router.Map().List(shard.Namespace)), 4)
@@ -62,12 +67,15 @@ func TestPathOverwrittenBetweenScanAndDeleteStays(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
 		savePaths(t, member, "", 900)
 		time.Sleep(time.Minute)
-		require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{MaxAge: time.Minute}))
+		require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart,
+			core.Policy{MaxAge: time.Minute}))
 		// All paths are on one page, whose paced deletion takes most of a second.
 		for start := time.Now(); countPaths(t, member, "000") > 0; time.Sleep(10 * time.Millisecond) {
 			require.Less(t, time.Since(start), time.Minute)
 		}
-		require.NoError(t, savePath(t.Context(), member, volume.Target{Path: "899", Precondition: core.Precondition{MustExist: true}}))
+		require.NoError(t, savePath(t.Context(), member, volume.Target{
+			Path: "899", Precondition: core.Precondition{MustExist: true},
+		}))
 		time.Sleep(30 * time.Second)
 		require.Equal(t, 1, countPaths(t, member, ""))
 		require.Equal(t, 1, countPaths(t, member, "899"))
@@ -88,7 +96,8 @@ func TestOneClockAheadExpiresNothing(t *testing.T) {
 				}
 			}).Nodes[1]
 			savePaths(t, member, "", 5)
-			require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{MaxAge: time.Hour}))
+			require.NoError(t, member.Control.UpdatePolicy(t.Context(), control.RetentionPart,
+				core.Policy{MaxAge: time.Hour}))
 			time.Sleep(2 * time.Minute)
 			require.Equal(t, 5, countPaths(t, member, ""))
 		})

@@ -35,7 +35,9 @@ func NewTask(mirror *control.Mirror, files *volume.Volume) shard.Task {
 		if leader.GetStatus().Descriptor.Kind != shard.Namespace {
 			return
 		}
-		t := &task{mirror: mirror, files: files, leader: leader, limiter: rate.NewLimiter(deletesPerSecond, deleteBatchSize)}
+		t := &task{
+			mirror: mirror, files: files, leader: leader, limiter: rate.NewLimiter(deletesPerSecond, deleteBatchSize),
+		}
 		for core.Sleep(ctx, core.ComputeTickDelay(checkInterval)) {
 			if err := t.applyDueRules(ctx); !errors.Is(err, errRulesChanged) {
 				leader.LogFailure(ctx, "apply retention rules", err)
@@ -79,7 +81,9 @@ func (t *task) applyDueRules(ctx context.Context) error {
 }
 
 // applyRule deletes the files that have expired by now, and returns when the next scan is due.
-func (t *task) applyRule(ctx context.Context, descriptor *shard.Descriptor, rule core.Policy, now core.Timestamp) (core.Timestamp, error) {
+func (t *task) applyRule(
+	ctx context.Context, descriptor *shard.Descriptor, rule core.Policy, now core.Timestamp,
+) (core.Timestamp, error) {
 	scan := &Scan{Namespace: namespace.NewClient(t.leader.Router()), Policies: t.rules, Rule: rule, Now: now}
 	for expired, err := range scan.FindExpired(ctx, core.Path(descriptor.Start), core.Path(descriptor.End)) {
 		if len(expired) > 0 {

@@ -80,7 +80,9 @@ func formatNameOf(text string) string {
 func TestRoundTrip(t *testing.T) {
 	ctx, source := t.Context(), startCluster(t)
 	large := strings.Repeat("large", maxSinglePartSize/5+1)
-	for path, text := range map[string]string{"team/a": large, "team/b": large, "team/empty": "", "team/../\n": "layer", "other": "x"} {
+	for path, text := range map[string]string{
+		"team/a": large, "team/b": large, "team/empty": "", "team/../\n": "layer", "other": "x",
+	} {
 		source.saveFile(path, text)
 	}
 	attributes := client.WriteOptions{
@@ -93,7 +95,9 @@ func TestRoundTrip(t *testing.T) {
 	require.Equal(t, attributes.Headers, saved.Headers)
 
 	image := source.pushImage("config", "image")
-	foreign := imagespec.Descriptor{Digest: digest.FromString("absent"), Size: 6, URLs: []string{"https://example.invalid"}}
+	foreign := imagespec.Descriptor{
+		Digest: digest.FromString("absent"), Size: 6, URLs: []string{"https://example.invalid"},
+	}
 	layers := []imagespec.Descriptor{source.pushBlob(digest.SHA512, "layer"), foreign}
 	source.pushManifest(imagespec.MediaTypeImageManifest, map[string]any{"subject": image, "layers": layers})
 	inner := source.pushManifest(imagespec.MediaTypeImageIndex, map[string]any{"manifests": []any{image, layers[0]}})
@@ -155,8 +159,10 @@ func TestChangesAfterTheListing(t *testing.T) {
 		formatNameOf("old config"): func() error {
 			source.pushImage("new config", "latest")
 			return errors.Join(
-				source.remote.CallJSON(ctx, http.MethodDelete, "/v2/team/app/manifests/"+oldImage.Digest.String(), nil, nil),
-				source.remote.CallJSON(ctx, http.MethodDelete, "/v2/team/app/blobs/"+digest.FromString("old config").String(), nil, nil))
+				source.remote.CallJSON(ctx, http.MethodDelete,
+					"/v2/team/app/manifests/"+oldImage.Digest.String(), nil, nil),
+				source.remote.CallJSON(ctx, http.MethodDelete,
+					"/v2/team/app/blobs/"+digest.FromString("old config").String(), nil, nil))
 		},
 	}
 	options, _ := newOptions(hookedStore{store, func(name string) error {
@@ -185,7 +191,8 @@ func TestDamagedBackup(t *testing.T) {
 	require.NoError(t, os.Remove(store.joinPath(formatNameOf("missing"))))
 
 	require.ErrorContains(t, destination.restoreLatest(options, RestoreMode{}), "left out 4 items")
-	require.Regexp(t, `(?s)"team/corrupt".*hash mismatch.*"team/missing".*"team/app@.*"team/app:latest"`, warnings.String())
+	require.Regexp(t, `(?s)"team/corrupt".*hash mismatch.*"team/missing".*"team/app@.*"team/app:latest"`,
+		warnings.String())
 	state := destination.readState()
 	require.Equal(t, source.readState().files[1:2], state.files)
 	require.Empty(t, state.tagsByDigest)
@@ -217,7 +224,8 @@ func TestRestoreKeepsOtherVersionsUnlessItOverwrites(t *testing.T) {
 	var err error
 	scoped.remote, err = client.New(client.Config{Endpoints: []string{cluster.url}, Token: token.FormatBearer()})
 	require.NoError(t, err)
-	_, err = scoped.remote.Put(t.Context(), "team/file", strings.NewReader(""), &client.WriteOptions{Modified: time.Now()})
+	_, err = scoped.remote.Put(t.Context(), "team/file", strings.NewReader(""),
+		&client.WriteOptions{Modified: time.Now()})
 	require.ErrorIs(t, err, client.ErrForbidden)
 
 	options, warnings := newOptions(directoryStore{t.TempDir()})
@@ -276,7 +284,8 @@ func TestRestoreContinuesAfterAnImmutableTag(t *testing.T) {
 	options, warnings := newOptions(directoryStore{t.TempDir()})
 	cluster.createBackup(options)
 	cluster.pushImage("newer", "latest")
-	require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodPut, "/v1/protections?prefix=team/&immutable=true", nil, nil))
+	require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodPut,
+		"/v1/protections?prefix=team/&immutable=true", nil, nil))
 	require.ErrorContains(t, cluster.restoreLatest(options, RestoreMode{Overwrites: true}), "left out 1 items")
 	require.Contains(t, warnings.String(), `"team/app:latest"`)
 }
@@ -300,7 +309,9 @@ func TestTagThatMovesBetweenPages(t *testing.T) {
 		})
 		server := httptest.NewServer(mux)
 		defer server.Close()
-		remote, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: source.RootToken.FormatBearer()})
+		remote, err := client.New(client.Config{
+			Endpoints: []string{server.URL}, Token: source.RootToken.FormatBearer(),
+		})
 		require.NoError(t, err)
 		options, _ := newOptions(directoryStore{t.TempDir()})
 		summary, err := Create(t.Context(), remote, options)

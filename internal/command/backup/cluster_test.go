@@ -40,10 +40,13 @@ func startCluster(t *testing.T) testCluster {
 	node := cluster.Nodes[0]
 	handler := gateway.New(gateway.Config{
 		Native: native.NewHandler(node.Volume, node.Mirror),
-		OCI:    oci.NewHandler(oci.Config{Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger}),
-		S3:     s3.NewHandler(s3.Config{Volume: node.Volume, Tokens: node.Mirror, Logger: logger}),
+		OCI: oci.NewHandler(oci.Config{
+			Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger,
+		}),
+		S3: s3.NewHandler(s3.Config{Volume: node.Volume, Tokens: node.Mirror, Logger: logger}),
 		Admin: admin.NewHandler(admin.Config{
-			Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router, Volume: node.Volume, Logger: logger,
+			Operations: node, Control: node.Control, Mirror: node.Mirror, Router: node.Router,
+			Volume: node.Volume, Logger: logger,
 		}),
 		CheckReady: node.CheckReady, Registry: prometheus.NewRegistry(), Logger: logger,
 	})
@@ -74,7 +77,9 @@ func (c testCluster) deleteBlobs(text string) {
 }
 
 func (c testCluster) pushBlob(algorithm digest.Algorithm, text string) imagespec.Descriptor {
-	blob := imagespec.Descriptor{MediaType: imagespec.MediaTypeImageLayer, Digest: algorithm.FromString(text), Size: int64(len(text))}
+	blob := imagespec.Descriptor{
+		MediaType: imagespec.MediaTypeImageLayer, Digest: algorithm.FromString(text), Size: int64(len(text)),
+	}
 	require.NoError(c.t, c.remote.PutBlob(c.t.Context(), testRepository, blob.Digest.String(), strings.NewReader(text)))
 	return blob
 }
@@ -89,7 +94,8 @@ func (c testCluster) pushManifest(mediaType string, fields map[string]any, tags 
 }
 
 func (c testCluster) pushImage(config string, tags ...string) imagespec.Descriptor {
-	return c.pushManifest(imagespec.MediaTypeImageManifest, map[string]any{"config": c.pushBlob(digest.SHA256, config)}, tags...)
+	return c.pushManifest(imagespec.MediaTypeImageManifest,
+		map[string]any{"config": c.pushBlob(digest.SHA256, config)}, tags...)
 }
 
 // clusterState is all that a restore must reproduce under the prefix "team/".

@@ -36,7 +36,9 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC()}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
-	steps := []func(context.Context) error{c.checkTarget, c.copyPolicies, c.copyFiles, c.copyImages, c.segments.flushSegment}
+	steps := []func(context.Context) error{
+		c.checkTarget, c.copyPolicies, c.copyFiles, c.copyImages, c.segments.flushSegment,
+	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -48,7 +50,8 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 		return nil, err
 	}
 	if summary.LostCount > 0 {
-		return summary, fmt.Errorf("the backup lacks %d files or images whose bytes the cluster has lost", summary.LostCount)
+		return summary, fmt.Errorf("the backup lacks %d files or images whose bytes the cluster has lost",
+			summary.LostCount)
 	}
 	return summary, nil
 }
@@ -60,7 +63,8 @@ func (c *creator) checkTarget(ctx context.Context) error {
 		return err
 	}
 	var source schema.ClusterIdentity
-	if err := c.remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &source); err != nil || source != target {
+	if err := c.remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &source); err != nil ||
+		source != target {
 		return err
 	}
 	return errors.New("the S3 endpoint is this cluster, so the backup would be lost with it; " +

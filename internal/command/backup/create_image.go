@@ -23,7 +23,9 @@ import (
 func (c *creator) copyImages(ctx context.Context) error {
 	for images, err := range paging.WalkRepositories(ctx, c.remote, c.Prefix) {
 		if err == nil {
-			copier := repositoryCopier{creator: c, name: images[0].Repository, images: map[string]func() (*imageRecord, error){}}
+			copier := repositoryCopier{
+				creator: c, name: images[0].Repository, images: map[string]func() (*imageRecord, error){},
+			}
 			err = copier.copyRepository(ctx, images)
 		}
 		if err != nil {
@@ -114,7 +116,9 @@ func (r *repositoryCopier) copyImage(ctx context.Context, manifestDigest string)
 	if err != nil {
 		return nil, err
 	}
-	image := &imageRecord{Repository: r.name, Digest: manifestDigest, MediaType: file.ContentType, content: getContent(&file)}
+	image := &imageRecord{
+		Repository: r.name, Digest: manifestDigest, MediaType: file.ContentType, content: getContent(&file),
+	}
 	err = r.copyReferences(ctx, image, data)
 	if errors.Is(err, client.ErrNotFound) || isLost(err) {
 		// References outlive their manifest. So either that was deleted, and perhaps pushed again, or they are lost.
@@ -145,7 +149,8 @@ func (r *repositoryCopier) copyReferences(ctx context.Context, image *imageRecor
 	}
 	for _, blob := range manifest.Layers {
 		err := r.copyBlob(ctx, image, blob)
-		if isOmitted := descriptor.IsForeign(blob) && errors.Is(err, client.ErrContentMissing); err != nil && !isOmitted {
+		isOmitted := descriptor.IsForeign(blob) && errors.Is(err, client.ErrContentMissing)
+		if err != nil && !isOmitted {
 			return err
 		}
 	}

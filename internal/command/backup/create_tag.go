@@ -84,12 +84,14 @@ func (r *repositoryCopier) copyTag(ctx context.Context, tag listedTag) (*tagReco
 		switch image, err := r.copyImageOnce(ctx, tag.digest); {
 		case err == nil:
 			return &tagRecord{
-				Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType, content: image.content,
+				Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType,
+				content: image.content,
 			}, nil
 		case !errors.Is(err, client.ErrNotFound):
 			return nil, err
 		}
 		tag.digest = ""
 	}
-	return nil, fmt.Errorf("%d successive images of %s:%s were deleted during their copy", maxReadAttempts, r.name, tag.Name)
+	return nil, fmt.Errorf("%d successive images of %s:%s were deleted during their copy",
+		maxReadAttempts, r.name, tag.Name)
 }

@@ -57,10 +57,12 @@ func Restore(
 	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
 	if !r.isAdmin {
-		options.OnWarning(errors.New("modification times and S3 headers are left out, because the token lacks the admin grant"))
+		options.OnWarning(errors.New("modification times and S3 headers are left out, " +
+			"because the token lacks the admin grant"))
 	}
 	if summary.LostCount > 0 {
-		options.OnWarning(fmt.Errorf("the backup lacks %d lost files or images, which an earlier one may have", summary.LostCount))
+		options.OnWarning(fmt.Errorf("the backup lacks %d lost files or images, which an earlier one may have",
+			summary.LostCount))
 	}
 	plan, err := r.planPolicies(ctx, summary)
 	if err != nil {
@@ -224,7 +226,9 @@ func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
 	if err != nil {
 		return err
 	}
-	return r.remote.PutManifest(ctx, image.Repository, client.Manifest{Digest: image.Digest, MediaType: image.MediaType, Data: data})
+	return r.remote.PutManifest(ctx, image.Repository, client.Manifest{
+		Digest: image.Digest, MediaType: image.MediaType, Data: data,
+	})
 }
 
 func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
@@ -242,5 +246,6 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	if err != nil {
 		return err
 	}
-	return r.remote.PutManifest(ctx, tag.Repository, client.Manifest{Digest: tag.Digest, MediaType: tag.MediaType, Data: data}, tag.Name)
+	return r.remote.PutManifest(ctx, tag.Repository,
+		client.Manifest{Digest: tag.Digest, MediaType: tag.MediaType, Data: data}, tag.Name)
 }

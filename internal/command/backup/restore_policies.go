@@ -32,7 +32,8 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan pol
 		case r.isAdmin:
 			selected[kind] = policies
 		default:
-			r.OnWarning(fmt.Errorf("%d %s are left out, because the token lacks the admin grant", len(policies), kind.name))
+			r.OnWarning(fmt.Errorf("%d %s are left out, because the token lacks the admin grant",
+				len(policies), kind.name))
 		}
 	}
 	if len(selected) == 0 {

@@ -83,7 +83,8 @@ func (s directoryStore) removeAbandonedFiles() {
 	entries, _ := os.ReadDir(s.joinPath(temporaryDirectory))
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err == nil && strings.HasPrefix(entry.Name(), temporaryFilePrefix) && time.Since(info.ModTime()) > abandonedFileAge {
+		if err == nil && strings.HasPrefix(entry.Name(), temporaryFilePrefix) &&
+			time.Since(info.ModTime()) > abandonedFileAge {
 			_ = os.Remove(s.joinPath(temporaryDirectory + "/" + entry.Name()))
 		}
 	}

@@ -56,7 +56,9 @@ func openS3Store(location, endpoint string, timeouts s3Timeouts) (Store, error) 
 		return deadlineConn{Conn: conn, timeout: timeouts.connection}, nil
 	}
 	s3Client, err := minio.New(parsed.Host, &minio.Options{
-		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
+		}),
 		Region:    cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		Secure:    parsed.Scheme == "https",
 		Transport: transport,

@@ -116,7 +116,8 @@ func (o *s3Object) openBody() error {
 		_ = options.SetRange(o.offset, 0) // fails only for a negative offset
 	}
 	ctx, abort := context.WithCancelCause(o.ctx)
-	body, _, _, err := minio.Core{Client: o.store.client}.GetObject(ctx, o.store.bucket, o.store.joinKey(o.name), options)
+	body, _, _, err := minio.Core{Client: o.store.client}.GetObject(ctx, o.store.bucket,
+		o.store.joinKey(o.name), options)
 	if err != nil {
 		abort(nil)
 		return err

@@ -32,7 +32,8 @@ func commitSummary(ctx context.Context, store Store, summary *Summary) error {
 	if err := store.syncObjects(); err != nil {
 		return err
 	}
-	if err := store.writeObject(ctx, formatSummaryName(summary.ID), bytes.NewReader(data), int64(len(data))); err != nil {
+	err = store.writeObject(ctx, formatSummaryName(summary.ID), bytes.NewReader(data), int64(len(data)))
+	if err != nil {
 		return err
 	}
 	return store.syncObjects()
@@ -105,8 +106,10 @@ func selectLatest(ctx context.Context, store Store, ids []string, prefix string)
 		case latest == nil:
 			latest = summary
 		case !strings.HasPrefix(summary.Prefix, latest.Prefix):
-			return nil, fmt.Errorf("the latest backup, %s, has only the prefix %q, and %s has %q; select one with --id or --prefix",
-				latest.ID, latest.Prefix, id, summary.Prefix)
+			return nil,
+				fmt.Errorf("the latest backup, %s, has only the prefix %q, and %s has %q; "+
+					"select one with --id or --prefix",
+					latest.ID, latest.Prefix, id, summary.Prefix)
 		}
 	}
 	if latest == nil {

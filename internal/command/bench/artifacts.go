@@ -81,7 +81,8 @@ func (m *artifactMix) releaseFiles() {
 func (m *artifactMix) scheduleOperations() iter.Seq[operation] {
 	return func(yield func(operation) bool) {
 		meanInterval := float64(time.Second) / (m.Rate * (artifactReadsPerSave + 2))
-		for offset := time.Duration(0); offset < m.Duration; offset += time.Duration(m.random.ExpFloat64() * meanInterval) {
+		sampleInterval := func() time.Duration { return time.Duration(m.random.ExpFloat64() * meanInterval) }
+		for offset := time.Duration(0); offset < m.Duration; offset += sampleInterval() {
 			m.updateRecent()
 			o := m.chooseOperation()
 			if o.offset = offset; !yield(o) {

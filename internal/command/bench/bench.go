@@ -82,7 +82,10 @@ func generatePrefix(name string) string {
 
 func newRun(store Store, prefix string, parameters Parameters) *run {
 	random := rand.New(rand.NewPCG(parameters.Seed, 0))
-	return &run{Parameters: parameters, store: store, prefix: prefix, generator: newGenerator(parameters.Corpus), random: random}
+	return &run{
+		Parameters: parameters, store: store, prefix: prefix,
+		generator: newGenerator(parameters.Corpus), random: random,
+	}
 }
 
 func (r *run) executeAndVerify(ctx context.Context, execute func(context.Context, *run) error) (*Report, error) {

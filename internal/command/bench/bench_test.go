@@ -65,10 +65,14 @@ func TestWorkloads(t *testing.T) {
 	require.Empty(t, remaining)
 
 	for fault, alter := range map[string]func(*io.SectionReader) *io.SectionReader{
-		"small-new: lost":      func(*io.SectionReader) *io.SectionReader { return nil },
-		"list: lost":           func(*io.SectionReader) *io.SectionReader { return nil },
-		"small-new: truncated": func(body *io.SectionReader) *io.SectionReader { return io.NewSectionReader(body, 0, 99) },
-		"read: other bytes":    func(*io.SectionReader) *io.SectionReader { return newGenerator(nil).openContent(file{size: 100}) },
+		"small-new: lost": func(*io.SectionReader) *io.SectionReader { return nil },
+		"list: lost":      func(*io.SectionReader) *io.SectionReader { return nil },
+		"small-new: truncated": func(body *io.SectionReader) *io.SectionReader {
+			return io.NewSectionReader(body, 0, 99)
+		},
+		"read: other bytes": func(*io.SectionReader) *io.SectionReader {
+			return newGenerator(nil).openContent(file{size: 100})
+		},
 	} {
 		workload, _, _ := strings.Cut(fault, ":")
 		_, err := Run(t.Context(), faultyStore{store, alter}, workload, Parameters{Count: 2, Size: 100})
@@ -101,19 +105,24 @@ func TestOpenLoopCountsQueueingAndFailures(t *testing.T) {
 		var requestLog strings.Builder
 		r := run{Parameters: Parameters{RequestLog: log.New(&requestLog, "", 0)}}
 		operations := generateOperations(10, func(index int) operation {
-			return operation{class: "read", offset: time.Duration(index) * time.Second, action: func(context.Context, *run, file) error {
-				if time.Sleep(2 * time.Second); index == 9 {
-					return errors.New("refused")
-				}
-				return nil
-			}}
+			return operation{
+				class: "read", offset: time.Duration(index) * time.Second,
+				action: func(context.Context, *run, file) error {
+					if time.Sleep(2 * time.Second); index == 9 {
+						return errors.New("refused")
+					}
+					return nil
+				},
+			}
 		})
 		requestCount, err := r.runPhase(t.Context(), 1, operations, true)
 		require.NoError(t, err)
 		require.Equal(t, 10, requestCount)
-		require.Equal(t, Latency(6*time.Second), r.report.Rows[0].P50, "the fifth request is scheduled at 4 s and ends at 10 s")
+		require.Equal(t, Latency(6*time.Second), r.report.Rows[0].P50,
+			"the fifth request is scheduled at 4 s and ends at 10 s")
 		require.Equal(t, infiniteLatency, r.report.Rows[0].P99)
 		lines := strings.Split(requestLog.String(), "\n")
-		require.Equal(t, []string{"946684808.000 read 10000.00 ok", "946684809.000 read 11000.00 failed", ""}, lines[8:])
+		require.Equal(t, []string{"946684808.000 read 10000.00 ok", "946684809.000 read 11000.00 failed", ""},
+			lines[8:])
 	})
 }

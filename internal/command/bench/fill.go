@@ -34,7 +34,8 @@ func (r *run) generateBuild(number uint64) *build {
 			contentID = uint64(float64((number+1)*newFilesPerBuild) * math.Pow(random.Float64(), 3))
 		}
 		generated.files[index] = file{contentID: contentID, size: r.Size}
-		generated.paths[index] = fmt.Sprintf("%spipeline-%02d/build-%07d/artifacts/%016x.tar.gz", r.prefix, number%pipelineCount, number, random.Uint64())
+		generated.paths[index] = fmt.Sprintf("%spipeline-%02d/build-%07d/artifacts/%016x.tar.gz",
+			r.prefix, number%pipelineCount, number, random.Uint64())
 	}
 	return generated
 }
@@ -46,11 +47,12 @@ func runFill(ctx context.Context, r *run) error {
 		return errors.New("a batch needs the native API")
 	}
 	runBuilds := func(class string, perform func(context.Context, *run, *build) error) error {
-		return r.runClosedLoop(ctx, r.Clients, generateOperations((r.Count-1)/wire.MaxBatchOperations+1, func(number int) operation {
-			return operation{class: class, action: func(ctx context.Context, r *run, _ file) error {
-				return perform(ctx, r, r.generateBuild(uint64(number)))
-			}}
-		}))
+		return r.runClosedLoop(ctx, r.Clients,
+			generateOperations((r.Count-1)/wire.MaxBatchOperations+1, func(number int) operation {
+				return operation{class: class, action: func(ctx context.Context, r *run, _ file) error {
+					return perform(ctx, r, r.generateBuild(uint64(number)))
+				}}
+			}))
 	}
 	// After a failed save, an absent path would not be a wrong answer.
 	if err := runBuilds("save-batch", store.saveBuild); err != nil || r.report.Rows[0].FailureCount > 0 {

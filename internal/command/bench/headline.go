@@ -57,7 +57,7 @@ func (s *rateSearch) proposeRate() (rate, uncertainty float64) {
 	case passed == 0:
 		return failed / 2, math.Inf(1)
 	case failed/passed < searchResolution:
-		return failed, failed / passed // One stall of the machine must not bound the result for good.
+		return failed, failed / passed // One stall of the machine must not bound the result permanently.
 	default:
 		return math.Sqrt(passed * failed), failed / passed
 	}

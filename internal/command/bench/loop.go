@@ -85,7 +85,9 @@ func (r *run) performOperation(ctx context.Context, o operation) error {
 
 // runUntimed applies an action to files, to prepare or verify a workload.
 func (r *run) runUntimed(ctx context.Context, act action, files []file) error {
-	operations := generateOperations(len(files), func(index int) operation { return operation{action: act, file: files[index]} })
+	operations := generateOperations(len(files), func(index int) operation {
+		return operation{action: act, file: files[index]}
+	})
 	return dispatchOperations(ctx, untimedClients, operations, r.performOperation)
 }
 
@@ -146,7 +148,10 @@ func (r *run) logRequest(start time.Time, class string, latency time.Duration, e
 
 // dispatchOperations performs each operation no earlier than its offset. It adds a worker only
 // when none is idle, so that goroutines and their grown stacks are reused.
-func dispatchOperations(parent context.Context, workerLimit int, operations iter.Seq[operation], perform func(context.Context, operation) error) error {
+func dispatchOperations(
+	parent context.Context, workerLimit int, operations iter.Seq[operation],
+	perform func(context.Context, operation) error,
+) error {
 	group, ctx := errgroup.WithContext(parent)
 	queue, start, workerCount := make(chan operation), time.Now(), 0
 	for o := range operations {

@@ -31,7 +31,8 @@ type mix struct {
 
 func newBuildMix(r *run) *mix {
 	return &mix{run: r, readsPerSave: 2, deletesPerSave: 0.5, chooseSize: func() int64 {
-		return int64(min(smallSize*math.Exp(sizeSigma*r.random.NormFloat64())+8, float64(r.Size))) // 8 bytes keep content distinct.
+		// 8 bytes keep content distinct.
+		return int64(min(smallSize*math.Exp(sizeSigma*r.random.NormFloat64())+8, float64(r.Size)))
 	}}
 }
 
@@ -42,7 +43,9 @@ func runMixed(ctx context.Context, r *run) error {
 func runMixedCapacity(ctx context.Context, r *run) error {
 	m := newBuildMix(r)
 	return m.withFiles(ctx, r.Count, 4*r.Clients, func() error {
-		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation { return m.chooseOperation() }))
+		return r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
+			return m.chooseOperation()
+		}))
 	})
 }
 
@@ -63,7 +66,9 @@ func (m *mix) runAtRate(ctx context.Context, computeFactor func(time.Duration) f
 	saveCount := m.Rate * m.Duration.Seconds()
 	// The reserve covers two seconds of deletes, and the random excess of deletes over saves.
 	reserveCount := int(m.deletesPerSave * (2*m.Rate + 7*math.Sqrt(saveCount)))
-	return m.withFiles(ctx, int(saveCount), reserveCount, func() error { return m.runOpenLoop(ctx, m.scheduleOperations(computeFactor)) })
+	return m.withFiles(ctx, int(saveCount), reserveCount, func() error {
+		return m.runOpenLoop(ctx, m.scheduleOperations(computeFactor))
+	})
 }
 
 // withFiles saves the pool and reserveCount files for the first deletes, then calls execute.
@@ -84,9 +89,15 @@ func (m *mix) scheduleOperations(computeFactor func(time.Duration) float64) iter
 	return func(yield func(operation) bool) {
 		meanInterval := float64(time.Second) / (m.Rate * (1 + m.readsPerSave + m.deletesPerSave))
 		var bulkBytes int64
-		for offset := time.Duration(0); offset < m.Duration; offset += time.Duration(m.random.ExpFloat64()*meanInterval/computeFactor(offset)) + 1 {
+		sampleInterval := func(offset time.Duration) time.Duration {
+			return time.Duration(m.random.ExpFloat64()*meanInterval/computeFactor(offset)) + 1
+		}
+		for offset := time.Duration(0); offset < m.Duration; offset += sampleInterval(offset) {
 			for ; float64(bulkBytes) < offset.Seconds()*float64(m.BulkRate); bulkBytes += largeSize {
-				if !yield(operation{class: "save-bulk", action: enqueueAfter(saveFile, &m.stored), file: m.newFile(largeSize), offset: offset}) {
+				if !yield(operation{
+					class: "save-bulk", action: enqueueAfter(saveFile, &m.stored),
+					file: m.newFile(largeSize), offset: offset,
+				}) {
 					return
 				}
 			}

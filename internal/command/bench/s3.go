@@ -38,8 +38,9 @@ type s3Store struct {
 // NewS3Store creates the bucket if it is absent.
 func NewS3Store(ctx context.Context, config S3Config) (Store, error) {
 	s := &s3Store{S3Config: config, transport: &http.Transport{
-		TLSClientConfig: config.TLS, Protocols: &http.Protocols{}, MaxIdleConnsPerHost: maxInFlight, DisableCompression: true,
-		ReadBufferSize: s3BufferSize, WriteBufferSize: s3BufferSize, ResponseHeaderTimeout: 2 * time.Minute,
+		TLSClientConfig: config.TLS, Protocols: &http.Protocols{}, MaxIdleConnsPerHost: maxInFlight,
+		DisableCompression: true,
+		ReadBufferSize:     s3BufferSize, WriteBufferSize: s3BufferSize, ResponseHeaderTimeout: 2 * time.Minute,
 	}}
 	s.transport.Protocols.SetHTTP1(true)
 	err := discardBody(s.sendRequest(ctx, http.MethodHead, "", nil, 0))
@@ -60,7 +61,9 @@ func (s *s3Store) cloneForEndpoint(index int) (Store, error) {
 
 func (s *s3Store) closeConnections() { s.transport.CloseIdleConnections() }
 
-func (s *s3Store) sendRequest(ctx context.Context, method, resource string, body io.Reader, size int64) (io.ReadCloser, error) {
+func (s *s3Store) sendRequest(
+	ctx context.Context, method, resource string, body io.Reader, size int64,
+) (io.ReadCloser, error) {
 	endpoint := strings.TrimSuffix(s.Endpoints[s.rotation.Add(1)%uint64(len(s.Endpoints))], "/")
 	request, err := http.NewRequestWithContext(ctx, method, endpoint+"/"+s.Bucket+resource, body)
 	if err != nil {
@@ -113,7 +116,9 @@ func (s *s3Store) deleteFile(ctx context.Context, path string) error {
 }
 
 func (s *s3Store) listPage(ctx context.Context, prefix, after string) ([]string, error) {
-	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "start-after": {after}, "max-keys": {fmt.Sprint(pageSize)}}
+	query := url.Values{
+		"list-type": {"2"}, "prefix": {prefix}, "start-after": {after}, "max-keys": {fmt.Sprint(pageSize)},
+	}
 	body, err := s.sendRequest(ctx, http.MethodGet, "?"+query.Encode(), nil, 0)
 	if err != nil {
 		return nil, err

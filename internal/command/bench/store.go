@@ -47,11 +47,14 @@ func (s nativeStore) putFile(ctx context.Context, path string, body *io.SectionR
 	return s.putWithOptions(ctx, path, body, nil)
 }
 
-func (s nativeStore) putWithOptions(ctx context.Context, path string, body *io.SectionReader, options *client.WriteOptions) error {
+func (s nativeStore) putWithOptions(
+	ctx context.Context, path string, body *io.SectionReader, options *client.WriteOptions,
+) error {
 	path = s.prefix + path
 	result, err := s.client.Put(ctx, path, body, options)
 	if err == nil && (result.Path != path || result.Size != body.Size()) {
-		return fmt.Errorf("%w: acknowledged %d bytes at %q, expected %d", ErrWrongAnswer, result.Size, result.Path, body.Size())
+		return fmt.Errorf("%w: acknowledged %d bytes at %q, expected %d",
+			ErrWrongAnswer, result.Size, result.Path, body.Size())
 	}
 	return err
 }

@@ -76,7 +76,10 @@ func runKnownHash(ctx context.Context, r *run) error {
 			return err
 		}
 		err = r.runClosedLoop(ctx, r.Clients, generateOperations(r.Count, func(int) operation {
-			return operation{class: []string{"save-small", "save-large"}[index], action: known.saveDuplicate, file: r.newDuplicate(known.original)}
+			return operation{
+				class: []string{"save-small", "save-large"}[index], action: known.saveDuplicate,
+				file: r.newDuplicate(known.original),
+			}
 		}))
 		if err := cmp.Or(err, known.verifyDuplicates(ctx, r)); err != nil {
 			return err
@@ -120,7 +123,9 @@ func runStorm(ctx context.Context, r *run) error {
 	}
 	for range r.Clients {
 		offset := time.Duration(r.random.Int64N(int64(r.Duration)))
-		operations = append(operations, operation{class: "storm", action: saveLayer, file: r.newDuplicate(known.original), offset: offset})
+		operations = append(operations, operation{
+			class: "storm", action: saveLayer, file: r.newDuplicate(known.original), offset: offset,
+		})
 	}
 	slices.SortFunc(operations, compareOffsets)
 	start := time.Now()
@@ -134,7 +139,9 @@ func runStorm(ctx context.Context, r *run) error {
 
 // scheduleNeighbors returns saves on the index shard of sha256: new files as "other-PHASE", and between them
 // duplicates as "duplicate-PHASE". It saves one original for each duplicate, so few nodes have cached its entry.
-func (r *run) scheduleNeighbors(ctx context.Context, phase, sha256 string, duration time.Duration) ([]operation, error) {
+func (r *run) scheduleNeighbors(
+	ctx context.Context, phase, sha256 string, duration time.Duration,
+) ([]operation, error) {
 	var operations []operation
 	var originals []file
 	save, interval := enqueueAfter(saveFile, &r.stored), time.Duration(float64(time.Second)/r.Rate)+1
@@ -143,7 +150,9 @@ func (r *run) scheduleNeighbors(ctx context.Context, phase, sha256 string, durat
 		originals = append(originals, original)
 		operations = append(operations,
 			operation{class: "other-" + phase, action: save, file: r.newNeighbor(sha256), offset: offset},
-			operation{class: "duplicate-" + phase, action: save, file: r.newDuplicate(original), offset: offset + interval/2})
+			operation{
+				class: "duplicate-" + phase, action: save, file: r.newDuplicate(original), offset: offset + interval/2,
+			})
 	}
 	r.stored.files = append(r.stored.files, originals...)
 	return operations, r.runUntimed(ctx, saveFile, originals)
@@ -164,6 +173,9 @@ func runPullStorm(ctx context.Context, r *run) (err error) {
 		return err
 	}
 	return r.runOpenLoop(ctx, generateOperations(r.Clients, func(index int) operation {
-		return operation{class: "read", action: readFile, file: r.stored.files[0], offset: r.Duration / time.Duration(r.Clients) * time.Duration(index)}
+		return operation{
+			class: "read", action: readFile, file: r.stored.files[0],
+			offset: r.Duration / time.Duration(r.Clients) * time.Duration(index),
+		}
 	}))
 }

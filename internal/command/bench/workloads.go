@@ -33,22 +33,54 @@ type Workload struct {
 // Workloads lists what Run accepts.
 var Workloads = []Workload{
 	{"small-new", "new 16 KiB files, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: smallSize}, runNewSaves},
-	{"small-duplicate", "16 KiB files, 70% duplicates, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: smallSize}, runDuplicateSaves},
+	{
+		"small-duplicate", "16 KiB files, 70% duplicates, 64 clients",
+		Parameters{Clients: 64, Count: 20_000, Size: smallSize},
+		runDuplicateSaves,
+	},
 	{
 		"sustained", "small-duplicate for a minute",
 		Parameters{Clients: 64, Count: 20_000, Duration: time.Minute, Size: smallSize},
 		runSustainedSaves,
 	},
 	{"large-new", "new 32 MiB files, 8 clients", Parameters{Clients: 8, Count: 96, Size: largeSize}, runNewSaves},
-	{"large-duplicate", "32 MiB files, 70% duplicates, 8 clients", Parameters{Clients: 8, Count: 96, Size: largeSize}, runDuplicateSaves},
-	{"serial", "new and duplicate 16 KiB files, one client", Parameters{Clients: 1, Count: 1000, Size: smallSize}, runDuplicateSaves},
+	{
+		"large-duplicate", "32 MiB files, 70% duplicates, 8 clients",
+		Parameters{Clients: 8, Count: 96, Size: largeSize},
+		runDuplicateSaves,
+	},
+	{
+		"serial", "new and duplicate 16 KiB files, one client",
+		Parameters{Clients: 1, Count: 1000, Size: smallSize},
+		runDuplicateSaves,
+	},
 	{"stream-save", "one new 4 GiB file", Parameters{Clients: 1, Count: 1, Size: hugeSize}, runNewSaves},
 	{"stream-read", "one read of 4 GiB", Parameters{Clients: 1, Count: 1, Size: hugeSize}, runReads},
-	{"known-hash", "duplicates of 1 KiB and of 4 GiB with a known hash (native only)", Parameters{Clients: 1, Count: 200, Size: hugeSize}, runKnownHash},
-	{"read", "Zipf reads of 16 KiB files, 64 clients", Parameters{Clients: 64, Count: 100_000, Size: smallSize}, runReads},
-	{"list", "pages of 1,000 out of 10,000 paths, before and after 90% are deleted", Parameters{Clients: 1, Count: 10_000}, runListing},
-	{"mixed", "open loop: log-normal sizes, duplicates, reads, deletes, bursts", Parameters{Rate: 500, Duration: 30 * time.Second, Size: 256 << 20}, runMixed},
-	{"mixed-capacity", "the requests of mixed in a closed loop, 64 clients", Parameters{Clients: 64, Count: 20_000, Size: 256 << 20}, runMixedCapacity},
+	{
+		"known-hash", "duplicates of 1 KiB and of 4 GiB with a known hash (native only)",
+		Parameters{Clients: 1, Count: 200, Size: hugeSize},
+		runKnownHash,
+	},
+	{
+		"read", "Zipf reads of 16 KiB files, 64 clients",
+		Parameters{Clients: 64, Count: 100_000, Size: smallSize},
+		runReads,
+	},
+	{
+		"list", "pages of 1,000 out of 10,000 paths, before and after 90% are deleted",
+		Parameters{Clients: 1, Count: 10_000},
+		runListing,
+	},
+	{
+		"mixed", "open loop: log-normal sizes, duplicates, reads, deletes, bursts",
+		Parameters{Rate: 500, Duration: 30 * time.Second, Size: 256 << 20},
+		runMixed,
+	},
+	{
+		"mixed-capacity", "the requests of mixed in a closed loop, 64 clients",
+		Parameters{Clients: 64, Count: 20_000, Size: 256 << 20},
+		runMixedCapacity,
+	},
 	{
 		"headline", "the highest rate of mixed, up to 512 KiB, with a save p99 under 50 ms, in 10 trials",
 		Parameters{Count: 10, Rate: 1000, Duration: burstPeriod, Size: 512 << 10},
@@ -74,10 +106,26 @@ var Workloads = []Workload{
 		Parameters{Count: 1000, Rate: 46, Duration: time.Minute, Size: 256 << 20},
 		runArtifacts,
 	},
-	{"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second", Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize}, runPeak},
-	{"storm", "5,000 agents save one new 256 MiB file within a minute (native only)", Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100}, runStorm},
-	{"pull", "5,000 agents read one 16 MiB file within 20 s", Parameters{Clients: 5000, Duration: 20 * time.Second, Size: 16 << 20}, runPullStorm},
-	{"fill", "200,000 files of 16 bytes in batches of 256, 70% duplicates (native only)", Parameters{Clients: 32, Count: 200_000, Size: 16}, runFill},
+	{
+		"peak", "open loop: 5,000 saves, 5,000 deletes and 20,000 reads a second",
+		Parameters{Rate: 5000, Duration: 10 * time.Minute, Size: smallSize},
+		runPeak,
+	},
+	{
+		"storm", "5,000 agents save one new 256 MiB file within a minute (native only)",
+		Parameters{Clients: 5000, Duration: time.Minute, Size: 256 << 20, Rate: 100},
+		runStorm,
+	},
+	{
+		"pull", "5,000 agents read one 16 MiB file within 20 s",
+		Parameters{Clients: 5000, Duration: 20 * time.Second, Size: 16 << 20},
+		runPullStorm,
+	},
+	{
+		"fill", "200,000 files of 16 bytes in batches of 256, 70% duplicates (native only)",
+		Parameters{Clients: 32, Count: 200_000, Size: 16},
+		runFill,
+	},
 }
 
 // saveNewFiles saves count new files, untimed.
@@ -91,7 +139,9 @@ func (r *run) saveNewFiles(ctx context.Context, count int, chooseSize func() int
 
 // withPool saves one file per 20 requests, and calls execute with a function that draws from them
 // with Zipf popularity.
-func (r *run) withPool(ctx context.Context, requestCount int, chooseSize func() int64, execute func(drawFile func() file) error) error {
+func (r *run) withPool(
+	ctx context.Context, requestCount int, chooseSize func() int64, execute func(drawFile func() file) error,
+) error {
 	pool, err := r.saveNewFiles(ctx, min(requestCount/20+1, maxPoolSize), chooseSize)
 	if err != nil {
 		return err
@@ -157,13 +207,18 @@ func runListing(ctx context.Context, r *run) error {
 		paths, err := r.store.listPage(ctx, r.prefix, r.formatPath(after))
 		expected := files[max(int(after.pathID), deletedCount):]
 		expected = expected[:min(len(expected), pageSize)]
-		if err == nil && !slices.EqualFunc(paths, expected, func(path string, f file) bool { return path == r.formatPath(f) }) {
-			return fmt.Errorf("%w: the %d paths of the page differ from the %d expected", ErrWrongAnswer, len(paths), len(expected))
+		if err == nil && !slices.EqualFunc(paths, expected, func(path string, f file) bool {
+			return path == r.formatPath(f)
+		}) {
+			return fmt.Errorf("%w: the %d paths of the page differ from the %d expected",
+				ErrWrongAnswer, len(paths), len(expected))
 		}
 		return err
 	}
 	if err := r.runClosedLoop(ctx, r.Clients, generateOperations(timedPageCount, func(int) operation {
-		return operation{class: "list", action: listPage, file: file{pathID: r.random.Uint64N(uint64(max(r.Count-pageSize, 1)))}}
+		return operation{
+			class: "list", action: listPage, file: file{pathID: r.random.Uint64N(uint64(max(r.Count-pageSize, 1)))},
+		}
 	})); err != nil {
 		return err
 	}

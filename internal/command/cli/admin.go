@@ -11,7 +11,10 @@ import (
 
 // printResponse sends a request, and prints the response as JSON or else with printText, whose
 // tabs separate columns.
-func printResponse[Response any](ctx context.Context, command *cli.Command, method, target string, request any, response *Response, printText func(io.Writer, *Response)) error {
+func printResponse[Response any](
+	ctx context.Context, command *cli.Command, method, target string, request any, response *Response,
+	printText func(io.Writer, *Response),
+) error {
 	var body json.RawMessage
 	if err := callAPI(ctx, command, method, target, request, &body); err != nil {
 		return err

@@ -41,7 +41,9 @@ func resolveDiskRoutes(ctx context.Context, command *cli.Command) (routes []stri
 		return nil, err
 	}
 	for _, name := range command.Args().Slice() {
-		matches := slices.DeleteFunc(slices.Clone(list.Disks), func(d schema.Disk) bool { return !matchesDisk(name, &d) })
+		matches := slices.DeleteFunc(slices.Clone(list.Disks), func(d schema.Disk) bool {
+			return !matchesDisk(name, &d)
+		})
 		switch len(matches) {
 		case 0:
 			return nil, fmt.Errorf("no disk has the ID or directory %q; see `dedupvol disk ls`", name)

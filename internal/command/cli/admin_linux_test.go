@@ -10,7 +10,9 @@ import (
 )
 
 func useFixedResponse(t *testing.T, body string) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, body) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, body)
+	}))
 	t.Cleanup(server.Close)
 	t.Setenv("DEDUPVOL_ENDPOINTS", server.URL)
 	t.Setenv(tokenVariable, "test")
@@ -23,7 +25,9 @@ func TestEmptyLifetimeCreatesNoToken(t *testing.T) {
 }
 
 func TestFsckSaysWhetherProblemsClearByThemselves(t *testing.T) {
-	for problem, expected := range map[string]string{"pending_blobs": "clear by themselves", "lost_entries": "unreadable", "dangling_links": "unreadable"} {
+	for problem, expected := range map[string]string{
+		"pending_blobs": "clear by themselves", "lost_entries": "unreadable", "dangling_links": "unreadable",
+	} {
 		useFixedResponse(t, `{"problems": {"`+problem+`": {"count": 1}}}`)
 		requireFailure(t, "fsck", expected)
 	}

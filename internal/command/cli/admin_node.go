@@ -18,12 +18,15 @@ const nodeArgumentHelp = "NODE is a node ID, a peer address, or a host name for 
 
 func newNodeCommand() *cli.Command {
 	nodes := drainableKind{noun: "node", argumentHelp: nodeArgumentHelp, resolveRoutes: resolveNodeRoutes}
-	return &cli.Command{Name: "node", Usage: "list, drain and remove nodes, and check whether they can stop", Commands: []*cli.Command{
-		newListingCommand("list the nodes", "/v1/nodes", printNodes),
-		newOKToStopCommand(),
-		nodes.newDrainCommand(),
-		nodes.newRemoveCommand("remove drained or dead nodes for good"),
-	}}
+	return &cli.Command{
+		Name: "node", Usage: "list, drain and remove nodes, and check whether they can stop",
+		Commands: []*cli.Command{
+			newListingCommand("list the nodes", "/v1/nodes", printNodes),
+			newOKToStopCommand(),
+			nodes.newDrainCommand(),
+			nodes.newRemoveCommand("permanently remove drained or dead nodes"),
+		},
+	}
 }
 
 func printNodes(w io.Writer, list *schema.NodeList) {

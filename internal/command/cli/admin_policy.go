@@ -38,25 +38,33 @@ func setQuota(ctx context.Context, command *cli.Command) error {
 }
 
 func newProtectCommand() *cli.Command {
-	return &cli.Command{Name: "protect", Usage: "guard a prefix against deletes and overwrites", Commands: []*cli.Command{
-		{
-			Name: "set", Usage: "make a prefix immutable, or give it a trash", ArgsUsage: "PREFIX",
-			Description: "An option that is omitted keeps its value. --immutable=false and --trash 0 turn one off.",
-			Flags: []cli.Flag{
-				&cli.BoolFlag{Name: "immutable", Usage: "let paths and tags be created, but not changed or deleted"},
-				newNonEmptyFlag("trash", "keep deleted and overwritten files and images for `AGE`, such as 7d"),
-				newAllPathsFlag(),
+	return &cli.Command{
+		Name: "protect", Usage: "guard a prefix against deletes and overwrites",
+		Commands: []*cli.Command{
+			{
+				Name: "set", Usage: "make a prefix immutable, or give it a trash", ArgsUsage: "PREFIX",
+				Description: "An option that is omitted keeps its value. --immutable=false and --trash 0 turn one off.",
+				Flags: []cli.Flag{
+					&cli.BoolFlag{
+						Name: "immutable", Usage: "let paths and tags be created, but not changed or deleted",
+					},
+					newNonEmptyFlag("trash", "keep deleted and overwritten files and images for `AGE`, such as 7d"),
+					newAllPathsFlag(),
+				},
+				Before: requirePolicyPrefix, Action: setProtection,
 			},
-			Before: requirePolicyPrefix, Action: setProtection,
+			newListingCommand("list the protected prefixes", "/v1/protections", func(
+				w io.Writer, list *schema.ProtectionList,
+			) {
+				fmt.Fprintln(w, "PREFIX\tIMMUTABLE\tTRASH")
+				for _, protection := range list.Protections {
+					fmt.Fprintf(w, "%q\t%t\t%s\n",
+						protection.Prefix, protection.Immutable, cmp.Or(protection.TrashAge, "-"))
+				}
+			}),
+			newPolicyRemovalCommand("remove the protection of a prefix; what is in the trash stays", "/v1/protections"),
 		},
-		newListingCommand("list the protected prefixes", "/v1/protections", func(w io.Writer, list *schema.ProtectionList) {
-			fmt.Fprintln(w, "PREFIX\tIMMUTABLE\tTRASH")
-			for _, protection := range list.Protections {
-				fmt.Fprintf(w, "%q\t%t\t%s\n", protection.Prefix, protection.Immutable, cmp.Or(protection.TrashAge, "-"))
-			}
-		}),
-		newPolicyRemovalCommand("remove the protection of a prefix; what is in the trash stays", "/v1/protections"),
-	}}
+	}
 }
 
 func setProtection(ctx context.Context, command *cli.Command) error {
@@ -90,7 +98,8 @@ func newPolicyRemovalCommand(usage, route string) *cli.Command {
 	return &cli.Command{
 		Name: "rm", Usage: usage, ArgsUsage: "PREFIX",
 		Action: func(ctx context.Context, command *cli.Command) error {
-			return callAPI(ctx, command, http.MethodDelete, route+"?prefix="+url.QueryEscape(command.Args().First()), nil, nil)
+			return callAPI(ctx, command, http.MethodDelete,
+				route+"?prefix="+url.QueryEscape(command.Args().First()), nil, nil)
 		},
 	}
 }

@@ -13,18 +13,25 @@ import (
 )
 
 func newRecoverCommand() *cli.Command {
-	return &cli.Command{Name: "recover", Usage: "continue after the permanent loss of a quorum", Commands: append([]*cli.Command{
-		{
-			Name: "declare-lost", Usage: "declare that the disks of nodes are gone for good", ArgsUsage: "NODE...", Action: declareNodesLost,
-			Description: "Shards without a quorum continue on their survivors, and may lose their latest changes.\n" + nodeArgumentHelp,
-		},
-		{
-			Name: "resume", Usage: "resume the reclamation that declare-lost suspended",
-			Action: func(ctx context.Context, command *cli.Command) error {
-				return callAPI(ctx, command, http.MethodPost, "/v1/reclamation/resume", nil, nil)
+	return &cli.Command{
+		Name: "recover", Usage: "continue after the permanent loss of a quorum",
+		Commands: append([]*cli.Command{
+			{
+				Name: "declare-lost", Usage: "declare that the disks of nodes are permanently lost",
+				ArgsUsage: "NODE...",
+				Action:    declareNodesLost,
+				Description: "Shards without a quorum continue on their survivors, " +
+					"and may lose their latest changes.\n" +
+					nodeArgumentHelp,
 			},
-		},
-	}, newPeerRecoverCommands()...)}
+			{
+				Name: "resume", Usage: "resume the reclamation that declare-lost suspended",
+				Action: func(ctx context.Context, command *cli.Command) error {
+					return callAPI(ctx, command, http.MethodPost, "/v1/reclamation/resume", nil, nil)
+				},
+			},
+		}, newPeerRecoverCommands()...),
+	}
 }
 
 func declareNodesLost(ctx context.Context, command *cli.Command) error {
@@ -32,8 +39,10 @@ func declareNodesLost(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	return printResponse(ctx, command, http.MethodPost, "/v1/recovery", schema.RecoveryRequest{LostNodes: ids}, new(schema.RecoveryResult), func(w io.Writer, result *schema.RecoveryResult) {
-		fmt.Fprintf(w, "Declared lost: %s. Shards that had lost their quorum: %d.\n", strings.Join(ids, ", "), result.ForcedShardCount)
-		fmt.Fprintln(w, "Reclamation is suspended. Check `dedupvol fsck`, then run `dedupvol recover resume`.")
-	})
+	return printResponse(ctx, command, http.MethodPost, "/v1/recovery", schema.RecoveryRequest{LostNodes: ids},
+		new(schema.RecoveryResult), func(w io.Writer, result *schema.RecoveryResult) {
+			fmt.Fprintf(w, "Declared lost: %s. Shards that had lost their quorum: %d.\n",
+				strings.Join(ids, ", "), result.ForcedShardCount)
+			fmt.Fprintln(w, "Reclamation is suspended. Check `dedupvol fsck`, then run `dedupvol recover resume`.")
+		})
 }

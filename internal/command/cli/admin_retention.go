@@ -18,11 +18,15 @@ import (
 func newRetentionCommand() *cli.Command {
 	return &cli.Command{Name: "retention", Usage: "expire files by prefix and age", Commands: []*cli.Command{
 		{
-			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d", ArgsUsage: "PREFIX AGE",
+			Name: "set", Usage: "delete the files under a prefix once they reach an age such as 12h or 30d",
+			ArgsUsage:   "PREFIX AGE",
 			Description: "Only the rule with the longest matching prefix applies to a path.",
 			Flags: []cli.Flag{
 				&cli.BoolFlag{Name: "since-read", Usage: "measure the age from the last read or write"},
-				&cli.IntFlag{Name: "keep-last", Usage: "keep the newest `N` directories under PREFIX, and tags of each repository"},
+				&cli.IntFlag{
+					Name:  "keep-last",
+					Usage: "keep the newest `N` directories under PREFIX, and tags of each repository",
+				},
 				&cli.BoolFlag{Name: "untagged", Usage: "delete only images without a tag"},
 				&cli.BoolFlag{Name: "files-only", Usage: "delete no images"},
 				&cli.BoolFlag{Name: "dry-run", Usage: "show what the rule would delete now, and set nothing"},
@@ -71,7 +75,8 @@ func setRetentionRule(ctx context.Context, command *cli.Command) error {
 	if !command.Bool("dry-run") {
 		return callAPI(ctx, command, http.MethodPut, "/v1/retention?"+query, nil, nil)
 	}
-	return printResponse(ctx, command, http.MethodGet, "/v1/retention/preview?"+query, nil, new(schema.RulePreview), printPreview)
+	return printResponse(ctx, command, http.MethodGet, "/v1/retention/preview?"+query, nil,
+		new(schema.RulePreview), printPreview)
 }
 
 func printPreview(w io.Writer, preview *schema.RulePreview) {

@@ -58,23 +58,30 @@ type fsckReport struct {
 func newFsckCommand() *cli.Command {
 	return &cli.Command{
 		Name: "fsck", Usage: "audit links, refs, entries and blobs; exit 0 only if they have converged",
-		Flags: []cli.Flag{newJSONFlag(), &cli.BoolFlag{Name: "verify", Usage: "also reread and hash every stored byte"}},
+		Flags: []cli.Flag{
+			newJSONFlag(), &cli.BoolFlag{Name: "verify", Usage: "also reread and hash every stored byte"},
+		},
 		Action: func(ctx context.Context, command *cli.Command) error {
 			var report fsckReport
-			err := printResponse(ctx, command, http.MethodGet, fmt.Sprint("/v1/fsck?verify=", command.Bool("verify")), nil, &report, printFsckReport)
+			err := printResponse(ctx, command, http.MethodGet, fmt.Sprint("/v1/fsck?verify=", command.Bool("verify")),
+				nil, &report, printFsckReport)
 			switch {
 			case err != nil || report.Converged:
 				return err
 			case report.Problems["lost_entries"].Count > 0 || report.Problems["dangling_links"].Count > 0:
-				return errors.New("some files may be unreadable; start any node that is down, then save again or delete the paths that remain in lost_entries and dangling_links")
+				return errors.New("some files may be unreadable; " +
+					"start any node that is down, " +
+					"then save again or delete the paths that remain in lost_entries and dangling_links")
 			}
-			return errors.New("the cluster has not converged; pending, queued, unencoded, misplaced and unreclaimed items clear by themselves")
+			return errors.New("the cluster has not converged; " +
+				"pending, queued, unencoded, misplaced and unreclaimed items clear by themselves")
 		},
 	}
 }
 
 func printFsckReport(w io.Writer, report *fsckReport) {
-	fmt.Fprintf(w, "Links\t%d\nRefs\t%d\nEntries\t%d\nBlobs\t%d\nConverged\t%t\n", report.LinkCount, report.RefCount, report.EntryCount, report.BlobCount, report.Converged)
+	fmt.Fprintf(w, "Links\t%d\nRefs\t%d\nEntries\t%d\nBlobs\t%d\nConverged\t%t\n",
+		report.LinkCount, report.RefCount, report.EntryCount, report.BlobCount, report.Converged)
 	for _, name := range slices.Sorted(maps.Keys(report.Problems)) {
 		fmt.Fprintf(w, "\n%s: %d\n", name, report.Problems[name].Count)
 		for _, example := range report.Problems[name].Examples {

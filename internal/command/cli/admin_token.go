@@ -18,11 +18,15 @@ import (
 func newTokenCommand() *cli.Command {
 	return &cli.Command{Name: "token", Usage: "create, derive, list and revoke tokens", Commands: append([]*cli.Command{
 		{
-			Name: "create", Usage: "create a token and print it as ID.SECRET, which is also its S3 key pair", ArgsUsage: "NAME",
+			Name: "create", Usage: "create a token and print it as ID.SECRET, which is also its S3 key pair",
+			ArgsUsage:                 "NAME",
 			Action:                    createToken,
 			DisableSliceFlagSeparator: true, // a prefix may contain a comma
 			Flags: []cli.Flag{
-				&cli.StringFlag{Name: "grants", Value: "read,write", Usage: "comma-separated `GRANTS` from " + auth.AllGrants.String()},
+				&cli.StringFlag{
+					Name: "grants", Value: "read,write",
+					Usage: "comma-separated `GRANTS` from " + auth.AllGrants.String(),
+				},
 				&cli.StringSliceFlag{Name: "prefix", Usage: "limit the token to the paths that start with a `PREFIX`"},
 				newNonEmptyFlag("expires-in", "lifetime as a `DURATION` such as 12h or 90d (default: never)"),
 				newJSONFlag(),
@@ -46,9 +50,10 @@ func createToken(ctx context.Context, command *cli.Command) error {
 		Name: command.Args().First(), Grants: strings.Split(command.String("grants"), ","),
 		Prefixes: command.StringSlice("prefix"), ExpiresIn: command.String("expires-in"),
 	}
-	return printResponse(ctx, command, http.MethodPost, "/v1/tokens", request, new(schema.Token), func(w io.Writer, token *schema.Token) {
-		fmt.Fprintln(w, token.Bearer)
-	})
+	return printResponse(ctx, command, http.MethodPost, "/v1/tokens", request, new(schema.Token),
+		func(w io.Writer, token *schema.Token) {
+			fmt.Fprintln(w, token.Bearer)
+		})
 }
 
 func printTokens(w io.Writer, list *schema.TokenList) {

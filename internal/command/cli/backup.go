@@ -22,11 +22,16 @@ func newBackupCommand() *cli.Command {
 			Name: "create", Usage: "copy the files, images and policies that TARGET lacks",
 			Flags: newBackupRunFlags(newJSONFlag()), Action: withClient(createBackup),
 		},
-		{Name: "ls", Usage: "list the finished backups, oldest first", Flags: []cli.Flag{newJSONFlag()}, Action: listBackups},
+		{
+			Name: "ls", Usage: "list the finished backups, oldest first", Flags: []cli.Flag{newJSONFlag()},
+			Action: listBackups,
+		},
 		{
 			Name: "restore", Usage: "save the files, images and policies of a backup to the cluster",
 			Flags: newBackupRunFlags(newBackupIDFlag(), newJSONFlag(),
-				&cli.BoolFlag{Name: "overwrite", Usage: "replace the paths, tags and policies that differ from the backup"},
+				&cli.BoolFlag{
+					Name: "overwrite", Usage: "replace the paths, tags and policies that differ from the backup",
+				},
 				&cli.BoolFlag{Name: "no-policies", Usage: "restore no retention rules, quotas or protection"},
 			),
 			Action: withClient(restoreBackup),
@@ -74,7 +79,9 @@ func runBackupJob(command *cli.Command, run func(backup.Options) error) error {
 			counters.fileCount.Add(1)
 			counters.byteCount.Add(size)
 		},
-		OnWarning: func(err error) { fmt.Fprintln(command.Root().ErrWriter, "dedupvol:", quoteUnprintable(err.Error())) },
+		OnWarning: func(err error) {
+			fmt.Fprintln(command.Root().ErrWriter, "dedupvol:", quoteUnprintable(err.Error()))
+		},
 	})
 }
 
@@ -89,7 +96,8 @@ func createBackup(ctx context.Context, command *cli.Command, remote *client.Clie
 	}
 	summary.Segments = nil
 	return errors.Join(err, printResult(command, summary, "created backup %s with %s; copied %s, %s\n", summary.ID,
-		formatCounts(summary.Counts), english.Plural(int(summary.CopiedCount), "new content", ""), formatSize(summary.CopiedBytes)))
+		formatCounts(summary.Counts), english.Plural(int(summary.CopiedCount), "new content", ""),
+		formatSize(summary.CopiedBytes)))
 }
 
 func restoreBackup(ctx context.Context, command *cli.Command, remote *client.Client) error {
@@ -107,7 +115,8 @@ func restoreBackup(ctx context.Context, command *cli.Command, remote *client.Cli
 		return err
 	}
 	policies := english.Plural(int(result.PolicyCount), "policy", "")
-	return errors.Join(err, printResult(command, result, "restored %s and %s from backup %s\n", formatCounts(result.Counts), policies, result.ID))
+	return errors.Join(err, printResult(command, result, "restored %s and %s from backup %s\n",
+		formatCounts(result.Counts), policies, result.ID))
 }
 
 func verifyBackup(ctx context.Context, command *cli.Command) error {
@@ -140,17 +149,21 @@ func listBackups(ctx context.Context, command *cli.Command) error {
 			summary.Segments, summaries = nil, append(summaries, summary)
 		}
 	}
-	return errors.Join(err, printRecords(command, "ID\tDURATION\tPREFIX\tFILES\tIMAGES\tSIZE\tCOPIED\tLOST", summaries, printBackup))
+	return errors.Join(err, printRecords(command,
+		"ID\tDURATION\tPREFIX\tFILES\tIMAGES\tSIZE\tCOPIED\tLOST", summaries, printBackup))
 }
 
 func printBackup(w io.Writer, s *backup.Summary) {
 	fmt.Fprintf(w, "%s\t%s\t%q\t", s.ID, s.Finished.Sub(s.Started).Round(time.Second), s.Prefix)
-	fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%d\n", s.FileCount, s.ImageCount, formatSize(s.LogicalBytes), formatSize(s.CopiedBytes), s.LostCount)
+	fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%d\n",
+		s.FileCount, s.ImageCount, formatSize(s.LogicalBytes), formatSize(s.CopiedBytes), s.LostCount)
 }
 
 func formatCounts(counts backup.Counts) string {
-	files, images := english.Plural(int(counts.FileCount), "file", ""), english.Plural(int(counts.ImageCount), "image", "")
-	return fmt.Sprintf("%s, %s, %s (%s)", files, images, english.Plural(int(counts.TagCount), "tag", ""), formatSize(counts.LogicalBytes))
+	files := english.Plural(int(counts.FileCount), "file", "")
+	images := english.Plural(int(counts.ImageCount), "image", "")
+	return fmt.Sprintf("%s, %s, %s (%s)",
+		files, images, english.Plural(int(counts.TagCount), "tag", ""), formatSize(counts.LogicalBytes))
 }
 
 // printResult prints result for --json, nothing for --quiet, and otherwise the formatted text.

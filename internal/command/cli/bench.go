@@ -30,16 +30,38 @@ func newBenchCommand() *cli.Command {
 		Flags: []cli.Flag{
 			&cli.BoolFlag{Name: "s3", Usage: "use S3, with $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and $AWS_REGION"},
 			&cli.StringFlag{Name: "bucket", Value: "bench", Usage: "save under the bucket or directory `NAME`"},
-			&cli.IntFlag{Name: "clients", Usage: "concurrent clients of a closed loop, or agents of a burst", HideDefault: true, Validator: requirePositive[int]},
-			&cli.IntFlag{Name: "count", Usage: "requests of a closed loop, paths to list, or trials", HideDefault: true, Validator: requirePositive[int]},
-			&cli.StringFlag{Name: "size", Value: "0", Usage: "file `SIZE`, such as 16KiB; the largest size of mixed", HideDefault: true},
-			&cli.DurationFlag{Name: "duration", Usage: "length of an open loop", HideDefault: true, Validator: requirePositive[time.Duration]},
-			&cli.FloatFlag{Name: "rate", Usage: "mean saves per second of an open loop", HideDefault: true, Validator: requirePositive[float64]},
-			&cli.StringFlag{Name: "bulk-rate", Value: "0", Usage: "add `SIZE` per second of new 32 MiB files to mixed or peak", HideDefault: true},
-			&cli.StringFlag{Name: "corpus", Usage: "cut the files from those under `DIR`, instead of random bytes", TakesFile: true},
+			&cli.IntFlag{
+				Name: "clients", Usage: "concurrent clients of a closed loop, or agents of a burst", HideDefault: true,
+				Validator: requirePositive[int],
+			},
+			&cli.IntFlag{
+				Name: "count", Usage: "requests of a closed loop, paths to list, or trials", HideDefault: true,
+				Validator: requirePositive[int],
+			},
+			&cli.StringFlag{
+				Name: "size", Value: "0", Usage: "file `SIZE`, such as 16KiB; the largest size of mixed",
+				HideDefault: true,
+			},
+			&cli.DurationFlag{
+				Name: "duration", Usage: "length of an open loop", HideDefault: true,
+				Validator: requirePositive[time.Duration],
+			},
+			&cli.FloatFlag{
+				Name: "rate", Usage: "mean saves per second of an open loop", HideDefault: true,
+				Validator: requirePositive[float64],
+			},
+			&cli.StringFlag{
+				Name: "bulk-rate", Value: "0", Usage: "add `SIZE` per second of new 32 MiB files to mixed or peak",
+				HideDefault: true,
+			},
+			&cli.StringFlag{
+				Name: "corpus", Usage: "cut the files from those under `DIR`, instead of random bytes", TakesFile: true,
+			},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "seed of the operations, sizes and schedule"},
 			&cli.BoolFlag{Name: "keep", Usage: "do not delete the saved files"},
-			&cli.IntSliceFlag{Name: "server-pids", Usage: "report the CPU time and disk writes of these local `PIDS` (Linux)"},
+			&cli.IntSliceFlag{
+				Name: "server-pids", Usage: "report the CPU time and disk writes of these local `PIDS` (Linux)",
+			},
 			&cli.StringFlag{Name: "heap", Value: "1GiB", Usage: "`SIZE` of the memory that is prepared for bursts"},
 			&cli.StringFlag{
 				Name: "request-log", TakesFile: true,
@@ -74,8 +96,10 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	parameters := bench.Parameters{
-		Clients: command.Int("clients"), Count: command.Int("count"), Size: size, Duration: command.Duration("duration"),
-		Rate: command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"), KeepsFiles: command.Bool("keep"),
+		Clients: command.Int("clients"), Count: command.Int("count"), Size: size,
+		Duration: command.Duration("duration"),
+		Rate:     command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"),
+		KeepsFiles: command.Bool("keep"),
 		ServerPIDs: command.IntSlice("server-pids"),
 	}
 	if command.IsSet("corpus") {
@@ -112,7 +136,8 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		}
 		for _, row := range report.Rows {
 			if row.FailureCount > 0 {
-				failures = append(failures, fmt.Errorf("%s: %d %s requests failed, the first with: %s", name, row.FailureCount, row.Class, row.FirstFailure))
+				failures = append(failures, fmt.Errorf("%s: %d %s requests failed, the first with: %s",
+					name, row.FailureCount, row.Class, row.FirstFailure))
 			}
 		}
 	}
@@ -150,7 +175,8 @@ func openBenchStore(ctx context.Context, command *cli.Command) (bench.Store, err
 		return nil, err
 	}
 	config := bench.S3Config{
-		Endpoints: connection.Endpoints, TLS: connection.TLS, Bucket: command.String("bucket"), Region: cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"),
+		Endpoints: connection.Endpoints, TLS: connection.TLS, Bucket: command.String("bucket"),
+		Region:    cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"),
 		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
 	}
 	if config.AccessKey == "" || config.SecretKey == "" {

@@ -20,20 +20,28 @@ func newClusterCommand() *cli.Command {
 		config.ServeFlags = command.Args().Slice()
 		cluster, err := localcluster.Start(ctx, config)
 		if err == nil {
-			fmt.Fprintf(command.Root().Writer, "%d nodes are ready, the first at %s. To use them, source %s\n", cluster.NodeCount, cluster.GetURL(1), cluster.GetEnvironmentPath())
+			fmt.Fprintf(command.Root().Writer, "%d nodes are ready, the first at %s. To use them, source %s\n",
+				cluster.NodeCount, cluster.GetURL(1), cluster.GetEnvironmentPath())
 		}
 		return err
 	}
 	return &cli.Command{
 		Name: "cluster", Usage: "run a cluster of processes on this machine",
-		Flags: []cli.Flag{&cli.StringFlag{Name: "dir", Value: ".dedupvol", Destination: &config.Directory, Usage: "`DIR` for the nodes' data, logs and credentials"}},
+		Flags: []cli.Flag{
+			&cli.StringFlag{
+				Name: "dir", Value: ".dedupvol", Destination: &config.Directory,
+				Usage: "`DIR` for the nodes' data, logs and credentials",
+			},
+		},
 		Commands: []*cli.Command{
 			{
-				Name: "up", Usage: "start the nodes that are down, and wait until all are ready", ArgsUsage: "[-- SERVE_FLAGS...]", Action: startCluster,
+				Name: "up", Usage: "start the nodes that are down, and wait until all are ready",
+				ArgsUsage: "[-- SERVE_FLAGS...]", Action: startCluster,
 				Flags: []cli.Flag{
 					&cli.IntFlag{
 						Name: "nodes", Destination: &config.NodeCount, Validator: requireMinimum(2),
-						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultNodeCount), Usage: "number of nodes",
+						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultNodeCount),
+						Usage:       "number of nodes",
 					},
 					&cli.IntFlag{
 						Name: "disks", Destination: &config.DiskCount, Validator: requireMinimum(0),
@@ -41,17 +49,21 @@ func newClusterCommand() *cli.Command {
 					},
 					&cli.IntFlag{
 						Name: "zones", Destination: &config.ZoneCount, Validator: requireMinimum(1),
-						DefaultText: "as saved, or none", Usage: "number of zones, which the nodes are assigned round-robin",
+						DefaultText: "as saved, or none",
+						Usage:       "number of zones, which the nodes are assigned round-robin",
 					},
 					&cli.IntFlag{
 						Name: "base-port", Destination: &config.BasePort, Validator: requireMinimum(1),
-						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultBasePort), Usage: "first port; each node takes two",
+						DefaultText: "as saved, or " + strconv.Itoa(localcluster.DefaultBasePort),
+						Usage:       "first port; each node takes two",
 					},
 				},
 			},
 			{
 				Name: "down", Usage: "stop the nodes and keep their data",
-				Action: func(ctx context.Context, _ *cli.Command) error { return localcluster.Stop(ctx, config.Directory) },
+				Action: func(ctx context.Context, _ *cli.Command) error {
+					return localcluster.Stop(ctx, config.Directory)
+				},
 			},
 		},
 	}

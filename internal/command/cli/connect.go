@@ -20,27 +20,46 @@ const tokenVariable = "DEDUPVOL_TOKEN"
 
 func newConnectionFlags() []cli.Flag {
 	return []cli.Flag{
-		&cli.StringFlag{Name: "endpoints", Usage: "comma-separated `URLS` of nodes", Sources: cli.EnvVars("DEDUPVOL_ENDPOINTS")},
-		&cli.StringFlag{Name: "token-file", Usage: "read the token from `FILE` instead of $" + tokenVariable, Sources: cli.EnvVars("DEDUPVOL_TOKEN_FILE"), TakesFile: true},
-		&cli.StringFlag{Name: "ca-file", Usage: "trust only the PEM certificates in `FILE`", Sources: cli.EnvVars("DEDUPVOL_CA_FILE"), TakesFile: true},
-		&cli.StringFlag{Name: "prefer-zone", Usage: "discover the cluster's nodes and prefer those in `ZONE`", Sources: cli.EnvVars("DEDUPVOL_PREFER_ZONE")},
-		&cli.DurationFlag{Name: "retry-timeout", Value: time.Minute, Usage: "fail a request that makes no progress for `DURATION`", Sources: cli.EnvVars("DEDUPVOL_RETRY_TIMEOUT")},
+		&cli.StringFlag{
+			Name: "endpoints", Usage: "comma-separated `URLS` of nodes", Sources: cli.EnvVars("DEDUPVOL_ENDPOINTS"),
+		},
+		&cli.StringFlag{
+			Name: "token-file", Usage: "read the token from `FILE` instead of $" + tokenVariable,
+			Sources: cli.EnvVars("DEDUPVOL_TOKEN_FILE"), TakesFile: true,
+		},
+		&cli.StringFlag{
+			Name: "ca-file", Usage: "trust only the PEM certificates in `FILE`",
+			Sources: cli.EnvVars("DEDUPVOL_CA_FILE"), TakesFile: true,
+		},
+		&cli.StringFlag{
+			Name: "prefer-zone", Usage: "discover the cluster's nodes and prefer those in `ZONE`",
+			Sources: cli.EnvVars("DEDUPVOL_PREFER_ZONE"),
+		},
+		&cli.DurationFlag{
+			Name: "retry-timeout", Value: time.Minute, Usage: "fail a request that makes no progress for `DURATION`",
+			Sources: cli.EnvVars("DEDUPVOL_RETRY_TIMEOUT"),
+		},
 		newRequestIDFlag(),
 	}
 }
 
 // readEndpointConfig returns the connection settings without the token.
 func readEndpointConfig(command *cli.Command) (client.Config, error) {
-	config := client.Config{Endpoints: strings.Fields(strings.ReplaceAll(command.String("endpoints"), ",", " ")), RetryTimeout: command.Duration("retry-timeout")}
+	config := client.Config{
+		Endpoints:    strings.Fields(strings.ReplaceAll(command.String("endpoints"), ",", " ")),
+		RetryTimeout: command.Duration("retry-timeout"),
+	}
 	if len(config.Endpoints) == 0 {
-		return config, errors.New("no endpoints: set DEDUPVOL_ENDPOINTS or --endpoints, or source the env file of a local cluster")
+		return config,
+			errors.New("no endpoints: set DEDUPVOL_ENDPOINTS or --endpoints, or source the env file of a local cluster")
 	}
 	if path := command.String("ca-file"); path != "" {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
 			return config, fmt.Errorf("CA file: %w", err)
 		}
-		if config.TLS = (&tls.Config{RootCAs: x509.NewCertPool()}); !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+		config.TLS = (&tls.Config{RootCAs: x509.NewCertPool()})
+		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
 			return config, fmt.Errorf("CA file %q holds no PEM certificate", path)
 		}
 	}

@@ -14,7 +14,8 @@ import (
 
 func newCopyCommand() *cli.Command {
 	return &cli.Command{
-		Name: "cp", Usage: "copy a file or a directory tree inside the volume, moving no bytes", ArgsUsage: "SOURCE TARGET",
+		Name: "cp", Usage: "copy a file or a directory tree inside the volume, moving no bytes",
+		ArgsUsage:   "SOURCE TARGET",
 		Description: `A TARGET that ends in "/" gets the name of SOURCE appended.`,
 		Flags:       newTransferFlags("copy everything under SOURCE/ to TARGET/"),
 		Action:      withSourcePath(runCopy),

@@ -46,7 +46,8 @@ func runUsage(ctx context.Context, command *cli.Command, remote *client.Client) 
 func printUsages(w io.Writer, usages []schema.Usage) {
 	fmt.Fprintln(w, "SIZE\tFILES\tQUOTA\tTRASH\tUPLOADS\tPREFIX")
 	for _, usage := range usages {
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%q\n", formatSize(usage.LogicalBytes), usage.FileCount, formatQuotas(&usage),
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%q\n",
+			formatSize(usage.LogicalBytes), usage.FileCount, formatQuotas(&usage),
 			formatOptionalSize(usage.TrashBytes), formatOptionalSize(usage.UploadBytes), usage.Prefix)
 	}
 }

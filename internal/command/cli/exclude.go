@@ -11,8 +11,9 @@ import (
 
 func newExcludeFlag() cli.Flag {
 	return &cli.StringSliceFlag{
-		Name:  "exclude",
-		Usage: "with -r, skip the files and directories that match `PATTERN`, such as '*.o', 'cache/' or 'docs/**/*.png'",
+		Name: "exclude",
+		Usage: "with -r, skip the files and directories that match `PATTERN`, such as '*.o', " +
+			"'cache/' or 'docs/**/*.png'",
 	}
 }
 

@@ -64,7 +64,9 @@ func TestFileCommands(t *testing.T) {
 			"link": {Data: []byte("bin/tool"), Mode: os.ModeSymlink},
 		}
 		require.NoError(t, os.CopyFS("source", tree))
-		for _, line := range []string{"put -r source a", "put - ab", "put - a", "cp -r a b", "rm -r a", "get -r b target"} {
+		for _, line := range []string{
+			"put -r source a", "put - ab", "put - a", "cp -r a b", "rm -r a", "get -r b target",
+		} {
 			requireSuccess(t, line)
 		}
 		describeFile := func(name string) string {
@@ -90,7 +92,8 @@ func TestFileCommands(t *testing.T) {
 		tree := fstest.MapFS{"small.json": {Data: []byte("{}")}, "large.png": {Data: make([]byte, 1<<20)}, "plain": {}}
 		require.NoError(t, os.CopyFS("typed", tree))
 		for _, line := range []string{
-			"put -r typed t", "put - t/piped.pdf", "put typed/small.json t/renamed", "put --content-type a/b - t/explicit.pdf",
+			"put -r typed t", "put - t/piped.pdf", "put typed/small.json t/renamed",
+			"put --content-type a/b - t/explicit.pdf",
 		} {
 			requireSuccess(t, line)
 		}
@@ -118,7 +121,9 @@ func TestFileCommands(t *testing.T) {
 	})
 
 	t.Run("confinement", func(t *testing.T) {
-		require.NoError(t, os.CopyFS(".", fstest.MapFS{"outside": {Mode: os.ModeDir}, "inside/link": {Data: []byte("../outside"), Mode: os.ModeSymlink}}))
+		require.NoError(t, os.CopyFS(".", fstest.MapFS{
+			"outside": {Mode: os.ModeDir}, "inside/link": {Data: []byte("../outside"), Mode: os.ModeSymlink},
+		}))
 		requireSuccess(t, "put - dots/../outside/file")
 		requireSuccess(t, "put - linked/link/file")
 		requireFailure(t, "get -r dots inside", "not a valid name")

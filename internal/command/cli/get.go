@@ -26,8 +26,9 @@ var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 func newGetCommand() *cli.Command {
 	return &cli.Command{
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
-		Description:               `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
-		Flags:                     append(newTransferFlags("read everything under PATH/ into the directory LOCAL"), newExcludeFlag()),
+		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
+		Flags: append(newTransferFlags("read everything under PATH/ into the directory LOCAL"),
+			newExcludeFlag()),
 		DisableSliceFlagSeparator: true,
 		Action:                    withSourcePath(runGet),
 	}

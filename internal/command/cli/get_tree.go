@@ -54,7 +54,9 @@ func (f plannedFile) getSize() int64 { return f.Size }
 
 // getTree reads the files under prefix into directory. It creates symbolic links last, so that none redirects a
 // file of the same tree.
-func (t transfer) getTree(ctx context.Context, command *cli.Command, prefix, directory string, excluded exclusions) error {
+func (t transfer) getTree(
+	ctx context.Context, command *cli.Command, prefix, directory string, excluded exclusions,
+) error {
 	download := &treeDownload{
 		transfer: t, prefix: prefix, exclusions: excluded,
 		writeSlots: semaphore.NewWeighted(maxConcurrentWrites), symlinks: map[string]string{},
@@ -130,7 +132,8 @@ func (d *treeDownload) planFile(file client.File) (planned plannedFile, err erro
 	}
 	name, err := localize(relativePath)
 	if err != nil {
-		return planned, fmt.Errorf("get %q: %q is not a valid name inside the target directory", file.Path, relativePath)
+		return planned, fmt.Errorf("get %q: %q is not a valid name inside the target directory",
+			file.Path, relativePath)
 	}
 	if !isDirectoryMarker(&file) {
 		name, planned.baseName = filepath.Dir(name), filepath.Base(name)
@@ -150,10 +153,13 @@ func rejectNameConflicts(files iter.Seq2[client.File, error]) iter.Seq2[client.F
 	return func(yield func(client.File, error) bool) {
 		var prefixes []string // the earlier paths with which the current one starts
 		for file, err := range files {
-			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return !strings.HasPrefix(file.Path, prefix) })
+			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool {
+				return !strings.HasPrefix(file.Path, prefix)
+			})
 			for _, prefix := range prefixes {
 				if strings.HasPrefix(file.Path, prefix+"/") {
-					err = fmt.Errorf("both %q and %q are stored, but a local name cannot be a file and a directory", prefix, file.Path)
+					err = fmt.Errorf("both %q and %q are stored, but a local name cannot be a file and a directory",
+						prefix, file.Path)
 				}
 			}
 			if !yield(file, err) || err != nil {

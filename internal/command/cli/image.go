@@ -20,7 +20,9 @@ func newImageCommand() *cli.Command {
 		Name: "ls", Usage: "list the images of the repositories under a prefix, newest first", ArgsUsage: "[PREFIX]",
 		Description: "--json prints one object per line.",
 		Flags: []cli.Flag{
-			&cli.BoolFlag{Name: "untagged", Usage: "list only the images that have no tag and are part of no other image"},
+			&cli.BoolFlag{
+				Name: "untagged", Usage: "list only the images that have no tag and are part of no other image",
+			},
 			newJSONFlag(),
 		},
 		Action: withClient(runImageList),

@@ -56,7 +56,8 @@ func checkFileRemoval(ctx context.Context, remote *client.Client, path string) e
 func checkTreeRemoval(ctx context.Context, remote *client.Client, prefix string) error {
 	immutable, err := listImmutablePrefixes(ctx, remote, prefix)
 	if len(immutable) > 0 {
-		return fmt.Errorf("%w: the files under %q cannot be deleted, so nothing is deleted", client.ErrImmutable, immutable[0])
+		return fmt.Errorf("%w: the files under %q cannot be deleted, so nothing is deleted",
+			client.ErrImmutable, immutable[0])
 	}
 	return err
 }
@@ -71,7 +72,8 @@ type plannedSave struct {
 // checkConflicts returns client.ErrImmutable if one of saves would change an immutable file under prefix. It reads
 // saves only if there is such a file.
 func checkConflicts(
-	ctx context.Context, command *cli.Command, remote *client.Client, prefix string, saves iter.Seq2[plannedSave, error],
+	ctx context.Context, command *cli.Command, remote *client.Client, prefix string,
+	saves iter.Seq2[plannedSave, error],
 ) error {
 	immutable, err := listImmutablePrefixes(ctx, remote, prefix)
 	if len(immutable) == 0 {
@@ -127,7 +129,8 @@ func checkCopyConflicts(ctx context.Context, command *cli.Command, remote *clien
 
 // checkPutConflicts is checkConflicts for a save of tree under prefix.
 func checkPutConflicts(
-	ctx context.Context, command *cli.Command, remote *client.Client, tree localTree, prefix string, options client.WriteOptions,
+	ctx context.Context, command *cli.Command, remote *client.Client, tree localTree, prefix string,
+	options client.WriteOptions,
 ) error {
 	return checkConflicts(ctx, command, remote, prefix, func(yield func(plannedSave, error) bool) {
 		for file, err := range tree.walkFiles() {
@@ -147,7 +150,9 @@ func (f localFile) describeSave(path string, options client.WriteOptions) (clien
 	options = f.buildOptions(path, options)
 	hash := sha256.New()
 	err := f.copyContent(hash)
-	return client.File{SHA256: hex.EncodeToString(hash.Sum(nil)), ContentType: options.ContentType, Metadata: options.Metadata}, err
+	return client.File{
+		SHA256: hex.EncodeToString(hash.Sum(nil)), ContentType: options.ContentType, Metadata: options.Metadata,
+	}, err
 }
 
 // copyContent writes the bytes of a regular file, or the target of a symbolic link.

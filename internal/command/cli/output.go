@@ -42,7 +42,9 @@ func printValue(command *cli.Command, value any, printText func(io.Writer)) erro
 
 // printRecords prints one JSON object per line, or else a table with an optional heading. Tabs separate
 // the columns of heading and printRow.
-func printRecords[Record any](command *cli.Command, heading string, records []Record, printRow func(io.Writer, Record)) error {
+func printRecords[Record any](
+	command *cli.Command, heading string, records []Record, printRow func(io.Writer, Record),
+) error {
 	output := bufio.NewWriter(command.Root().Writer)
 	if command.Bool("json") {
 		for _, record := range records {
@@ -63,7 +65,9 @@ func printRecords[Record any](command *cli.Command, heading string, records []Re
 }
 
 // streamRecords prints one line for each of records as it arrives: a JSON object, or else the result of formatLine.
-func streamRecords[Record any](command *cli.Command, records iter.Seq2[Record, error], formatLine func(Record) string) error {
+func streamRecords[Record any](
+	command *cli.Command, records iter.Seq2[Record, error], formatLine func(Record) string,
+) error {
 	output, isJSON := bufio.NewWriter(command.Root().Writer), command.Bool("json")
 	for record, err := range records {
 		switch {

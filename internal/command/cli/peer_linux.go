@@ -22,7 +22,9 @@ func newInitCommand() *cli.Command {
 }
 
 func newPeerTokenCommands() []*cli.Command {
-	return []*cli.Command{newPeerCommand("recover", "create and print a token with all grants, using the cluster secret", recoverToken)}
+	return []*cli.Command{
+		newPeerCommand("recover", "create and print a token with all grants, using the cluster secret", recoverToken),
+	}
 }
 
 func newPeerRecoverCommands() []*cli.Command {
@@ -67,7 +69,8 @@ func runInit(ctx context.Context, command *cli.Command, peers rpc.Transport) err
 	// After any other error the token may be the only one of a new cluster, so it must not be lost.
 	fmt.Fprintln(command.Root().Writer, root.FormatBearer())
 	if err != nil {
-		return fmt.Errorf("%w; run init again, and if it finds the cluster initialized, use the token printed above", err)
+		return fmt.Errorf("%w; run init again, and if it finds the cluster initialized, use the token printed above",
+			err)
 	}
 	fmt.Fprintln(command.Root().ErrWriter, "Created the cluster. This token has all grants and is shown only once.")
 	return nil

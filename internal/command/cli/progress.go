@@ -70,7 +70,8 @@ func (p *progress) startBar(command *cli.Command) (stop func()) {
 
 func (p *progress) renderBar(output io.Writer, done <-chan struct{}) {
 	bar := progressbar.NewOptions64(1, progressbar.OptionSetWriter(output), progressbar.OptionShowBytes(true),
-		progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(), progressbar.OptionSetWidth(20), progressbar.OptionSetPredictTime(false))
+		progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(), progressbar.OptionSetWidth(20),
+		progressbar.OptionSetPredictTime(false))
 	for ticks := time.Tick(100 * time.Millisecond); ; {
 		select {
 		case <-done:
@@ -114,7 +115,9 @@ func (p *progress) addUnchanged(size int64) {
 }
 
 // expectBytes adds the size of each of items to the total as it passes.
-func expectBytes[Item any](counters *progress, items iter.Seq2[Item, error], getSize func(Item) int64) iter.Seq2[Item, error] {
+func expectBytes[Item any](
+	counters *progress, items iter.Seq2[Item, error], getSize func(Item) int64,
+) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		items(func(item Item, err error) bool {
 			if err == nil {

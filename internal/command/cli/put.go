@@ -23,7 +23,9 @@ func newPutCommand() *cli.Command {
 		Description: `LOCAL "-" is standard input. A PATH that ends in "/" gets the name of LOCAL appended.`,
 		Flags: append(newTransferFlags("save the contents of the directory LOCAL under PATH/"),
 			newExcludeFlag(),
-			&cli.StringFlag{Name: "content-type", Usage: "the media `TYPE` that reads return (default: by the extension)"},
+			&cli.StringFlag{
+				Name: "content-type", Usage: "the media `TYPE` that reads return (default: by the extension)",
+			},
 			&cli.StringMapFlag{Name: "metadata", Usage: "store `NAME=VALUE` with each file"},
 			&cli.BoolFlag{Name: "if-absent", Usage: "fail instead of overwriting a path"},
 		),
@@ -56,11 +58,13 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 			return err
 		case !info.IsDir():
 			counters.expectedBytes.Add(info.Size())
-			return saver.putFile(ctx, local, resolveTargetPath(path, filepath.Base(local)), addFileType(options, info.Mode()))
+			return saver.putFile(ctx, local, resolveTargetPath(path, filepath.Base(local)),
+				addFileType(options, info.Mode()))
 		case !command.Bool("recursive"):
 			return fmt.Errorf("%q is a directory; use -r", local)
 		}
-		return saver.putTree(ctx, command, localTree{directory: local, exclusions: excluded}, formatDirectoryPrefix(path), options)
+		return saver.putTree(ctx, command, localTree{directory: local, exclusions: excluded},
+			formatDirectoryPrefix(path), options)
 	})
 }
 
@@ -89,7 +93,8 @@ func hasShrunk(file *os.File, initialSize int64) bool {
 
 // chooseContentType prefers the type in options, then that of the extension of path, then that of localName.
 func chooseContentType(options client.WriteOptions, path, localName string) string {
-	return cmp.Or(options.ContentType, mime.TypeByExtension(filepath.Ext(path)), mime.TypeByExtension(filepath.Ext(localName)))
+	return cmp.Or(options.ContentType, mime.TypeByExtension(filepath.Ext(path)),
+		mime.TypeByExtension(filepath.Ext(localName)))
 }
 
 func (t transfer) putStream(ctx context.Context, source io.Reader, path string, options client.WriteOptions) error {

@@ -74,7 +74,8 @@ func (t localTree) walkDirectory(directory localFile, yield func(localFile, erro
 	for _, entry := range entries {
 		// filepath.Join would resolve a ".." in the name lexically, which differs after a symbolic link.
 		file := localFile{
-			name: formatDirectoryPrefix(directory.name) + entry.Name(), relativePath: directory.relativePath + entry.Name(),
+			name:         formatDirectoryPrefix(directory.name) + entry.Name(),
+			relativePath: directory.relativePath + entry.Name(),
 		}
 		if t.exclusions.matchEntry(file.relativePath, entry.IsDir()) {
 			continue

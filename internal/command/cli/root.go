@@ -44,7 +44,8 @@ func newRootCommand() *cli.Command {
 		Flags: newConnectionFlags(),
 		Commands: slices.Concat(
 			[]*cli.Command{
-				newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newCopyCommand(),
+				newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(),
+				newRemoveCommand(), newCopyCommand(),
 				newUsageCommand(), newTrashCommand(), newFindCommand(), newImageCommand(), newBackupCommand(),
 				newStatusCommand(), newFsckCommand(), newNodeCommand(), newDiskCommand(), newRecoverCommand(),
 				newTokenCommand(), newOIDCCommand(), newRetentionCommand(), newQuotaCommand(), newProtectCommand(),
@@ -82,8 +83,11 @@ func getVersion() string {
 }
 
 func newVersionCommand() *cli.Command {
-	return &cli.Command{Name: "version", Usage: "print the version", Action: func(_ context.Context, command *cli.Command) error {
-		cli.ShowVersion(command.Root())
-		return nil
-	}}
+	return &cli.Command{
+		Name: "version", Usage: "print the version",
+		Action: func(_ context.Context, command *cli.Command) error {
+			cli.ShowVersion(command.Root())
+			return nil
+		},
+	}
 }

@@ -48,10 +48,14 @@ func tuneCollector(start time.Time, startBytes uint64) {
 		if isCollectorFixed.Load() {
 			return
 		}
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+		samples := []metrics.Sample{
+			{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		}
 		metrics.Read(samples)
 		live, scanned, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		sample := heapSample{float64(live), float64(scanned), float64(allocated-startBytes) / max(time.Since(start), 1).Seconds()}
+		sample := heapSample{
+			float64(live), float64(scanned), float64(allocated-startBytes) / max(time.Since(start), 1).Seconds(),
+		}
 		debug.SetGCPercent(sample.computeGCPercent(float64(cacheBytes.Load())))
 		tuneCollector(time.Now(), allocated)
 	}, struct{}{})

@@ -48,41 +48,60 @@ func newServeCommand(run func(context.Context, server.Config) error) *cli.Comman
 				Usage: "`DIR` on a disk for large content; without any, everything is under --data",
 			},
 			&cli.StringSliceFlag{
-				Name: "shared-disk", Sources: newVariableSource("shared-disk"), Config: cli.StringConfig{TrimSpace: true},
-				Usage: "like --disk, for a `DIR` that is meant to be on the file system of / or --data",
+				Name: "shared-disk", Sources: newVariableSource("shared-disk"),
+				Config: cli.StringConfig{TrimSpace: true},
+				Usage:  "like --disk, for a `DIR` that is meant to be on the file system of / or --data",
 			},
 			newSecretFileFlag(),
 			newStringSetting("listen", "127.0.0.1:7400", &config.ListenAddress, "`HOST:PORT` for clients"),
 			newStringSetting("peer-listen", defaultPeerAddress, &config.PeerAddress, "`HOST:PORT` for other nodes"),
 			newStringSetting("advertise", "", &n.Address, "`HOST:PORT` at which other nodes reach --peer-listen"),
 			newStringSetting("advertise-url", "", &n.Endpoint, "`URL` at which clients reach --listen"),
-			&cli.StringSliceFlag{Name: "join", Sources: newVariableSource("join"), Usage: "peer `ADDRESSES` of some members, separated by commas"},
+			&cli.StringSliceFlag{
+				Name: "join", Sources: newVariableSource("join"),
+				Usage: "peer `ADDRESSES` of some members, separated by commas",
+			},
 			newStringSetting("host", hostname, &n.Host,
 				"failure domain `NAME`; two replicas never share one. If unset, all nodes on one kernel get the same"),
 			newStringSetting("zone", "", &n.Zone, "zone `NAME`; replicas span zones"),
-			newStringSetting("tls-cert", "", &config.CertificateFile, "PEM certificate chain `FILE` for clients, reloaded when it changes"),
+			newStringSetting("tls-cert", "", &config.CertificateFile,
+				"PEM certificate chain `FILE` for clients, reloaded when it changes"),
 			newStringSetting("tls-key", "", &config.KeyFile, "PEM private key `FILE`"),
-			&cli.BoolFlag{Name: "allow-plain-http", Sources: newVariableSource("allow-plain-http"), Destination: &config.AllowsPlainHTTP, Usage: "serve clients without TLS on an address other than loopback"},
-			newDurationSetting("reclaim-delay", 2*time.Minute, 0, &n.Maintenance.ReclaimDelay, "how long content without paths stays linkable"),
-			newDurationSetting("epoch-interval", node.DefaultEpochInterval, time.Millisecond, &n.EpochInterval, "period of the logical clock that paces clean-up"),
-			newDurationSetting("dead-timeout", control.DefaultDeadTimeout, time.Second, &n.DeadTimeout, "silence after which a node's replicas are replaced"),
-			newDurationSetting("audit-interval", 24*time.Hour, time.Second, &n.Maintenance.AuditInterval, "mean time between audits of confirmed refs and blobs"),
-			newDurationSetting("shutdown-delay", 0, 0, &config.ShutdownDelay, "how long a stopping node takes requests after it fails readiness"),
-			newDurationSetting("shutdown-timeout", 30*time.Second, 0, &config.ShutdownTimeout, "how long a stopping node waits for requests in progress"),
+			&cli.BoolFlag{
+				Name: "allow-plain-http", Sources: newVariableSource("allow-plain-http"),
+				Destination: &config.AllowsPlainHTTP,
+				Usage:       "serve clients without TLS on an address other than loopback",
+			},
+			newDurationSetting("reclaim-delay", 2*time.Minute, 0, &n.Maintenance.ReclaimDelay,
+				"how long content without paths stays linkable"),
+			newDurationSetting("epoch-interval", node.DefaultEpochInterval, time.Millisecond, &n.EpochInterval,
+				"period of the logical clock that paces clean-up"),
+			newDurationSetting("dead-timeout", control.DefaultDeadTimeout, time.Second, &n.DeadTimeout,
+				"silence after which a node's replicas are replaced"),
+			newDurationSetting("audit-interval", 24*time.Hour, time.Second, &n.Maintenance.AuditInterval,
+				"mean time between audits of confirmed refs and blobs"),
+			newDurationSetting("shutdown-delay", 0, 0, &config.ShutdownDelay,
+				"how long a stopping node takes requests after it fails readiness"),
+			newDurationSetting("shutdown-timeout", 30*time.Second, 0, &config.ShutdownTimeout,
+				"how long a stopping node waits for requests in progress"),
 			newStringSetting("metadata-cache", "256MiB", nil, "`SIZE` of the metadata cache"),
 			newStringSetting("content-cache", "256MiB", nil, "`SIZE` of the cache of verified content"),
-			newStringSetting("reserve", "0", nil, "`SIZE` of the disk space that blobs leave free; 0 selects an eighth of the disk, up to 2GiB"),
+			newStringSetting("reserve", "0", nil,
+				"`SIZE` of the disk space that blobs leave free; 0 selects an eighth of the disk, up to 2GiB"),
 			newStringSetting("scrub-rate", "8MB", nil, "`SIZE` that the scrubber verifies per second"),
 			newCountSetting("max-connections", 16384, 1, &config.MaxConnections,
 				"client connections; a further one evicts an unauthenticated or idle one"),
 			newCountSetting("max-requests", gateway.DefaultMaxRequests, 1, &config.MaxRequests,
 				"requests in progress; further ones queue for up to 10s"),
 			newCountSetting("split-rows", balance.DefaultSplitRows, 2, nil, "rows above which a shard splits"),
-			newCountSetting("split-rate", balance.DefaultSplitRate, 1, nil, "operations per second above which a shard splits"),
-			newCountSetting("large-cluster-hosts", balance.DefaultLargeClusterHosts, 5, &n.Balance.LargeClusterHosts, "hosts from which shards have 5 voters"),
+			newCountSetting("split-rate", balance.DefaultSplitRate, 1, nil,
+				"operations per second above which a shard splits"),
+			newCountSetting("large-cluster-hosts", balance.DefaultLargeClusterHosts, 5, &n.Balance.LargeClusterHosts,
+				"hosts from which shards have 5 voters"),
 			newStringSetting("log-level", "info", nil, "`LEVEL`: debug, info, warn or error"),
 			newStringSetting("log-format", "text", nil, "`FORMAT`: text or json"),
-			newStringSetting("access-log", "", &config.AccessLogFile, "`FILE` that gets one JSON line for each request"),
+			newStringSetting("access-log", "", &config.AccessLogFile,
+				"`FILE` that gets one JSON line for each request"),
 			newDurationSetting("slow-request", gateway.DefaultSlowRequest, time.Millisecond, &config.SlowRequest,
 				"duration from which a request is in the node's log, plus 1s for each 50MB that it transfers"),
 		},
@@ -113,7 +132,8 @@ func completeServerConfig(command *cli.Command, config *server.Config) (err erro
 		return err
 	}
 	disks, dedicated := &n.Blob.Disks, command.StringSlice("disk")
-	disks.Directories, err = resolveDiskDirectories(slices.Concat(dedicated, command.StringSlice("shared-disk")), n.Directory)
+	disks.Directories, err = resolveDiskDirectories(slices.Concat(dedicated, command.StringSlice("shared-disk")),
+		n.Directory)
 	if err != nil {
 		return err
 	}
@@ -149,7 +169,8 @@ func resolveDiskDirectories(values []string, dataDirectory string) (directories 
 		}
 		for _, other := range directories {
 			if containsPath(other, directory) || containsPath(directory, other) {
-				return nil, fmt.Errorf("--disk %s overlaps %s; --data and each --disk need separate directories", value, other)
+				return nil, fmt.Errorf("--disk %s overlaps %s; --data and each --disk need separate directories",
+					value, other)
 			}
 		}
 		directories = append(directories, directory)
@@ -186,7 +207,8 @@ func formatStringer(_ []string, attribute slog.Attr) slog.Attr {
 }
 
 func newSecretFileFlag() cli.Flag {
-	return newStringSetting("secret-file", "", nil, "`FILE` with the cluster secret; without it, $"+secretVariable+" holds the secret")
+	return newStringSetting("secret-file", "", nil,
+		"`FILE` with the cluster secret; without it, $"+secretVariable+" holds the secret")
 }
 
 // readSecrets has no flag for the secret itself, because other users can read a process's arguments.
@@ -198,7 +220,8 @@ func readSecrets(command *cli.Command) (secrets transport.Secrets, err error) {
 		return secrets, nil
 	}
 	if secrets.Current = transport.TrimSecret(os.Getenv(secretVariable)); secrets.Current == "" {
-		return secrets, fmt.Errorf("set --secret-file or %s to the cluster secret; `openssl rand -hex 32` creates one", secretVariable)
+		return secrets, fmt.Errorf("set --secret-file or %s to the cluster secret; `openssl rand -hex 32` creates one",
+			secretVariable)
 	}
 	return secrets, nil
 }

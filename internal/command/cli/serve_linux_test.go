@@ -32,9 +32,11 @@ func TestServeSettingPrecedence(t *testing.T) {
 	t.Setenv("DEDUPVOL_ZONE", "variable")
 	secretFile := t.TempDir() + "/secret"
 	require.NoError(t, os.WriteFile(secretFile, []byte("from a file\r\n"), 0o600))
-	config, err := parseServeArguments(t, "data: file\nhost: file\nzone: file\nreclaim-delay: 0s\n", "--host", "flag", "--secret-file", secretFile)
+	config, err := parseServeArguments(t, "data: file\nhost: file\nzone: file\nreclaim-delay: 0s\n",
+		"--host", "flag", "--secret-file", secretFile)
 	require.NoError(t, err)
-	require.Equal(t, []string{"flag", "variable", "file"}, []string{config.Node.Host, config.Node.Zone, config.Node.Directory})
+	require.Equal(t, []string{"flag", "variable", "file"},
+		[]string{config.Node.Host, config.Node.Zone, config.Node.Directory})
 	require.Equal(t, "from a file", config.Secret)
 	require.Zero(t, config.Node.Maintenance.ReclaimDelay)
 	require.Equal(t, 3*time.Minute, config.Node.DeadTimeout)

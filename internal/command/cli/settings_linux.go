@@ -22,12 +22,16 @@ func newVariableSource(name string) cli.ValueSourceChain {
 
 func newStringSetting(name, value string, destination *string, usage string) cli.Flag {
 	return &cli.StringFlag{
-		Name: name, Value: value, Destination: destination, Usage: usage, Sources: newVariableSource(name), Config: cli.StringConfig{TrimSpace: true},
+		Name: name, Value: value, Destination: destination, Usage: usage, Sources: newVariableSource(name),
+		Config: cli.StringConfig{TrimSpace: true},
 	}
 }
 
 func newDurationSetting(name string, value, minimum time.Duration, destination *time.Duration, usage string) cli.Flag {
-	return &cli.DurationFlag{Name: name, Value: value, Destination: destination, Usage: usage, Sources: newVariableSource(name), Validator: requireMinimum(minimum)}
+	return &cli.DurationFlag{
+		Name: name, Value: value, Destination: destination, Usage: usage, Sources: newVariableSource(name),
+		Validator: requireMinimum(minimum),
+	}
 }
 
 func newCountSetting(name string, value, minimum int, destination *int, usage string) cli.Flag {
@@ -64,7 +68,9 @@ func applyConfigFile(command *cli.Command, path string) error {
 	isSeen := map[string]bool{}
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		name, value := strings.ToLower(strings.ReplaceAll(key, "_", "-")), settings[key]
-		isSetting := name != "config" && name != "help" && slices.ContainsFunc(command.Flags, func(flag cli.Flag) bool { return flag.Names()[0] == name })
+		isSetting := name != "config" && name != "help" && slices.ContainsFunc(command.Flags, func(flag cli.Flag) bool {
+			return flag.Names()[0] == name
+		})
 		switch {
 		case !isSetting:
 			err = errors.New("unknown key; `dedupvol serve --help` lists the keys")

@@ -41,8 +41,10 @@ func runStat(ctx context.Context, command *cli.Command, remote *client.Client) e
 		}{file, storage})
 	}
 	table := tabwriter.NewWriter(command.Root().Writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "path\t%s\nsize\t%d (%s)\nsha256\t%s\nmodified\t%s\ncontent type\t%s\n", quoteUnprintable(file.Path),
-		file.Size, formatSize(file.Size), file.SHA256, file.Modified.Format(time.RFC3339), quoteUnprintable(file.ContentType))
+	fmt.Fprintf(table, "path\t%s\nsize\t%d (%s)\nsha256\t%s\nmodified\t%s\ncontent type\t%s\n",
+		quoteUnprintable(file.Path),
+		file.Size, formatSize(file.Size), file.SHA256, file.Modified.Format(time.RFC3339),
+		quoteUnprintable(file.ContentType))
 	for _, name := range slices.Sorted(maps.Keys(file.Metadata)) {
 		fmt.Fprintf(table, "metadata\t%s=%s\n", name, quoteUnprintable(file.Metadata[name]))
 	}

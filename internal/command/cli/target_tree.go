@@ -45,7 +45,9 @@ func (t *targetTree) openRoot(name string) error {
 		return err
 	}
 	top := &targetDirectory{name: ".", isNew: errors.Is(statErr, fs.ErrNotExist)}
-	t.handles, t.byName, t.ordered = newDirectoryCache(root), map[string]*targetDirectory{".": top}, []*targetDirectory{top}
+	t.handles = newDirectoryCache(root)
+	t.byName = map[string]*targetDirectory{".": top}
+	t.ordered = []*targetDirectory{top}
 	return nil
 }
 

@@ -88,7 +88,8 @@ func checkTree(ctx context.Context, remote *client.Client, prefix string) (err e
 func withSourcePath(action func(context.Context, *cli.Command, *client.Client) error) cli.ActionFunc {
 	return withClient(func(ctx context.Context, command *cli.Command, remote *client.Client) error {
 		path, err := command.Args().First(), action(ctx, command, remote)
-		if errors.Is(err, client.ErrNotFound) && !command.Bool("recursive") && checkTree(ctx, remote, formatDirectoryPrefix(path)) == nil {
+		if errors.Is(err, client.ErrNotFound) && !command.Bool("recursive") &&
+			checkTree(ctx, remote, formatDirectoryPrefix(path)) == nil {
 			return fmt.Errorf("%q is a directory; use -r", path)
 		}
 		return err

@@ -23,32 +23,39 @@ import (
 )
 
 func newTrashCommand() *cli.Command {
-	return &cli.Command{Name: "trash", Usage: "restore deleted and overwritten files and images", Commands: []*cli.Command{
-		{
-			Name: "ls", Usage: "list the trash under a prefix", ArgsUsage: "[PREFIX]",
-			Description: "The columns are deletion time, size, version and path. --json prints one object per line.",
-			Flags:       []cli.Flag{newJSONFlag()},
-			Action:      withClient(runTrashList),
-		},
-		{
-			Name: "restore", Usage: "restore the last version of a file, of NAME:TAG or of NAME@DIGEST", ArgsUsage: "PATH",
-			Description: "A restore is a save: what it overwrites goes to the trash in turn.",
-			Flags: []cli.Flag{
-				newRecursiveFlag("restore the deleted paths and images under PATH/"),
-				newQuietFlag(), newParallelFlag(4 * defaultParallelism),
-				newNonEmptyFlag("version", "restore the version `ID` from \"trash ls\""),
-				&cli.BoolFlag{Name: "overwrite", Usage: "with -r, also restore the paths that exist"},
-				&cli.DurationFlag{Name: "within", Usage: "with -r, restore only what was trashed in the last `DURATION`"},
+	return &cli.Command{
+		Name: "trash", Usage: "restore deleted and overwritten files and images",
+		Commands: []*cli.Command{
+			{
+				Name: "ls", Usage: "list the trash under a prefix", ArgsUsage: "[PREFIX]",
+				Description: "The columns are deletion time, size, " +
+					"version and path. --json prints one object per line.",
+				Flags:  []cli.Flag{newJSONFlag()},
+				Action: withClient(runTrashList),
 			},
-			Action: withClient(runTrashRestore),
+			{
+				Name: "restore", Usage: "restore the last version of a file, of NAME:TAG or of NAME@DIGEST",
+				ArgsUsage:   "PATH",
+				Description: "A restore is a save: what it overwrites goes to the trash in turn.",
+				Flags: []cli.Flag{
+					newRecursiveFlag("restore the deleted paths and images under PATH/"),
+					newQuietFlag(), newParallelFlag(4 * defaultParallelism),
+					newNonEmptyFlag("version", "restore the version `ID` from \"trash ls\""),
+					&cli.BoolFlag{Name: "overwrite", Usage: "with -r, also restore the paths that exist"},
+					&cli.DurationFlag{
+						Name: "within", Usage: "with -r, restore only what was trashed in the last `DURATION`",
+					},
+				},
+				Action: withClient(runTrashRestore),
+			},
+			{
+				Name: "purge", ArgsUsage: "PATH",
+				Usage:  "remove all trashed versions of a file, of NAME:TAG or of NAME@DIGEST; needs the admin grant",
+				Flags:  []cli.Flag{newRecursiveFlag("remove those of the files and images under PATH/ instead")},
+				Action: runTrashPurge,
+			},
 		},
-		{
-			Name: "purge", ArgsUsage: "PATH",
-			Usage:  "remove all trashed versions of a file, of NAME:TAG or of NAME@DIGEST; needs the admin grant",
-			Flags:  []cli.Flag{newRecursiveFlag("remove those of the files and images under PATH/ instead")},
-			Action: runTrashPurge,
-		},
-	}}
+	}
 }
 
 // listTrashedPaths yields the versions of each path under prefix, in the order in which they were trashed.
@@ -85,7 +92,8 @@ func compareTrashOrder(a, b schema.TrashEntry) int {
 
 // listTrash yields those versions of each path under prefix that selectVersions returns.
 func listTrash(
-	ctx context.Context, remote *client.Client, prefix string, selectVersions func([]schema.TrashEntry) []schema.TrashEntry,
+	ctx context.Context, remote *client.Client, prefix string,
+	selectVersions func([]schema.TrashEntry) []schema.TrashEntry,
 ) iter.Seq2[schema.TrashEntry, error] {
 	return func(yield func(schema.TrashEntry, error) bool) {
 		for versions, err := range listTrashedPaths(ctx, remote, prefix) {
@@ -160,7 +168,8 @@ func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 		return nil
 	})
 	if count := int(skippedCount.Load()); count > 0 {
-		fmt.Fprintf(command.Root().ErrWriter, "left %s; --overwrite restores those too\n", english.Plural(count, "existing path", ""))
+		fmt.Fprintf(command.Root().ErrWriter, "left %s; --overwrite restores those too\n",
+			english.Plural(count, "existing path", ""))
 	} else if err == nil && t.progress.fileCount.Load() == 0 {
 		return fmt.Errorf("%w: the trash has nothing to restore under %q", client.ErrNotFound, prefix)
 	}

@@ -61,7 +61,8 @@ func TestTrees(t *testing.T) {
 		"link": {Data: []byte("src/main.c"), Mode: fs.ModeSymlink},
 	}))
 	for name, mode := range map[string]fs.FileMode{
-		"src/main.o": 0o666, "large": 0o640, "private/key": 0o400, "private": 0o700, "frozen/tool": 0o555, "frozen": 0o555,
+		"src/main.o": 0o666, "large": 0o640, "private/key": 0o400, "private": 0o700,
+		"frozen/tool": 0o555, "frozen": 0o555,
 	} {
 		require.NoError(t, os.Chmod("source/"+name, mode))
 	}
@@ -114,7 +115,8 @@ func TestTrees(t *testing.T) {
 	})
 
 	t.Run("exclude", func(t *testing.T) {
-		const flags = "--exclude *.{o,a} --exclude private/ --exclude /tool --exclude large/ --exclude ./nested/** --exclude frozen"
+		const flags = "--exclude *.{o,a} --exclude private/ --exclude /tool --exclude large/ --exclude ./nested/** " +
+			"--exclude frozen"
 		const expected = "large link nested src src/main.c"
 		requireSuccess(t, "get -r "+flags+" saved partial")
 		require.Equal(t, expected, listNames(t, "partial"))

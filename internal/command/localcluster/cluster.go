@@ -85,10 +85,12 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func (c *Cluster) ensureNodeReady(ctx context.Context, executable string, number int) error {
 	var reason error
 	wasStarted := false
-	for start := time.Now(); ctx.Err() == nil; core.Sleep(ctx, min(20*time.Millisecond+time.Since(start)/20, time.Second)) {
+	for start := time.Now(); ctx.Err() == nil; core.Sleep(ctx,
+		min(20*time.Millisecond+time.Since(start)/20, time.Second)) {
 		if c.findProcess(number) == 0 {
 			if wasStarted {
-				return fmt.Errorf("node %d exited; %s ends with:\n%s", number, c.getNodePath(number, "log"), c.readLogTail(number))
+				return fmt.Errorf("node %d exited; %s ends with:\n%s",
+					number, c.getNodePath(number, "log"), c.readLogTail(number))
 			}
 			if err := c.StartNode(executable, number); err != nil {
 				return fmt.Errorf("start node %d: %w", number, err)
@@ -103,7 +105,8 @@ func (c *Cluster) ensureNodeReady(ctx context.Context, executable string, number
 			reason = err
 		}
 	}
-	return fmt.Errorf("node %d is not ready (see %s): %w", number, c.getNodePath(number, "log"), cmp.Or(reason, ctx.Err()))
+	return fmt.Errorf("node %d is not ready (see %s): %w",
+		number, c.getNodePath(number, "log"), cmp.Or(reason, ctx.Err()))
 }
 
 func (c *Cluster) checkNode(ctx context.Context, number int) error {
@@ -132,7 +135,9 @@ func (c *Cluster) checkNode(ctx context.Context, number int) error {
 }
 
 func (c *Cluster) initializeCluster(ctx context.Context) error {
-	peers, err := transport.New(transport.Config{Secrets: transport.Secrets{Current: c.Secret}, Logger: slog.New(slog.DiscardHandler)})
+	peers, err := transport.New(transport.Config{
+		Secrets: transport.Secrets{Current: c.Secret}, Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		return err
 	}

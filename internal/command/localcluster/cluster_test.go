@@ -56,7 +56,10 @@ func newShell(t *testing.T) *shell {
 func (s *shell) runScript(script string) (string, error) {
 	command := exec.Command("sh", "-ec", "[ ! -e .dedupvol/env ] || . .dedupvol/env\n"+script)
 	command.Dir = s.directory
-	command.Env = []string{"RUN_AS_DEDUPVOL=1", "GORACE=atexit_sleep_ms=0", fmt.Sprint("PORT=", s.basePort), "PATH=" + s.directory + ":" + os.Getenv("PATH")}
+	command.Env = []string{
+		"RUN_AS_DEDUPVOL=1", "GORACE=atexit_sleep_ms=0", fmt.Sprint("PORT=", s.basePort),
+		"PATH=" + s.directory + ":" + os.Getenv("PATH"),
+	}
 	output, err := command.CombinedOutput()
 	return string(bytes.TrimSpace(output)), err
 }
@@ -89,7 +92,8 @@ func (s *shell) waitForSuccess(script string) {
 func TestClusterLifecycle(t *testing.T) {
 	s := newShell(t)
 	s.requireSuccess("dedupvol cluster up --nodes 3 --base-port $PORT -- --epoch-interval 500ms --zone saved")
-	s.requireSuccess("echo first | dedupvol put - a; dedupvol cluster down; cp -a .dedupvol/node-1/data old; dedupvol cluster up; dedupvol cp a b")
+	s.requireSuccess("echo first | dedupvol put - a; dedupvol cluster down; cp -a .dedupvol/node-1/data old; " +
+		"dedupvol cluster up; dedupvol cp a b")
 	otherPID := s.requireSuccess("cat .dedupvol/node-2/pid")
 	for _, damage := range []string{"rm -r data", "rm -r data; cp -a ../../old data"} {
 		s.requireSuccess("(cd .dedupvol/node-1; kill -9 $(cat pid); " + damage + "); dedupvol cluster up")
@@ -98,9 +102,13 @@ func TestClusterLifecycle(t *testing.T) {
 	}
 	require.Equal(t, otherPID, s.requireSuccess("cat .dedupvol/node-2/pid"))
 	require.Equal(t, "700 600 600", s.requireSuccess("cd .dedupvol; echo $(stat -c %a node-1/data env secret)"))
-	s.requireSuccess("cd .dedupvol; ! grep -a -f secret -e $AWS_SECRET_ACCESS_KEY node-*/log /proc/$(cat node-1/pid)/cmdline")
+	s.requireSuccess("cd .dedupvol; ! grep -a -f secret -e $AWS_SECRET_ACCESS_KEY node-*/log /proc/$(cat " +
+		"node-1/pid)/cmdline")
 
-	require.Equal(t, "4", s.requireSuccess("dedupvol cluster up --nodes 4 >/dev/null; dedupvol --endpoints ${DEDUPVOL_ENDPOINTS##*,} node ls | grep -c saved"))
+	require.Equal(t,
+		"4",
+		s.requireSuccess("dedupvol cluster up --nodes 4 >/dev/null; "+
+			"dedupvol --endpoints ${DEDUPVOL_ENDPOINTS##*,} node ls | grep -c saved"))
 	s.requireFailure("dedupvol node remove node-2", "drain")
 	s.requireSuccess("dedupvol node drain node-2")
 	s.waitForSuccess("dedupvol node remove node-2")
@@ -120,12 +128,14 @@ func TestAdministrationCommands(t *testing.T) {
 	s.requireFailure("dedupvol cluster down other-directory", "wrong argument count")
 	const recoverToken = "DEDUPVOL_TOKEN= dedupvol token recover --peer 127.0.0.2:$((PORT+3))"
 	s.requireFailure("DEDUPVOL_SECRET=other$(cat .dedupvol/secret) "+recoverToken, "secret")
-	require.Equal(t, "2", s.requireSuccess(recoverToken+" --secret-file .dedupvol/secret >recovered; dedupvol --token-file recovered token ls | grep -c admin"))
+	require.Equal(t, "2", s.requireSuccess(recoverToken+
+		" --secret-file .dedupvol/secret >recovered; dedupvol --token-file recovered token ls | grep -c admin"))
 	s.requireSuccess("dedupvol --token-file token put token a,b/file")
 	s.requireFailure("dedupvol --token-file token put token a/file", "outside the prefixes")
 	require.NotContains(t, s.requireSuccess("dedupvol token revoke $(cat token); dedupvol token ls"), "team")
 	s.waitForSuccess("dedupvol retention set --dry-run a 1s | grep a,b/file")
-	require.Regexp(t, `"a" +1s`, s.requireSuccess("dedupvol stat a,b/file; dedupvol retention set a 1s; dedupvol retention ls"))
+	require.Regexp(t, `"a" +1s`,
+		s.requireSuccess("dedupvol stat a,b/file; dedupvol retention set a 1s; dedupvol retention ls"))
 	s.waitForSuccess("dedupvol status | grep '^Files  *0 '")
 	s.requireSuccess("dedupvol retention rm a")
 	s.requireFailure(`dedupvol retention set "$UNSET" 1d`, "--all-paths")
@@ -150,7 +160,9 @@ func TestSIGTERMFinishesAnUpload(t *testing.T) {
 	connection, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", s.basePort))
 	require.NoError(t, err)
 	defer connection.Close()
-	fmt.Fprintf(connection, "PUT /v1/files/a HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n", token)
+	fmt.Fprintf(connection,
+		"PUT /v1/files/a HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\n"+
+			"Content-Length: 4\r\n\r\n", token)
 	_, err = connection.Read(make([]byte, 1))
 	require.NoError(t, err)
 
@@ -165,7 +177,8 @@ func TestSIGTERMFinishesAnUpload(t *testing.T) {
 
 func TestAddedNodeGetsTheRotatedSecret(t *testing.T) {
 	s := newShell(t)
-	s.requireSuccess("dedupvol cluster up --nodes 2 --base-port $PORT; sed s/^/new/ .dedupvol/secret >.dedupvol/secret.next")
+	s.requireSuccess("dedupvol cluster up --nodes 2 --base-port $PORT; " +
+		"sed s/^/new/ .dedupvol/secret >.dedupvol/secret.next")
 	s.waitForSuccess(`[ $(dedupvol node ls | grep -cE ' [0-9a-f]{8},[0-9a-f]{8}$') = 2 ]`)
 	s.requireSuccess("mv .dedupvol/secret.next .dedupvol/secret")
 	s.waitForSuccess(`[ $(dedupvol node ls | grep -cE ' [0-9a-f]{8}$') = 2 ]`)

@@ -96,7 +96,8 @@ func (c *Cluster) findProcess(number int) int {
 	arguments, _ := process.CmdLine()
 	stat, err := process.Stat()
 	// A process has no arguments while it starts or exits, and holds its ports until its last thread ends.
-	isInTransition := len(arguments) == 0 && err == nil && stat.Flags&kernelThreadFlag == 0 && (stat.State != "Z" || stat.NumThreads > 1)
+	isInTransition := len(arguments) == 0 && err == nil && stat.Flags&kernelThreadFlag == 0 &&
+		(stat.State != "Z" || stat.NumThreads > 1)
 	if isInTransition || slices.Contains(arguments, c.getNodePath(number, "data")) {
 		return pid
 	}

@@ -11,7 +11,8 @@ import (
 
 func TestSecretsStayOutOfLogsAndArguments(t *testing.T) {
 	s := newShell(t)
-	exposed := s.requireSuccess("dedupvol cluster up --nodes 2 --base-port $PORT -- --log-level debug --log-format json")
+	exposed := s.requireSuccess("dedupvol cluster up --nodes 2 --base-port $PORT -- --log-level debug " +
+		"--log-format json")
 	s.requireFailure(`DEDUPVOL_TOKEN=$AWS_SECRET_ACCESS_KEY dedupvol ls ""`, "malformed ID")
 	exposed += s.requireSuccess(`echo content | dedupvol put - file; dedupvol token ls --json
 		for node in .dedupvol/node-*; do cat $node/log /proc/$(cat $node/pid)/cmdline; done`)

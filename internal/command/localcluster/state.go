@@ -30,7 +30,10 @@ const (
 )
 
 // reservedFlags are the flags of serve that must differ between nodes, or that would change the URLs.
-var reservedFlags = []string{"data", "disk", "shared-disk", "listen", "peer-listen", "advertise", "advertise-url", "host", "secret-file", "tls-cert", "tls-key"}
+var reservedFlags = []string{
+	"data", "disk", "shared-disk", "listen", "peer-listen", "advertise", "advertise-url", "host", "secret-file",
+	"tls-cert", "tls-key",
+}
 
 // Cluster is the saved description of a local cluster. Its nodes are numbered from 1.
 type Cluster struct {
@@ -82,7 +85,8 @@ func (c *Cluster) loadState() error {
 }
 
 func (c *Cluster) applyConfig(config Config) error {
-	nodeCount, basePort := cmp.Or(config.NodeCount, c.NodeCount, DefaultNodeCount), cmp.Or(config.BasePort, c.BasePort, DefaultBasePort)
+	nodeCount := cmp.Or(config.NodeCount, c.NodeCount, DefaultNodeCount)
+	basePort := cmp.Or(config.BasePort, c.BasePort, DefaultBasePort)
 	zoneCount, diskCount := cmp.Or(config.ZoneCount, c.ZoneCount), cmp.Or(config.DiskCount, c.DiskCount)
 	isRunning := false
 	for number := 1; number <= c.NodeCount; number++ {
@@ -96,7 +100,8 @@ func (c *Cluster) applyConfig(config Config) error {
 	case basePort < 1 || nodeCount > (math.MaxUint16+1-basePort)/2:
 		return fmt.Errorf("--base-port %d does not leave 2 valid ports for each of %d nodes", basePort, nodeCount)
 	case basePort != c.BasePort && isRunning:
-		return fmt.Errorf("--base-port is %d, but the cluster in %s runs on %d; run `dedupvol cluster down` first", basePort, c.directory, c.BasePort)
+		return fmt.Errorf("--base-port is %d, but the cluster in %s runs on %d; run `dedupvol cluster down` first",
+			basePort, c.directory, c.BasePort)
 	case diskCount > maxDiskCount:
 		return fmt.Errorf("--disks is %d, but the maximum is %d", diskCount, maxDiskCount)
 	case diskCount != c.DiskCount && isRunning:

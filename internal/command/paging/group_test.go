@@ -11,7 +11,8 @@ import (
 
 func TestGroupBySize(t *testing.T) {
 	const limit = client.MaxBatchFileSize
-	sizes := slices.Concat([]int64{1, limit + 1}, slices.Repeat([]int64{limit}, 4), make([]int64, client.MaxBatchLength+1))
+	sizes := slices.Concat([]int64{1, limit + 1}, slices.Repeat([]int64{limit}, 4),
+		make([]int64, client.MaxBatchLength+1))
 	items := func(yield func(int64, error) bool) {
 		slices.Values(sizes)(func(size int64) bool { return yield(size, nil) })
 	}

@@ -95,7 +95,8 @@ func listDepartingNodes(members []core.Member) (lost, draining []core.NodeID) {
 // evacuateNodes is the task that replaces the blobs on dead, draining and removed nodes. A
 // draining node still serves its blobs, so they come last.
 func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
-	queued, degradedShards := &contribution{total: &r.Progress.QueuedCount}, &contribution{total: &r.Progress.DegradedShardCount}
+	queued := &contribution{total: &r.Progress.QueuedCount}
+	degradedShards := &contribution{total: &r.Progress.DegradedShardCount}
 	defer queued.setValue(0)
 	defer degradedShards.setValue(0)
 	for ctx.Err() == nil {

@@ -168,7 +168,9 @@ func (c *converter) listCopies(ctx context.Context, copies []*content.SmallCopy)
 		}
 		coverage.Mark("third replicas were copied in a batch")
 		c.Progress.CopiedBytes.Add(current.Content.Size)
-		change := index.Relisting{Expected: current.Content, Content: current.Content, Epoch: current.Epoch, IsFinal: true}
+		change := index.Relisting{
+			Expected: current.Content, Content: current.Content, Epoch: current.Epoch, IsFinal: true,
+		}
 		change.Content.Replicas = append(slices.Clone(current.Content.Replicas), current.Added)
 		copied = append(copied, change)
 	}

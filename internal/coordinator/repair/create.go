@@ -30,7 +30,8 @@ func (r *Repairer) copyReplica(
 	if isUrgent {
 		preferred = stored.Replicas
 	}
-	stored.Replicas = slices.Concat(preferred, []core.Location{added}, core.SubtractLocations(stored.Replicas, preferred))
+	stored.Replicas = slices.Concat(preferred, []core.Location{added},
+		core.SubtractLocations(stored.Replicas, preferred))
 	return stored, epoch, nil
 }
 

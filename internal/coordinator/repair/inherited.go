@@ -11,7 +11,9 @@ import (
 // ReplaceFragment copies source, which holds the bytes of a listed fragment of stored on another node than
 // the listed one, and lists the copy instead. The copy has a new blob ID, because the command queues the
 // deletion of the old one, and that may reach the file of source if its disk moves back.
-func (r *Repairer) ReplaceFragment(ctx context.Context, stored core.Content, fragmentIndex int, source core.Location) error {
+func (r *Repairer) ReplaceFragment(
+	ctx context.Context, stored core.Content, fragmentIndex int, source core.Location,
+) error {
 	readable := stored
 	readable.Encoding = new(*stored.Encoding)
 	readable.Encoding.Fragments = slices.Clone(stored.Encoding.Fragments)

@@ -127,7 +127,8 @@ func (r *Repairer) fetchPositions(ctx context.Context, candidates []candidate) {
 // are in random order, which spreads the reads over all hosts and disks.
 func groupIntoBatches(candidates []candidate, maxBytes int64) []batch {
 	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(a.tolerance-b.tolerance, cmp.Compare(a.anchor.Node, b.anchor.Node), a.position.Compare(b.position))
+		return cmp.Or(a.tolerance-b.tolerance, cmp.Compare(a.anchor.Node, b.anchor.Node),
+			a.position.Compare(b.position))
 	})
 	var batches []batch
 	for len(candidates) > 0 {

@@ -32,7 +32,8 @@ func listBatchNames(candidates []candidate, maxBytes int64) (names []string) {
 
 func TestBatchesFollowTheExtentsOfTheirAnchor(t *testing.T) {
 	candidates := []candidate{
-		newCandidate('a', 1, 7, 0), newCandidate('b', 1, 7, 10), newCandidate('c', 1, 7, 20), newCandidate('d', 1, 7, 30),
+		newCandidate('a', 1, 7, 0), newCandidate('b', 1, 7, 10), newCandidate('c', 1, 7, 20),
+		newCandidate('d', 1, 7, 30),
 		newCandidate('e', 1, 8, 0), newCandidate('f', 1, 8, 10),
 		newCandidate('g', 2, 8, 20),
 		newCandidate('h', 2, 0, 0), newCandidate('i', 2, 0, 0), // in files, or their positions are unknown

@@ -38,7 +38,9 @@ func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgen
 	for position, location := range stored.ListLocations() {
 		member, _ := r.config.Members.GetMember(location.Node)
 		if member.Liveness == core.Alive && probed.Presence[position] == core.Unknown {
-			single := core.Content{Fingerprint: stored.Fingerprint, Size: stored.Size, Replicas: []core.Location{location}}
+			single := core.Content{
+				Fingerprint: stored.Fingerprint, Size: stored.Size, Replicas: []core.Location{location},
+			}
 			probes.Go(func() { probed.Presence[position] = probeHosts(ctx, r.config.Content, single, 1).Presence[0] })
 		}
 	}

@@ -37,7 +37,8 @@ func (r *Repairer) HasLostContent() bool {
 func (r *Repairer) HasFailingRepairs() bool {
 	// While saves arrive, some conversion is always queued.
 	hasFailedConversion := r.conversionFailures.isUnresolved() && r.GetHealth().QueuedCount > 0
-	return r.Progress.failureStreak.IsPersistent(reportThreshold) && (r.Progress.QueuedCount.Load() > 0 || hasFailedConversion)
+	return r.Progress.failureStreak.IsPersistent(reportThreshold) &&
+		(r.Progress.QueuedCount.Load() > 0 || hasFailedConversion)
 }
 
 func (p *Progress) countFailure(err error) {

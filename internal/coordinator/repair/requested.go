@@ -109,7 +109,8 @@ func (w *requestWorker) runRequest(ctx context.Context, request index.RepairRequ
 		if w.countFailure(ctx, err) {
 			w.warning.Do(func() { w.config.Logger.Warn("repair failed", "error", err) })
 		}
-		if !core.Sleep(ctx, retryInterval) || w.startedCount.Load() > maxRetriedRequests || w.backgroundSlots.Acquire(ctx, 1) != nil {
+		if !core.Sleep(ctx, retryInterval) || w.startedCount.Load() > maxRetriedRequests ||
+			w.backgroundSlots.Acquire(ctx, 1) != nil {
 			return
 		}
 	}

@@ -73,7 +73,9 @@ func saveFilesInFirstShard(t *testing.T, n *node.Node, count, size int) (fingerp
 		_, _ = random.Read(body)
 		if fingerprint := sha256.Sum256(body); fingerprint[0] < 16 {
 			target := volume.Target{Path: core.Path(fmt.Sprint(len(fingerprints)))}
-			_, err := n.Volume.Put(t.Context(), volume.PutRequest{Target: target, Body: bytes.NewReader(body), Size: int64(size)})
+			_, err := n.Volume.Put(t.Context(), volume.PutRequest{
+				Target: target, Body: bytes.NewReader(body), Size: int64(size),
+			})
 			require.NoError(t, err)
 			fingerprints = append(fingerprints, fingerprint)
 		}

@@ -46,7 +46,9 @@ func TestTakenOverRebuildListsNoSecondFragmentOnAHost(t *testing.T) {
 			Keep: fragments[2:], Excluded: []core.NodeID{fragments[0].Node, fragments[1].Node},
 		}
 		spareNodes := repairer.GetTopology().ListNodes(func(member core.Member) bool {
-			return !slices.ContainsFunc(fragments, func(fragment core.Location) bool { return fragment.Node == member.ID })
+			return !slices.ContainsFunc(fragments, func(fragment core.Location) bool {
+				return fragment.Node == member.ID
+			})
 		})
 		require.Len(t, spareNodes, 2)
 

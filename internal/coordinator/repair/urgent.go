@@ -56,7 +56,8 @@ func (r *Repairer) runUrgentJobs(ctx context.Context, _ *shard.Leader) {
 			running.Go(func() {
 				defer r.finishJob(started)
 				// A job that loses its task ends without a result, and the next query starts it again.
-				if repaired, err := r.repairContent(ctx, goal{fingerprint: started.fingerprint, isUrgent: true}); ctx.Err() == nil {
+				repaired, err := r.repairContent(ctx, goal{fingerprint: started.fingerprint, isUrgent: true})
+				if ctx.Err() == nil {
 					started.repaired, started.err = repaired, err
 				}
 			})

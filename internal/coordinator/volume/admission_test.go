@@ -18,7 +18,9 @@ import (
 )
 
 // putAdmitted saves data, digest first, as a request of controller.
-func (c testCluster) putAdmitted(ctx context.Context, controller *admission.Controller, path core.Path, data []byte) error {
+func (c testCluster) putAdmitted(
+	ctx context.Context, controller *admission.Controller, path core.Path, data []byte,
+) error {
 	ctx, admitted := controller.StartRequest(ctx, nil, 0)
 	defer admitted.Finish()
 	if err := admission.Admit(ctx, "token"); err != nil {

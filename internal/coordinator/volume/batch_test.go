@@ -120,7 +120,9 @@ func TestEachFileOfABatchHasItsOwnOutcome(t *testing.T) {
 		}
 
 		paths[3] = puts[3].Path
-		request := volume.GetAllRequest{Paths: paths, IsSkipped: func(position int, _ core.File) bool { return position == 4 }}
+		request := volume.GetAllRequest{
+			Paths: paths, IsSkipped: func(position int, _ core.File) bool { return position == 4 },
+		}
 		for position, read := range c.getVolume(2).GetAll(c.Context(), request) {
 			require.ErrorIs(c, read.Err, []error{nil, nil, core.ErrNotFound, core.ErrInvalidPath, nil}[position])
 			require.Equal(c, [][]byte{puts[0].Data, existing, nil, nil, nil}[position], read.Data)

@@ -18,7 +18,9 @@ func (v *Volume) findEntries(ctx context.Context, fingerprints []core.Fingerprin
 			uncached = append(uncached, position)
 		}
 	}
-	claims := batching.Map(uncached, func(position int) index.Claim { return index.Claim{Fingerprint: fingerprints[position]} })
+	claims := batching.Map(uncached, func(position int) index.Claim {
+		return index.Claim{Fingerprint: fingerprints[position]}
+	})
 	for rank, found := range v.index.RequestClaims(ctx, claims) {
 		switch position := uncached[rank]; {
 		case found.Err != nil:

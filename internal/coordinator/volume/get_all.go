@@ -18,7 +18,8 @@ const (
 	maxWindowSize = 2 << 20
 	// windowMemoryFactor covers a content in a peer's response, in its stored form, and decoded.
 	windowMemoryFactor = 3
-	// maxConcurrentReads bounds the files of a window that are read singly, because they are coded or a host has failed.
+	// maxConcurrentReads bounds the files of a window that are read singly, because they are coded or a host has
+	// failed.
 	maxConcurrentReads = 16
 )
 
@@ -67,7 +68,8 @@ func (v *Volume) getBufferedSize(read *batchRead) int64 {
 
 // yieldWindow returns false if yield has. isReserved means that the caller has reserved the memory of the window.
 func (v *Volume) yieldWindow(
-	ctx context.Context, request *GetAllRequest, window []*batchRead, isReserved bool, yield func(int, ReadOutcome) bool,
+	ctx context.Context, request *GetAllRequest, window []*batchRead, isReserved bool,
+	yield func(int, ReadOutcome) bool,
 ) bool {
 	var small []*batchRead
 	var smallSize int64

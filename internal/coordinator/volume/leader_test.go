@@ -18,7 +18,8 @@ import (
 
 func leadsContent(member *node.Node, data []byte) bool {
 	return slices.ContainsFunc(member.Shards.ListStatuses(), func(status shard.Status) bool {
-		return status.IsLeader && status.Descriptor.Kind == shard.Index && status.Descriptor.Contains(index.EncodeKey(sha256.Sum256(data)))
+		return status.IsLeader && status.Descriptor.Kind == shard.Index &&
+			status.Descriptor.Contains(index.EncodeKey(sha256.Sum256(data)))
 	})
 }
 

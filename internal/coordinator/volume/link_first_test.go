@@ -82,7 +82,8 @@ func TestResumptionRestoresALostRefBeforeItReclaims(t *testing.T) {
 		c.StopNode(3)
 		_, err := c.Nodes[0].ForceRecovery(c.Context(), []core.NodeID{lost})
 		require.NoError(c, err)
-		index.NewClient(c.Nodes[0].Router).ReleaseRefs(c.Context(), []index.Ref{{Fingerprint: file.Fingerprint, ID: file.Ref}})
+		index.NewClient(c.Nodes[0].Router).ReleaseRefs(c.Context(),
+			[]index.Ref{{Fingerprint: file.Fingerprint, ID: file.Ref}})
 		time.Sleep(10 * time.Second)
 		require.Zero(c, c.getRefCount(data))
 

@@ -86,7 +86,8 @@ func TestOneRequestComputesMD5ForAll(t *testing.T) {
 			_, _, err := readers[0].Volume.ResolveMD5(c.Context(), file)
 			firstErr <- err
 		}()
-		time.Sleep(300 * time.Millisecond)                             // The first request finds two leaders and takes the claim.
+		// The first request finds two leaders and takes the claim.
+		time.Sleep(300 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second) // outlasts a claim that is not renewed
 		defer cancel()
 		_, _, err := readers[1].Volume.ResolveMD5(ctx, file)

@@ -101,7 +101,9 @@ func checkDeclaredHash(declared core.Fingerprint, upload *content.Upload) error 
 }
 
 // saveUpload saves the staged body of request. hasClaim means that the caller holds or renews a claim.
-func (v *Volume) saveUpload(ctx context.Context, request *PutRequest, upload *content.Upload, hasClaim bool) (SaveResult, error) {
+func (v *Volume) saveUpload(
+	ctx context.Context, request *PutRequest, upload *content.Upload, hasClaim bool,
+) (SaveResult, error) {
 	request.omitsMD5 = request.GetMD5 == nil && !request.MaySkipBody
 	isSmall := isSmallSize(upload.Size())
 	s := v.newStagedSave(&request.Target, upload, hasClaim)

@@ -23,7 +23,8 @@ func (v *Volume) RecallSave(ctx context.Context, target Target, refusal error) (
 	case errors.Is(err, core.ErrFenced):
 		return SaveResult{}, refusal
 	case errors.Is(err, core.ErrOutcomeUnknown):
-		return SaveResult{}, fmt.Errorf("%w: the result of earlier attempts is unknown (%s)", core.ErrUnavailable, err.Error())
+		return SaveResult{}, fmt.Errorf("%w: the result of earlier attempts is unknown (%s)",
+			core.ErrUnavailable, err.Error())
 	case err != nil:
 		return SaveResult{}, err
 	}

@@ -30,7 +30,9 @@ func (c testCluster) splitByReplicaOn(caller int, data []byte) (holders, others 
 	entry, err := index.NewClient(c.Nodes[caller].Router).Lookup(c.Context(), sha256.Sum256(data))
 	require.NoError(c, err)
 	for position, member := range c.Nodes {
-		if slices.ContainsFunc(entry.Replicas, func(replica core.Location) bool { return replica.Node == member.ID() }) {
+		if slices.ContainsFunc(entry.Replicas, func(replica core.Location) bool {
+			return replica.Node == member.ID()
+		}) {
 			holders = append(holders, position)
 		} else {
 			others = append(others, position)
@@ -72,7 +74,9 @@ func runClusterWithBlocker(t *testing.T, test func(c testCluster, setBlocked fun
 		})
 	}, func(config *node.Config) {
 		config.Blob.ScrubInterval = 24 * time.Hour
-		config.Transport = contentBlocker{config.Transport, func(address string) bool { return blocked.Load().(map[string]bool)[address] }}
+		config.Transport = contentBlocker{
+			config.Transport, func(address string) bool { return blocked.Load().(map[string]bool)[address] },
+		}
 	})
 }
 

@@ -78,8 +78,12 @@ func TestRejectedSaveLeavesNothing(t *testing.T) {
 			core.ErrInvalidPath:  func(r *volume.PutRequest) { r.Path = "a\x00" },
 			core.ErrInvalid:      func(r *volume.PutRequest) { r.Attributes.ContentType = strings.Repeat("x", 9000) },
 			core.ErrPrecondition: func(r *volume.PutRequest) { r.Precondition.MustExist = true },
-			core.ErrKeyExpired:   func(r *volume.PutRequest) { r.Idempotency = volume.Idempotency{Key: "k", Expires: 1} },
-			iotest.ErrTimeout:    func(r *volume.PutRequest) { r.Body = io.MultiReader(r.Body, iotest.ErrReader(iotest.ErrTimeout)) },
+			core.ErrKeyExpired: func(r *volume.PutRequest) {
+				r.Idempotency = volume.Idempotency{Key: "k", Expires: 1}
+			},
+			iotest.ErrTimeout: func(r *volume.PutRequest) {
+				r.Body = io.MultiReader(r.Body, iotest.ErrReader(iotest.ErrTimeout))
+			},
 		} {
 			request := newPut("a", data)
 			corrupt(&request)
@@ -131,7 +135,9 @@ func TestLinkRepairsBeforeItAcknowledges(t *testing.T) {
 		c.StopNode(3)
 		_, err := c.getVolume(0).Link(c.Context(), newLink("b", data))
 		require.NoError(c, err)
-		holders := slices.DeleteFunc(slices.Clone(c.Nodes[:3]), func(n *node.Node) bool { return n.Blobs.GetUsage().BlobCount == 0 })
+		holders := slices.DeleteFunc(slices.Clone(c.Nodes[:3]), func(n *node.Node) bool {
+			return n.Blobs.GetUsage().BlobCount == 0
+		})
 		require.Len(c, holders, 2)
 	})
 }
@@ -150,7 +156,9 @@ func (d callDelayer) Call(ctx context.Context, address string, request []byte) (
 }
 
 func TestDuplicateIsStoredAgainOnlyAfterTheProbeTimeout(t *testing.T) {
-	for delay, isDeduplicated := range map[time.Duration]bool{1400 * time.Millisecond: true, 1600 * time.Millisecond: false} {
+	for delay, isDeduplicated := range map[time.Duration]bool{
+		1400 * time.Millisecond: true, 1600 * time.Millisecond: false,
+	} {
 		runCluster(t, func(c testCluster) {
 			data := generateData(100)
 			c.putFile(0, "a", data)

@@ -25,7 +25,9 @@ func (v *Volume) StatAll(ctx context.Context, paths []core.Path) []StatOutcome {
 	calls := make([]*pathCall[resolution], 0, len(paths))
 	for position, path := range paths {
 		if outcomes[position].Err = path.Validate(); outcomes[position].Err == nil {
-			calls = append(calls, &pathCall[resolution]{path: path, state: resolution{StatOutcome: &outcomes[position]}})
+			calls = append(calls, &pathCall[resolution]{
+				path: path, state: resolution{StatOutcome: &outcomes[position]},
+			})
 		}
 	}
 	v.resolutions.runCalls(ctx, calls)

@@ -27,7 +27,11 @@ type testCluster struct {
 func runCluster(t *testing.T, test func(c testCluster), options ...nodetest.Option) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		test(testCluster{t, nodetest.Start(t, 4, append(options, func(config *node.Config) { config.EpochInterval = time.Second })...)})
+		test(testCluster{
+			t, nodetest.Start(t, 4, append(options, func(config *node.Config) {
+				config.EpochInterval = time.Second
+			})...),
+		})
 	})
 }
 
@@ -42,7 +46,9 @@ func newPut(path core.Path, data []byte) volume.PutRequest {
 }
 
 func newLink(path core.Path, data []byte) volume.LinkRequest {
-	return volume.LinkRequest{Target: volume.Target{Path: path}, Fingerprint: sha256.Sum256(data), Size: int64(len(data))}
+	return volume.LinkRequest{
+		Target: volume.Target{Path: path}, Fingerprint: sha256.Sum256(data), Size: int64(len(data)),
+	}
 }
 
 func (c testCluster) getVolume(index int) *volume.Volume { return c.Nodes[index%len(c.Nodes)].Volume }
@@ -87,7 +93,9 @@ func TestSaveDeduplicateReadDeleteReclaim(t *testing.T) {
 			data := generateData(size)
 			require.False(c, c.putFile(0, "a", data).Deduplicated)
 			require.Equal(c, size > 0, c.putFile(1, "b", data).Deduplicated)
-			_, err := c.getVolume(2).Copy(c.Context(), "a", func(core.File) (volume.Target, error) { return volume.Target{Path: "c"}, nil })
+			_, err := c.getVolume(2).Copy(c.Context(), "a", func(core.File) (volume.Target, error) {
+				return volume.Target{Path: "c"}, nil
+			})
 			require.NoError(c, err)
 			c.deleteFile("a")
 			c.putFile(0, "b", nil)

@@ -111,7 +111,8 @@ func (m *workMeter) requireWork(name string, expected workCounts, fileCount int,
 	for counter, counterName := range counterNames {
 		actual[counter] /= float64(fileCount)
 		if counter < peerFrames {
-			assert.InDelta(m, expected[counter], actual[counter], 0.1+0.05*expected[counter], "%s: %s", name, counterName)
+			assert.InDelta(m, expected[counter], actual[counter], 0.1+0.05*expected[counter], "%s: %s",
+				name, counterName)
 		} else {
 			assert.LessOrEqual(m, actual[counter], 0.5+1.25*expected[counter], "%s: %s", name, counterName)
 		}

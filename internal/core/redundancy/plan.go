@@ -126,7 +126,9 @@ func (t *Topology) selectKept(present []core.Location, limit int) (kept []core.L
 	if len(kept) <= limit {
 		return kept
 	}
-	slices.SortStableFunc(kept, func(a, b core.Location) int { return cmp.Compare(zoneRanks[a.Node], zoneRanks[b.Node]) })
+	slices.SortStableFunc(kept, func(a, b core.Location) int {
+		return cmp.Compare(zoneRanks[a.Node], zoneRanks[b.Node])
+	})
 	return kept[:limit]
 }
 

@@ -51,14 +51,16 @@ func TestChooseScheme(t *testing.T) {
 		class    Class
 		expected string
 	}{
-		"7 hosts":                  {listMembers(7), large, "replicas(2)"},
-		"shared on 3 hosts":        {listMembers(3), Class{IsShared: true}, "replicas(3)"},
-		"shared on 2 hosts":        {listMembers(2), Class{IsShared: true}, "replicas(2)"},
-		"8 hosts":                  {listMembers(8), large, "rs(4,2)"},
-		"21 hosts":                 {listMembers(21), large, "rs(12,4)"},
-		"22 hosts":                 {listMembers(22), large, "rs(16,4)"},
-		"small":                    {listMembers(24), Class{StoredSize: 4 << 10}, "replicas(3)"},
-		"four small fragments":     {listMembers(24), Class{StoredSize: 4 * blockSize / minFragmentsPerBlock}, "rs(4,2)"},
+		"7 hosts":           {listMembers(7), large, "replicas(2)"},
+		"shared on 3 hosts": {listMembers(3), Class{IsShared: true}, "replicas(3)"},
+		"shared on 2 hosts": {listMembers(2), Class{IsShared: true}, "replicas(2)"},
+		"8 hosts":           {listMembers(8), large, "rs(4,2)"},
+		"21 hosts":          {listMembers(21), large, "rs(12,4)"},
+		"22 hosts":          {listMembers(22), large, "rs(16,4)"},
+		"small":             {listMembers(24), Class{StoredSize: 4 << 10}, "replicas(3)"},
+		"four small fragments": {
+			listMembers(24), Class{StoredSize: 4 * blockSize / minFragmentsPerBlock}, "rs(4,2)",
+		},
 		"released":                 {listMembers(24), Class{StoredSize: 32 << 20, IsReleased: true}, "replicas(3)"},
 		"two zones":                {listMembers(12, 12), large, "rs(4,4)"},
 		"three zones":              {listMembers(8, 8, 8), large, "rs(8,4)"},
@@ -151,14 +153,16 @@ func TestToleranceMatchesEveryFailureSet(t *testing.T) {
 				expected = min(expected, bits.OnesCount(failed)-1)
 			}
 		}
-		require.Equal(t, expected, NewProbeResult(content, confirmAll).CountToleratedFailures(topology), content.ListLocations())
+		require.Equal(t, expected, NewProbeResult(content, confirmAll).CountToleratedFailures(topology),
+			content.ListLocations())
 	}
 }
 
 func TestSilentHostsAreNotLost(t *testing.T) {
 	content := core.Content{Encoding: &core.Encoding{Scheme: newCode(2, 1), Fragments: listLocations(1, 2, 3)}}
 	for _, answer := range []core.Presence{core.Present, core.Unknown, core.Missing} {
-		require.Equal(t, answer, ProbeResult{content, []core.Presence{core.Present, core.Missing, answer}}.CombinePresence())
+		require.Equal(t, answer,
+			ProbeResult{content, []core.Presence{core.Present, core.Missing, answer}}.CombinePresence())
 	}
 }
 
@@ -187,7 +191,8 @@ func formatPlan(plan Plan) string {
 }
 
 func TestPlanReplicas(t *testing.T) {
-	members := append(listMembers(2, 1), core.Member{ID: 4, Host: "4", Role: core.Draining}, core.Member{ID: 5, Host: "1", Zone: "0"})
+	members := append(listMembers(2, 1), core.Member{ID: 4, Host: "4", Role: core.Draining},
+		core.Member{ID: 5, Host: "1", Zone: "0"})
 	mixed := []core.Member{members[0], members[1], {ID: 3, Host: "1", Zone: "1"}}
 	full := []core.Member{members[0], members[1], {ID: 3, Host: "3", Zone: "1", CapacityBytes: 1000, FreeBytes: 10}}
 	for name, test := range map[string]struct {
@@ -210,7 +215,8 @@ func TestPlanReplicas(t *testing.T) {
 		"two nodes on one host": {members, 2, listLocations(1, 5), 0, "copy keep=[1] excluded=[5]"},
 	} {
 		probed := NewProbeResult(core.Content{Replicas: test.present}, confirmAll)
-		plan := NewTopology(test.members, blockSize).PlanStep(probed, core.NewReplicaScheme(test.replicaCount), test.evacuated)
+		plan := NewTopology(test.members, blockSize).PlanStep(probed,
+			core.NewReplicaScheme(test.replicaCount), test.evacuated)
 		require.Equal(t, test.expected, formatPlan(plan), name)
 	}
 }
@@ -226,18 +232,26 @@ func TestPlanFragments(t *testing.T) {
 		target              core.Scheme
 		expected            string
 	}{
-		"new":                   {listLocations(5, 6), nil, "++", code, "encode keep=[] excluded=[]"},
-		"one replica left":      {listLocations(5, 6), nil, "+-", code, "copy keep=[5] excluded=[]"},
-		"complete":              {nil, listLocations(1, 2, 3, 4), "++++", code, "none keep=[1 2 3 4] excluded=[]"},
-		"uploaded again":        {listLocations(5), listLocations(1, 2, 3, 4), "+++++", code, "trim keep=[1 2 3 4] excluded=[]"},
-		"replica beside a gap":  {listLocations(5), listLocations(1, 2, 3, 4), "++-++", code, "rebuild keep=[1 3 4] excluded=[]"},
-		"replica beside a loss": {listLocations(5), listLocations(1, 2, 3, 4), "++---", code, "encode keep=[] excluded=[]"},
-		"rebooting host":        {nil, listLocations(1, 2, 3, 4), "+++?", code, "wait keep=[1 2 3] excluded=[]"},
-		"reboot and damage":     {nil, listLocations(1, 2, 3, 4), "-++?", code, "rebuild keep=[2 3] excluded=[]"},
-		"draining node":         {nil, listLocations(1, 2, 3, 9), "++++", code, "rebuild keep=[1 2 3] excluded=[9]"},
-		"two on one host":       {nil, listLocations(1, 2, 3, 10), "++++", code, "rebuild keep=[1 2 3] excluded=[10]"},
-		"wider code":            {nil, listLocations(1, 2, 3, 4), "++++", newCode(4, 2), "encode keep=[] excluded=[]"},
-		"back to replicas":      {listLocations(5), listLocations(1, 2, 3, 4), "+++++", newCode(1, 1), "copy keep=[5] excluded=[]"},
+		"new":              {listLocations(5, 6), nil, "++", code, "encode keep=[] excluded=[]"},
+		"one replica left": {listLocations(5, 6), nil, "+-", code, "copy keep=[5] excluded=[]"},
+		"complete":         {nil, listLocations(1, 2, 3, 4), "++++", code, "none keep=[1 2 3 4] excluded=[]"},
+		"uploaded again": {
+			listLocations(5), listLocations(1, 2, 3, 4), "+++++", code, "trim keep=[1 2 3 4] excluded=[]",
+		},
+		"replica beside a gap": {
+			listLocations(5), listLocations(1, 2, 3, 4), "++-++", code, "rebuild keep=[1 3 4] excluded=[]",
+		},
+		"replica beside a loss": {
+			listLocations(5), listLocations(1, 2, 3, 4), "++---", code, "encode keep=[] excluded=[]",
+		},
+		"rebooting host":    {nil, listLocations(1, 2, 3, 4), "+++?", code, "wait keep=[1 2 3] excluded=[]"},
+		"reboot and damage": {nil, listLocations(1, 2, 3, 4), "-++?", code, "rebuild keep=[2 3] excluded=[]"},
+		"draining node":     {nil, listLocations(1, 2, 3, 9), "++++", code, "rebuild keep=[1 2 3] excluded=[9]"},
+		"two on one host":   {nil, listLocations(1, 2, 3, 10), "++++", code, "rebuild keep=[1 2 3] excluded=[10]"},
+		"wider code":        {nil, listLocations(1, 2, 3, 4), "++++", newCode(4, 2), "encode keep=[] excluded=[]"},
+		"back to replicas": {
+			listLocations(5), listLocations(1, 2, 3, 4), "+++++", newCode(1, 1), "copy keep=[5] excluded=[]",
+		},
 	} {
 		probed := ProbeResult{Content: core.Content{Replicas: test.replicas}}
 		if test.fragments != nil {

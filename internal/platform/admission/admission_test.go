@@ -17,7 +17,9 @@ import (
 
 const mebibyte = 1 << 20
 
-var testLimits = Limits{RequestCount: 256, MemoryBytes: 512 * mebibyte, SmallBytes: mebibyte, OptionalBytes: 4 * mebibyte}
+var testLimits = Limits{
+	RequestCount: 256, MemoryBytes: 512 * mebibyte, SmallBytes: mebibyte, OptionalBytes: 4 * mebibyte,
+}
 
 type cancelingClient context.CancelFunc
 

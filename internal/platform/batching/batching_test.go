@@ -61,7 +61,8 @@ func TestStalledBatchDelaysItsKeyOnlyOnce(t *testing.T) {
 		time.Sleep(time.Second)
 		add("a", 2)
 	})
-	require.Equal(t, []startedBatch{{0, []int{10_000}}, {50 * time.Millisecond, []int{1}}, {time.Second, []int{2}}}, batches)
+	require.Equal(t, []startedBatch{{0, []int{10_000}}, {50 * time.Millisecond, []int{1}}, {time.Second, []int{2}}},
+		batches)
 }
 
 func TestSplitBySize(t *testing.T) {

@@ -6,7 +6,8 @@ import (
 	"sync/atomic"
 )
 
-// SplitBySize yields consecutive parts of items whose sizes add up to at most maxSize. A larger item is a part of its own.
+// SplitBySize yields consecutive parts of items whose sizes add up to at most maxSize. A larger item is a part of its
+// own.
 func SplitBySize[Item any](items []Item, maxSize int64, getSize func(Item) int64) iter.Seq[[]Item] {
 	return func(yield func([]Item) bool) {
 		start, size := 0, int64(0)

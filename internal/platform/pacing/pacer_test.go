@@ -26,7 +26,9 @@ func TestBacklogReachesFullRateUnderAnyCongestion(t *testing.T) {
 		const size = 100e6
 		group := core.NewGroup()
 		defer group.Close()
-		congestion := NewCongestionControl(1, group, func(context.Context, core.NodeID) error { return core.ErrUnavailable })
+		congestion := NewCongestionControl(1, group, func(context.Context, core.NodeID) error {
+			return core.ErrUnavailable
+		})
 		encodings := NewPacers(congestion, size, false).Encodings
 		scheduleFor := func(duration time.Duration) (lastRate float64) {
 			for start := time.Now(); time.Since(start) < duration; {

@@ -34,7 +34,9 @@ func TestStatusCombinesAllSignals(t *testing.T) {
 		requireHealth(Slow, Healthy, Unresponsive)
 		members.UpdateMembers(func(_ int, member *core.Member) { member.Liveness = core.Suspect })
 		requireHealth(Slow, Healthy, Down)
-		members.UpdateMembers(func(_ int, member *core.Member) { member.Liveness, member.Role = core.Alive, core.Removed })
+		members.UpdateMembers(func(_ int, member *core.Member) {
+			member.Liveness, member.Role = core.Alive, core.Removed
+		})
 		requireHealth(Down, Down, Down)
 	})
 }

@@ -136,7 +136,8 @@ func acceptRequest[H any](e *Endpoint, request []byte) (handler H, from Process,
 	registered, _ := e.handlers.Load(header.Method)
 	handler, ok := registered.(H)
 	if !ok {
-		return handler, from, nil, fmt.Errorf("%w: node %s does not serve method %q", core.ErrUnavailable, e.self, header.Method)
+		return handler, from, nil, fmt.Errorf("%w: node %s does not serve method %q",
+			core.ErrUnavailable, e.self, header.Method)
 	}
 	return handler, from, body, nil
 }
@@ -146,9 +147,11 @@ func (e *Endpoint) checkHeader(header *requestHeader) error {
 	isJoining := header.To == 0 && (header.Cluster == 0 || cluster == 0)
 	switch {
 	case header.Version != ProtocolVersion:
-		return fmt.Errorf("%w: peer protocol version %d is not the supported version %d", core.ErrUnavailable, header.Version, ProtocolVersion)
+		return fmt.Errorf("%w: peer protocol version %d is not the supported version %d",
+			core.ErrUnavailable, header.Version, ProtocolVersion)
 	case header.Cluster != cluster && !isJoining:
-		return fmt.Errorf("%w: request is for cluster %s, but node %s is in cluster %s", core.ErrUnavailable, header.Cluster, e.self, cluster)
+		return fmt.Errorf("%w: request is for cluster %s, but node %s is in cluster %s",
+			core.ErrUnavailable, header.Cluster, e.self, cluster)
 	case header.To != 0 && header.To != e.self:
 		return fmt.Errorf("%w: expected node %s, reached node %s", core.ErrWrongNode, header.To, e.self)
 	}

@@ -12,7 +12,9 @@ import (
 type Method[Request, Response any] struct{ name string }
 
 // NewMethod declares a method. The name is part of the peer format.
-func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](name string) Method[Request, Response] {
+func NewMethod[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
+	name string,
+) Method[Request, Response] {
 	return Method[Request, Response]{name: name}
 }
 
@@ -21,7 +23,9 @@ func (m Method[Request, Response]) GetName() string { return m.name }
 
 // Handle serves the method on endpoint. A call from the local node shares its request and response
 // with handler, so neither side may modify them afterwards.
-func (m Method[Request, Response]) Handle(endpoint *Endpoint, handler func(context.Context, *Request) (*Response, error)) {
+func (m Method[Request, Response]) Handle(
+	endpoint *Endpoint, handler func(context.Context, *Request) (*Response, error),
+) {
 	endpoint.handlers.Store(m, handler)
 	endpoint.registerHandler(m.name, callHandler(func(ctx context.Context, body []byte) (codec.Message, error) {
 		request := new(Request)
@@ -34,7 +38,9 @@ func (m Method[Request, Response]) Handle(endpoint *Endpoint, handler func(conte
 }
 
 // Call invokes the method on node once. A call to the local node runs on the calling goroutine.
-func (m Method[Request, Response]) Call(ctx context.Context, endpoint *Endpoint, node core.NodeID, request *Request) (*Response, error) {
+func (m Method[Request, Response]) Call(
+	ctx context.Context, endpoint *Endpoint, node core.NodeID, request *Request,
+) (*Response, error) {
 	if node == endpoint.self {
 		registered, _ := endpoint.handlers.Load(m)
 		if handler, ok := registered.(func(context.Context, *Request) (*Response, error)); ok {
@@ -51,14 +57,18 @@ func (m Method[Request, Response]) Call(ctx context.Context, endpoint *Endpoint,
 
 // CallAddress invokes the method on whichever node listens at address. It works before either
 // side has joined a cluster.
-func (m Method[Request, Response]) CallAddress(ctx context.Context, endpoint *Endpoint, address string, request *Request) (*Response, error) {
+func (m Method[Request, Response]) CallAddress(
+	ctx context.Context, endpoint *Endpoint, address string, request *Request,
+) (*Response, error) {
 	if endpoint.incarnations.IsSuperseded() {
 		return nil, errSenderSuperseded
 	}
 	return m.callRemote(ctx, endpoint, 0, address, request)
 }
 
-func (m Method[Request, Response]) callRemote(ctx context.Context, endpoint *Endpoint, node core.NodeID, address string, request *Request) (*Response, error) {
+func (m Method[Request, Response]) callRemote(
+	ctx context.Context, endpoint *Endpoint, node core.NodeID, address string, request *Request,
+) (*Response, error) {
 	span := tracing.GetTrace(ctx).StartSpan(tracing.Key{Method: m.name, Node: node})
 	frame, err := endpoint.transport.Call(ctx, address, endpoint.encodeRequest(node, m.name, codec.AsMessage(request)))
 	span.EndCall(err)

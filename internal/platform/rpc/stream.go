@@ -40,7 +40,9 @@ func (m StreamMethod[Request]) Handle(endpoint *Endpoint, handler func(context.C
 }
 
 // Open starts a stream to node, which fails when ctx ends. The caller must close it.
-func (m StreamMethod[Request]) Open(ctx context.Context, endpoint *Endpoint, node core.NodeID, request *Request) (*Stream, error) {
+func (m StreamMethod[Request]) Open(
+	ctx context.Context, endpoint *Endpoint, node core.NodeID, request *Request,
+) (*Stream, error) {
 	address, err := endpoint.resolveAddress(node)
 	if err != nil {
 		return nil, err
@@ -52,7 +54,8 @@ func (m StreamMethod[Request]) Open(ctx context.Context, endpoint *Endpoint, nod
 	if err != nil {
 		return nil, err
 	}
-	if err := frames.SendFrame(frameRequest, endpoint.encodeRequest(node, m.name, codec.AsMessage(request))); err != nil {
+	err = frames.SendFrame(frameRequest, endpoint.encodeRequest(node, m.name, codec.AsMessage(request)))
+	if err != nil {
 		return nil, errors.Join(err, frames.Close())
 	}
 	return &Stream{endpoint: endpoint, frames: frames, trace: trace, traceKey: key}, nil

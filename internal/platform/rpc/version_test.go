@@ -13,10 +13,11 @@ import (
 
 func TestUnknownProtocolVersionIsRefused(t *testing.T) {
 	endpoint, callCount := NewEndpoint(1, nil, nil, core.NewEpochClock(time.Second)), 0
-	NewMethod[codec.Empty, codec.Empty]("count").Handle(endpoint, func(_ context.Context, request *codec.Empty) (*codec.Empty, error) {
-		callCount++
-		return request, nil
-	})
+	NewMethod[codec.Empty, codec.Empty]("count").Handle(endpoint,
+		func(_ context.Context, request *codec.Empty) (*codec.Empty, error) {
+			callCount++
+			return request, nil
+		})
 	sendRequest := func(version uint8) error {
 		request := encodeFrame(&requestHeader{Version: version, Method: "count"}, &codec.Empty{})
 		return endpoint.decodeResponse(endpoint.ServeCall(t.Context(), request), &codec.Empty{})

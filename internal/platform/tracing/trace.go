@@ -91,7 +91,8 @@ func (t *Trace) findTimer(key Key) *timer {
 		if current.Key == key {
 			return current
 		}
-		if current.runningCount == 0 && current.Method != "" && (shortest == nil || current.Duration < shortest.Duration) {
+		if current.runningCount == 0 && current.Method != "" &&
+			(shortest == nil || current.Duration < shortest.Duration) {
 			shortest = current
 		}
 	}

@@ -48,7 +48,8 @@ func (r *Requests) EstimateLatency(quantile float64) time.Duration {
 	rank := quantile * float64(r.Count)
 	for bucket, count := range r.LatencyCounts {
 		if count > 0 && rank <= float64(count) {
-			return time.Duration(float64(firstBucketBottom) * math.Exp2((float64(bucket)+rank/float64(count))/bucketsPerOctave))
+			return time.Duration(float64(firstBucketBottom) * math.Exp2((float64(bucket)+
+				rank/float64(count))/bucketsPerOctave))
 		}
 		rank -= float64(count)
 	}

@@ -94,9 +94,12 @@ func BenchmarkShortStream(b *testing.B) {
 // BenchmarkDormantLink reports the memory of both ends of a link that has carried large frames.
 func BenchmarkDormantLink(b *testing.B) {
 	_, server := startPair(b)
-	client := newTransport(b, Config{Secrets: Secrets{Current: testSecret}, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", server.address)
-	}})
+	client := newTransport(b, Config{
+		Secrets: Secrets{Current: testSecret},
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", server.address)
+		},
+	})
 	measureMemory := func() float64 {
 		var stats runtime.MemStats
 		time.Sleep(3 * keepaliveInterval)

@@ -69,7 +69,9 @@ type connection struct {
 }
 
 // newConnection returns a connection that closes with t. The role is tls.Client or tls.Server.
-func (t *Transport) newConnection(raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, protocols ...string) *connection {
+func (t *Transport) newConnection(
+	raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, protocols ...string,
+) *connection {
 	c := &connection{socket: socket{Conn: raw}}
 	c.socket.resizeReadBuffer(initialReadBufferSize)
 	c.tls, c.recordSize = role(&c.socket, t.getKeyring().newTLSConfig(&c.key, protocols...)), streamRecordSize

@@ -82,7 +82,8 @@ func runOnPipes(t *testing.T, test func(t *testing.T, network *pipeNetwork, clie
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		network := &pipeNetwork{}
-		test(t, network, newTransport(t, Config{Secrets: Secrets{Current: testSecret}, Dial: network.dialServer}), network.startServer(t))
+		test(t, network, newTransport(t, Config{Secrets: Secrets{Current: testSecret}, Dial: network.dialServer}),
+			network.startServer(t))
 	})
 }
 

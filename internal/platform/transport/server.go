@@ -46,7 +46,8 @@ func (t *Transport) Serve(listener net.Listener, handler rpc.Handler) error {
 		switch raw, err := listener.Accept(); {
 		case err == nil:
 			t.goroutines.Go(func() {
-				t.config.Logger.Debug("peer connection ended", "remote", raw.RemoteAddr(), "cause", s.serveConnection(raw))
+				t.config.Logger.Debug("peer connection ended", "remote", raw.RemoteAddr(),
+					"cause", s.serveConnection(raw))
 			})
 		case t.ctx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):

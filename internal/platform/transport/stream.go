@@ -44,7 +44,9 @@ func (t *Transport) OpenStream(ctx context.Context, address string) (rpc.FrameSt
 	return t.startStream(ctx, address, conn, connectTimeout)
 }
 
-func (t *Transport) startStream(ctx context.Context, address string, conn *connection, timeout time.Duration) (rpc.FrameStream, error) {
+func (t *Transport) startStream(
+	ctx context.Context, address string, conn *connection, timeout time.Duration,
+) (rpc.FrameStream, error) {
 	stop := context.AfterFunc(ctx, conn.close)
 	defer time.AfterFunc(timeout, conn.close).Stop()
 	// A read also fails after a failed write.

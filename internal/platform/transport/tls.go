@@ -49,7 +49,8 @@ func derivePeerKey(secret string) (*peerKey, error) {
 	}
 	privateKey := ed25519.NewKeyFromSeed(seed)
 	publicKey := privateKey.Public().(ed25519.PublicKey)
-	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, publicKey, privateKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{},
+		publicKey, privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create peer certificate: %w", err)
 	}

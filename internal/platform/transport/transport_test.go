@@ -138,7 +138,8 @@ func TestShortSecretIsRefused(t *testing.T) {
 
 func TestClientRefusesServerWithAnotherSecret(t *testing.T) {
 	_, server := startPair(t)
-	_, err := newTransport(t, Config{Secrets: Secrets{Current: strings.ToUpper(testSecret)}}).Call(t.Context(), server.address, nil)
+	_, err := newTransport(t, Config{Secrets: Secrets{Current: strings.ToUpper(testSecret)}}).Call(t.Context(),
+		server.address, nil)
 	require.ErrorIs(t, err, rpc.ErrNotSent)
 	require.ErrorContains(t, err, "different cluster secret")
 }

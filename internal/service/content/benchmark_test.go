@@ -29,10 +29,15 @@ func startDiskCluster(b *testing.B, nodeCount int, directory string) (services [
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(b, err)
 		c.Members[index].Address = listener.Addr().String()
-		peers, err := transport.New(transport.Config{Secrets: transport.Secrets{Current: strings.Repeat("x", transport.MinSecretLength)}, Logger: slog.New(slog.DiscardHandler)})
+		peers, err := transport.New(transport.Config{
+			Secrets: transport.Secrets{Current: strings.Repeat("x", transport.MinSecretLength)},
+			Logger:  slog.New(slog.DiscardHandler),
+		})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, peers.Close()) })
-		service := startService(b, c, c.Members[index].ID, peers, vfs.Default, blob.Config{FS: vfs.Default, Directory: fmt.Sprint(directory, "/", index)})
+		service := startService(b, c, c.Members[index].ID, peers, vfs.Default, blob.Config{
+			FS: vfs.Default, Directory: fmt.Sprint(directory, "/", index),
+		})
 		go func() { _ = peers.Serve(listener, service.Endpoint) }()
 		services = append(services, service)
 	}

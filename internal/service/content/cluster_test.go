@@ -180,7 +180,9 @@ func (c *testCluster) sealUpload(upload *upload.Upload, data []byte) core.Conten
 
 func (c *testCluster) requireReplica(location core.Location, expected []byte) {
 	c.t.Helper()
-	reader, err := c.nodes[location.Node-1].Store.OpenReader(blob.Key{Fingerprint: sha256.Sum256(expected), ID: location.Blob})
+	reader, err := c.nodes[location.Node-1].Store.OpenReader(blob.Key{
+		Fingerprint: sha256.Sum256(expected), ID: location.Blob,
+	})
 	require.NoError(c.t, err)
 	defer reader.Close()
 	var actual []byte
@@ -203,7 +205,9 @@ func (c *testCluster) saveData(data []byte) core.Content {
 
 func (c *testCluster) deleteContent(content core.Content) {
 	for _, replica := range content.ListLocations() {
-		require.NoError(c.t, c.nodes[0].Delete(c.t.Context(), replica.Node, []blob.Key{{Fingerprint: content.Fingerprint, ID: replica.Blob}}))
+		require.NoError(c.t, c.nodes[0].Delete(c.t.Context(), replica.Node, []blob.Key{
+			{Fingerprint: content.Fingerprint, ID: replica.Blob},
+		}))
 	}
 }
 

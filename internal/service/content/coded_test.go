@@ -214,11 +214,12 @@ func TestPinnedFragmentsOutlastARefresh(t *testing.T) {
 		content := c.encodeContent(c.saveData(data), testScheme)
 		var recoded core.Content
 		var isRefreshed atomic.Bool
-		reader, err := c.nodes[0].Open(t.Context(), content, 0, content.Size, func(context.Context) (core.Content, error) {
-			isRefreshed.Store(true)
-			c.network.Resume(c.nodes[0].address)
-			return recoded, nil
-		})
+		reader, err := c.nodes[0].Open(t.Context(), content, 0, content.Size,
+			func(context.Context) (core.Content, error) {
+				isRefreshed.Store(true)
+				c.network.Resume(c.nodes[0].address)
+				return recoded, nil
+			})
 		require.NoError(t, err)
 		defer reader.Close()
 		recoded = c.encodeContent(content, testScheme)
@@ -262,10 +263,11 @@ func TestReadFollowsHealedContentIntoItsNewEncoding(t *testing.T) {
 		healed := c.saveData(data)
 		versions := []core.Content{healed, c.encodeContent(healed, testScheme)}
 		lookupCount := 0
-		reader, err := c.nodes[0].Open(t.Context(), damaged, 0, damaged.Size, func(context.Context) (core.Content, error) {
-			lookupCount++
-			return versions[min(lookupCount, len(versions))-1], nil
-		})
+		reader, err := c.nodes[0].Open(t.Context(), damaged, 0, damaged.Size,
+			func(context.Context) (core.Content, error) {
+				lookupCount++
+				return versions[min(lookupCount, len(versions))-1], nil
+			})
 		require.NoError(t, err)
 		defer reader.Close()
 		require.NoError(t, iotest.TestReader(reader, data))

@@ -86,6 +86,7 @@ func TestRebuildDoesNotHedgeOnBusyDisks(t *testing.T) {
 		c.readDelay.Store(int64(hedge.StallDelay / 2))
 		_, _, err := c.nodes[0].Rebuild(t.Context(), content, map[int]core.NodeID{0: 9}, 0)
 		require.NoError(t, err)
-		require.Len(t, c.listReadNodes(), testScheme.DataCount+1, "the sources, and the target that verifies its fragment")
+		require.Len(t, c.listReadNodes(), testScheme.DataCount+1,
+			"the sources, and the target that verifies its fragment")
 	})
 }

@@ -60,7 +60,8 @@ func TestUploadWithoutPipelineSurvivesHostFault(t *testing.T) {
 					body := newInterruptedBody(data, largeSize/2, func() {
 						synctest.Wait()
 						peerUsage := c.nodes[1].GetPeerMemoryUsage()
-						require.EqualValues(t, blobrpc.StreamCost, peerUsage.ReservedBytes, "a stalled upload holds no block there")
+						require.EqualValues(t, blobrpc.StreamCost, peerUsage.ReservedBytes,
+							"a stalled upload holds no block there")
 						injectFault(c, c.nodes[1])
 					})
 					upload, err := c.nodes[0].Stage(ctx, body, size)

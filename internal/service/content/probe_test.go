@@ -60,7 +60,9 @@ func TestProbeDoesNotShareEarlierAnswer(t *testing.T) {
 		earlier := make(chan []core.Presence, 1)
 		go func() { earlier <- c.nodes[0].Probe(t.Context(), content, 2) }()
 		time.Sleep(15 * time.Millisecond) // the answer is in flight
-		require.NoError(t, c.nodes[1].Store.Delete([]blob.Key{{Fingerprint: content.Fingerprint, ID: content.Replicas[1].Blob}}))
+		require.NoError(t, c.nodes[1].Store.Delete([]blob.Key{
+			{Fingerprint: content.Fingerprint, ID: content.Replicas[1].Blob},
+		}))
 		require.Equal(t, []core.Presence{core.Present, core.Missing}, c.nodes[0].Probe(t.Context(), content, 2))
 		require.Equal(t, []core.Presence{core.Present, core.Present}, <-earlier)
 	})

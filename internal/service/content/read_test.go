@@ -69,7 +69,9 @@ func TestReadRefreshesStaleLocations(t *testing.T) {
 		c.deleteContent(stale)
 		require.ErrorIs(t, c.nodes[2].verifyRead(stale), core.ErrContentMissing)
 		openStale := func(err error) (io.ReadCloser, error) {
-			return c.nodes[2].Open(t.Context(), stale, 0, stale.Size, func(context.Context) (core.Content, error) { return current, err })
+			return c.nodes[2].Open(t.Context(), stale, 0, stale.Size, func(context.Context) (core.Content, error) {
+				return current, err
+			})
 		}
 		_, err := openStale(core.ErrNotFound)
 		require.ErrorIs(t, err, core.ErrNotFound)
@@ -98,7 +100,8 @@ func TestCacheKeepsHotContentThroughScan(t *testing.T) {
 		require.Zero(t, countDiskReads(hot, 1))
 		time.Sleep(9 * time.Minute)
 		require.Positive(t, concurrentCount)
-		require.Equal(t, concurrentCount, countDiskReads(hot, 1), "20 readers cost as much as one, and the blocks expire")
+		require.Equal(t, concurrentCount, countDiskReads(hot, 1),
+			"20 readers cost as much as one, and the blocks expire")
 	})
 }
 

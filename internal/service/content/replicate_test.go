@@ -17,7 +17,9 @@ func TestReplicateAvoidsFaultyTarget(t *testing.T) {
 			runWithEachSize(t, 4, func(t *testing.T, c *testCluster, data []byte) {
 				c.preferSecondNode()
 				content := c.saveData(data)
-				c.UpdateMembers(func(index int, member *core.Member) { member.Zone = []string{"a", "a", "b", "a"}[index] })
+				c.UpdateMembers(func(index int, member *core.Member) {
+					member.Zone = []string{"a", "a", "b", "a"}[index]
+				})
 				injectFault(c, c.nodes[2])
 				location, _, err := c.nodes[1].Replicate(t.Context(), content, content.Replicas)
 				require.NoError(t, err)
@@ -38,7 +40,8 @@ func TestReplicasDamagedInDifferentBlocks(t *testing.T) {
 		location, _, err := c.nodes[0].Replicate(t.Context(), content, content.Replicas)
 		require.NoError(t, err)
 		c.requireReplica(location, data)
-		require.Equal(t, []core.Presence{core.Missing, core.Present}, c.nodes[2].Probe(t.Context(), content, 2), "a remote reader reports corruption")
+		require.Equal(t, []core.Presence{core.Missing, core.Present}, c.nodes[2].Probe(t.Context(), content, 2),
+			"a remote reader reports corruption")
 		require.NoError(t, c.nodes[1].verifyRead(content))
 		require.EqualValues(t, 2, c.sumUsage().CorruptCount)
 	})

@@ -20,7 +20,9 @@ func BenchmarkSchemesBySize(b *testing.B) {
 	for _, sizeKiB := range []int{16, 64, 128, 256, 1024} {
 		for _, counts := range [][2]int{{1, 2}, {2, 2}, {4, 2}, {16, 4}} {
 			scheme := core.Scheme{DataCount: counts[0], ParityCount: counts[1]}
-			b.Run(fmt.Sprintf("%dKiB/%s", sizeKiB, scheme), func(b *testing.B) { measureScheme(b, sizeKiB<<10, scheme) })
+			b.Run(fmt.Sprintf("%dKiB/%s", sizeKiB, scheme), func(b *testing.B) {
+				measureScheme(b, sizeKiB<<10, scheme)
+			})
 		}
 	}
 }

@@ -18,7 +18,9 @@ import (
 func TestUploadSizes(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		var totalSize int64
-		for _, size := range []int64{1, testBlockSize - 1, testBlockSize, testBlockSize + 1, 2 * testBlockSize, largeSize} {
+		for _, size := range []int64{
+			1, testBlockSize - 1, testBlockSize, testBlockSize + 1, 2 * testBlockSize, largeSize,
+		} {
 			for _, declaredSize := range []int64{size, core.UnknownSize} {
 				for _, wrap := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.DataErrReader} {
 					data := c.generateData(int(size))
@@ -62,7 +64,8 @@ func TestRejectedBodyLeavesNoBytes(t *testing.T) {
 			{size, core.ErrHashMismatch, core.ErrHashMismatch},
 			{core.UnknownSize, io.ErrUnexpectedEOF, io.ErrUnexpectedEOF},
 		} {
-			_, err := c.nodes[0].Stage(t.Context(), io.MultiReader(bytes.NewReader(data), iotest.ErrReader(test.bodyErr)), test.declaredSize)
+			_, err := c.nodes[0].Stage(t.Context(),
+				io.MultiReader(bytes.NewReader(data), iotest.ErrReader(test.bodyErr)), test.declaredSize)
 			require.ErrorIs(t, err, test.expected)
 		}
 		c.stageBody(bytes.NewReader(data), size).Close()
@@ -83,11 +86,13 @@ func TestSaveSurvivesSecondHostFault(t *testing.T) {
 					}
 					start := time.Now()
 					enterPhase("start")
-					upload := c.stageBody(newInterruptedBody(data, len(data)/4, func() { enterPhase("stream") }), int64(len(data)))
+					upload := c.stageBody(newInterruptedBody(data, len(data)/4, func() { enterPhase("stream") }),
+						int64(len(data)))
 					enterPhase("seal")
 					c.sealUpload(upload, data)
 					upload.Close()
-					require.Less(t, time.Since(start), map[int]time.Duration{smallSize: 100 * time.Millisecond, largeSize: 2 * time.Second}[len(data)])
+					require.Less(t, time.Since(start),
+						map[int]time.Duration{smallSize: 100 * time.Millisecond, largeSize: 2 * time.Second}[len(data)])
 
 					start = time.Now()
 					require.Equal(t, c.nodes[2].Self, c.saveData(data).Replicas[1].Node)
@@ -101,7 +106,9 @@ func TestSaveSurvivesSecondHostFault(t *testing.T) {
 }
 
 func TestSaveIsRefusedWithoutSecondHost(t *testing.T) {
-	for name, expected := range map[string]error{"kill": core.ErrUnavailable, "pause": core.ErrUnavailable, "full": core.ErrNoSpace} {
+	for name, expected := range map[string]error{
+		"kill": core.ErrUnavailable, "pause": core.ErrUnavailable, "full": core.ErrNoSpace,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachSize(t, 3, func(t *testing.T, c *testCluster, data []byte) {
 				c.UpdateMembers(func(index int, member *core.Member) {
@@ -158,7 +165,8 @@ func TestSealAgainAfterDeletion(t *testing.T) {
 
 func TestSlowUploadIsKeptAndSealedAtCurrentEpoch(t *testing.T) {
 	runWithEachSize(t, 2, func(t *testing.T, c *testCluster, data []byte) {
-		upload := c.stageBody(newInterruptedBody(data, len(data)/2, func() { time.Sleep(10 * blobrpc.IdleTimeout) }), core.UnknownSize)
+		upload := c.stageBody(newInterruptedBody(data, len(data)/2, func() { time.Sleep(10 * blobrpc.IdleTimeout) }),
+			core.UnknownSize)
 		defer upload.Close()
 		c.nodes[0].Endpoint.Epochs().Observe(30)
 		_, epoch, err := upload.Seal(t.Context())

@@ -76,12 +76,16 @@ func TestLivenessOfAPausedControlLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 5, func(config *node.Config) { config.DeadTimeout = time.Minute })
 		time.Sleep(time.Minute)
-		index := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool { return member.Control.GetHeartbeatSurvey() != nil })
+		index := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool {
+			return member.Control.GetHeartbeatSurvey() != nil
+		})
 		requireLivenessAfter := func(delay time.Duration, expected core.Liveness) {
 			time.Sleep(delay)
 			members, _ := cluster.Nodes[(index+1)%5].Mirror.ListMembers()
 			for _, member := range members {
-				require.Equal(t, map[bool]core.Liveness{true: expected, false: core.Alive}[member.ID == cluster.Nodes[index].ID()], member.Liveness)
+				require.Equal(t,
+					map[bool]core.Liveness{true: expected, false: core.Alive}[member.ID == cluster.Nodes[index].ID()],
+					member.Liveness)
 			}
 		}
 		cluster.Network.Pause(nodetest.FormatAddress(index))
@@ -107,7 +111,9 @@ func TestIdleCallRateIsIndependentOfClusterSize(t *testing.T) {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var callCount atomic.Int64
-				nodetest.Start(t, nodeCount, func(config *node.Config) { config.Transport = countingTransport{config.Transport, &callCount} })
+				nodetest.Start(t, nodeCount, func(config *node.Config) {
+					config.Transport = countingTransport{config.Transport, &callCount}
+				})
 				time.Sleep(time.Minute)
 				callCount.Store(0)
 				time.Sleep(time.Minute)

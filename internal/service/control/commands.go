@@ -10,7 +10,9 @@ import (
 )
 
 // submitCommand applies a command exactly once, and then updates the local mirror.
-func submitCommand[Request any](ctx context.Context, s *Service, command shard.Command[Request, codec.Empty], request *Request) error {
+func submitCommand[Request any](
+	ctx context.Context, s *Service, command shard.Command[Request, codec.Empty], request *Request,
+) error {
 	header := shard.Header{ID: core.NewID[core.CommandID](), Epoch: s.endpoint.Epochs().Now()}
 	_, err := command.Call(ctx, s.config.Router, header, request)
 	if err == nil {
@@ -59,7 +61,7 @@ func (s *Service) RemoveDisplaced(ctx context.Context, node core.NodeID) error {
 	return submitCommand(ctx, s, removeDisplacedCommand, &node)
 }
 
-// RecordLoss removes nodes for good and suspends reclamation on all others.
+// RecordLoss removes nodes permanently and suspends reclamation on all others.
 func (s *Service) RecordLoss(ctx context.Context, nodes []core.NodeID) error {
 	return submitCommand(ctx, s, declareLostCommand, &nodeList{Nodes: nodes})
 }

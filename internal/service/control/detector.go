@@ -65,7 +65,8 @@ func newDetector(suspectTimeout, deadTimeout time.Duration, inherited []silence,
 		silences[observed.Node] = observed.Duration
 	}
 	return &detector{
-		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed, traffic: traffic.NewHistory(time.Now()),
+		suspectTimeout: suspectTimeout, deadTimeout: deadTimeout, deposed: deposed,
+		traffic:         traffic.NewHistory(time.Now()),
 		livenessChanged: make(chan struct{}, 1), heartbeats: map[core.NodeID]heartbeat{}, silences: silences,
 	}
 }
@@ -78,7 +79,7 @@ func (d *detector) recordHeartbeat(report *Report, now time.Time) {
 
 // recordSubtree records the relayed reports. The silence of a node starts when it leaves the subtree,
 // which gives the descendants of a failed relay the whole suspect timeout to bypass it.
-func (d *detector) recordSubtree(heard *subtree, now time.Time) {
+func (d *detector) recordSubtree(received *subtree, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for node, last := range d.heartbeats {
@@ -86,8 +87,8 @@ func (d *detector) recordSubtree(heard *subtree, now time.Time) {
 			d.heartbeats[node] = heartbeat{report: last.report, receivedAt: now}
 		}
 	}
-	for node, report := range heard.reports {
-		if _, isChild := heard.descendantCounts[node]; isChild {
+	for node, report := range received.reports {
+		if _, isChild := received.descendantCounts[node]; isChild {
 			continue
 		}
 		if last := d.heartbeats[node].report; report.isOlderThan(last) {

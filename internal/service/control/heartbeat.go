@@ -145,7 +145,9 @@ func (s *Service) cancelOnResize(ctx context.Context) (context.Context, context.
 }
 
 // sendHeartbeat returns the control leader that link.parent reaches, or zero.
-func (s *Service) sendHeartbeat(ctx context.Context, link *uplink, maxWait time.Duration) (leader core.NodeID, err error) {
+func (s *Service) sendHeartbeat(
+	ctx context.Context, link *uplink, maxWait time.Duration,
+) (leader core.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.heartbeatTimeout)
 	defer cancel()
 	err = s.syncFrom(ctx, func(request *syncRequest) (*syncResponse, error) {
@@ -174,7 +176,8 @@ func (s *Service) AnnounceStop(ctx context.Context) {
 	s.isStopping.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, retryBackoff.Max)
 	defer cancel()
-	_, _ = s.sendHeartbeat(ctx, &uplink{parent: s.leader.Load().node}, retryBackoff.Max) // the next heartbeat repeats it
+	_, _ = s.sendHeartbeat(ctx, &uplink{parent: s.leader.Load().node},
+		retryBackoff.Max) // the next heartbeat repeats it
 }
 
 // serveHeartbeat records a heartbeat, and waits until the sender's mirror or leader is out of date.
@@ -204,7 +207,9 @@ func (s *Service) getRelayedLeader() core.NodeID {
 }
 
 // waitForChange ends on a tick at the latest, so that one wake-up answers all children.
-func (s *Service) waitForChange(ctx context.Context, current *view, request *syncRequest, leaderChanged <-chan struct{}) {
+func (s *Service) waitForChange(
+	ctx context.Context, current *view, request *syncRequest, leaderChanged <-chan struct{},
+) {
 	if len(current.readChanges(request.Cursor).Records) > 0 {
 		return
 	}

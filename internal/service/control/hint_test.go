@@ -17,7 +17,9 @@ func TestStaleHintDoesNotHideTheRecordedAddress(t *testing.T) {
 	s.mirror.view.Store(&view{replaced: make(chan struct{}), membersChanged: make(chan struct{})})
 	recordAddress := func(version uint64, address string) {
 		member := &core.Member{ID: moved, Address: address}
-		s.mirror.publishView(cursor{Version: version}, []record{{Name: formatMemberName(moved), Version: version, Member: member}})
+		s.mirror.publishView(cursor{Version: version}, []record{
+			{Name: formatMemberName(moved), Version: version, Member: member},
+		})
 	}
 	recordHint := func(incarnation rpc.Incarnation, address string) {
 		s.recordHints([]addressHint{{Process: rpc.Process{Node: moved, Incarnation: incarnation}, Address: address}})

@@ -41,9 +41,12 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 		s.detector.Store(active)
 		now := time.Now()
 		active.recordObservation(now)
-		if heard, current := s.children.getSubtree(now), s.mirror.view.Load(); heard != settledSubtree || current != settledView {
-			active.recordSubtree(heard, now)
-			isOverdue := func(member core.Member) bool { return member.Liveness != core.Dead && heard.reports[member.ID] == nil }
+		if received, current := s.children.getSubtree(now), s.mirror.view.Load(); received != settledSubtree ||
+			current != settledView {
+			active.recordSubtree(received, now)
+			isOverdue := func(member core.Member) bool {
+				return member.Liveness != core.Dead && received.reports[member.ID] == nil
+			}
 			updates := active.listUpdates(current.presentMembers, now)
 			silences := active.listSilences(current.presentMembers)
 			// The silences come first, so that no leader inherits one that a heartbeat has since ended.
@@ -52,7 +55,7 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 			} else if len(updates) > 0 {
 				leader.LogFailure(ctx, "record liveness", s.recordHealth(ctx, updates))
 			} else if len(silences) == 0 && !slices.ContainsFunc(current.presentMembers, isOverdue) {
-				settledSubtree, settledView = heard, current
+				settledSubtree, settledView = received, current
 			}
 		}
 		select {
@@ -67,14 +70,17 @@ func (s *Service) detectFailures(ctx context.Context, leader *shard.Leader) {
 func (s *Service) recordHealth(ctx context.Context, updates []core.Member) error {
 	for _, update := range updates {
 		if known, _ := s.mirror.GetMember(update.ID); known.Liveness != update.Liveness {
-			s.config.Logger.Info("liveness changed", "member", update.ID, "host", update.Host, "liveness", update.Liveness)
+			s.config.Logger.Info("liveness changed", "member", update.ID, "host", update.Host,
+				"liveness", update.Liveness)
 		}
 	}
 	return submitCommand(ctx, s, setHealthCommand, &memberList{Members: updates})
 }
 
 // serveAsLeader is the leader's part of serveHeartbeat.
-func (s *Service) serveAsLeader(ctx context.Context, active *detector, request *syncRequest, response *syncResponse) error {
+func (s *Service) serveAsLeader(
+	ctx context.Context, active *detector, request *syncRequest, response *syncResponse,
+) error {
 	current := s.mirror.view.Load()
 	active.recordHeartbeat(request.Report, time.Now())
 	response.Leader = s.config.Self.ID
@@ -110,7 +116,8 @@ func (s *Service) registerMember(ctx context.Context, member core.Member, usage 
 		return fmt.Errorf("the control leader cannot reach the advertised address %s: %w", member.Address, err)
 	}
 	if reached.Node != member.ID {
-		return fmt.Errorf("%w: the advertised address %s leads to node %s, not to node %s", core.ErrInvalid, member.Address, reached.Node, member.ID)
+		return fmt.Errorf("%w: the advertised address %s leads to node %s, not to node %s",
+			core.ErrInvalid, member.Address, reached.Node, member.ID)
 	}
 	s.config.Logger.Info("registering member", "member", member.ID, "address", member.Address, "host", member.Host)
 	member.CapacityBytes, member.FreeBytes = usage.CapacityBytes, usage.FreeBytes

@@ -47,8 +47,11 @@ func (m *Mirror) CheckAdmission(node core.NodeID) error {
 	if !stored.isEvicted() {
 		return nil
 	}
-	reason := map[departure]string{removedByOperator: "removed from the cluster", declaredLost: "declared lost"}[stored.Departure]
-	return fmt.Errorf("%w: node %s was %s and must not run with this data directory; start it with an empty one to add the host again",
+	reason := map[departure]string{
+		removedByOperator: "removed from the cluster", declaredLost: "declared lost",
+	}[stored.Departure]
+	return fmt.Errorf("%w: node %s was %s and must not run with this data directory; "+
+		"start it with an empty one to add the host again",
 		core.ErrPrecondition, node, reason)
 }
 

@@ -31,7 +31,9 @@ var (
 
 // NewMachine returns the control state machine, whose leader receives the heartbeats and runs tasks.
 func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
-	machine := &shard.Machine{Kind: shard.Control, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens)}
+	machine := &shard.Machine{
+		Kind: shard.Control, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens),
+	}
 	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
 	handleCommand(machine, registerCommand, applyRegister)
 	handleCommand(machine, removeDisplacedCommand, applyRemoveDisplaced)
@@ -46,16 +48,19 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, putCommand, applyPut)
 	handleCommand(machine, deleteCommand, applyDelete)
 	handleCommand(machine, updatePolicyCommand, applyUpdatePolicy)
-	changesQuery.Handle(machine, func(_ context.Context, reader *shard.Reader, _ shard.Key, since *cursor) (changes, error) {
-		return readChanges(reader, *since), nil
-	})
+	changesQuery.Handle(machine,
+		func(_ context.Context, reader *shard.Reader, _ shard.Key, since *cursor) (changes, error) {
+			return readChanges(reader, *since), nil
+		})
 	leaderQuery.Handle(machine, func(context.Context, *shard.Reader, shard.Key, *codec.Empty) (Identity, error) {
 		return s.getIdentity(), nil
 	})
 	return machine
 }
 
-func handleCommand[Request any](machine *shard.Machine, command shard.Command[Request, codec.Empty], apply func(*shard.Transaction, *Request) error) {
+func handleCommand[Request any](
+	machine *shard.Machine, command shard.Command[Request, codec.Empty], apply func(*shard.Transaction, *Request) error,
+) {
 	command.Handle(machine, func(tx *shard.Transaction, _ shard.Key, request *Request) (codec.Empty, error) {
 		return codec.Empty{}, apply(tx, request)
 	})
@@ -123,7 +128,9 @@ func applySetHealth(tx *shard.Transaction, updates *memberList) error {
 	for _, update := range updates.Members {
 		stored := getRecord(tx, formatMemberName(update.ID))
 		if member := stored.Member; member != nil && member.Role != core.Removed && !member.IsDisplaced() {
-			member.Liveness, member.CapacityBytes, member.FreeBytes = update.Liveness, update.CapacityBytes, update.FreeBytes
+			member.Liveness = update.Liveness
+			member.CapacityBytes = update.CapacityBytes
+			member.FreeBytes = update.FreeBytes
 			putRecord(tx, stored)
 		}
 	}
@@ -139,9 +146,11 @@ func applySetRole(tx *shard.Transaction, change *roleChange) error {
 	case stored.Member.Role == core.Removed:
 		return fmt.Errorf("%w: node %s was removed from the cluster", core.ErrPrecondition, change.Node)
 	case stored.Member.Role == core.Retiring && change.Role != core.Retiring:
-		return fmt.Errorf("%w: the removal of node %s has begun and cannot be undone", core.ErrPrecondition, change.Node)
+		return fmt.Errorf("%w: the removal of node %s has begun and cannot be undone",
+			core.ErrPrecondition, change.Node)
 	case change.Role == core.Draining && !hasTwoOtherHosts(tx, change.Node):
-		return fmt.Errorf("%w: draining node %s would leave fewer than the 2 hosts that a file needs; add a host first", core.ErrPrecondition, change.Node)
+		return fmt.Errorf("%w: draining node %s would leave fewer than the 2 hosts that a file needs; add a host first",
+			core.ErrPrecondition, change.Node)
 	default:
 		stored.Member.Role = change.Role
 		putRecord(tx, stored)
@@ -180,12 +189,14 @@ func applyPublish(tx *shard.Transaction, entry *DirectoryEntry) error {
 	descriptor := &entry.Descriptor
 	name, kindPrefix := formatShardName(descriptor.Kind, descriptor.Start), formatShardName(descriptor.Kind, "")
 	if known := getRecord(tx, name).Shard; known != nil &&
-		cmp.Or(cmp.Compare(known.Descriptor.Generation, descriptor.Generation), cmp.Compare(known.Term, entry.Term)) > 0 {
+		cmp.Or(cmp.Compare(known.Descriptor.Generation, descriptor.Generation),
+			cmp.Compare(known.Term, entry.Term)) > 0 {
 		return nil
 	}
 	var absorbed []string
 	for other := range scanRecords(&tx.Reader, makeNameRow(name+"\x00")) {
-		if start, isSameKind := strings.CutPrefix(other.Name, kindPrefix); !isSameKind || !descriptor.Contains(shard.Key(start)) {
+		if start, isSameKind := strings.CutPrefix(other.Name, kindPrefix); !isSameKind ||
+			!descriptor.Contains(shard.Key(start)) {
 			break
 		}
 		if other.Shard != nil && other.Shard.Descriptor.Generation < descriptor.Generation {
@@ -236,7 +247,8 @@ func applyDelete(tx *shard.Transaction, tombstone *record) error {
 		return fmt.Errorf("%w: %s %q does not exist", core.ErrNotFound, kind, key)
 	}
 	if isRootToken(stored.Token) && !hasOtherRootToken(tx, stored.Token.ID) {
-		return fmt.Errorf("%w: token %s is the last admin token without an expiry; create another one first", core.ErrPrecondition, stored.Token.ID)
+		return fmt.Errorf("%w: token %s is the last admin token without an expiry; create another one first",
+			core.ErrPrecondition, stored.Token.ID)
 	}
 	return applyPut(tx, tombstone)
 }

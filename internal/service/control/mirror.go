@@ -66,7 +66,10 @@ type view struct {
 
 // OpenMirror loads the mirror from db. It feeds the directory to shards, and expires tokens by clock.
 func OpenMirror(db *pebble.DB, shards *shard.Map, clock core.WallClock) (*Mirror, error) {
-	m := &Mirror{db: db, shards: shards, clock: clock, writeLock: semaphore.NewWeighted(1), refreshRequested: make(chan struct{}, 1)}
+	m := &Mirror{
+		db: db, shards: shards, clock: clock, writeLock: semaphore.NewWeighted(1),
+		refreshRequested: make(chan struct{}, 1),
+	}
 	m.view.Store(&view{replaced: make(chan struct{}), membersChanged: make(chan struct{})})
 	m.nextRefresh.Store(newRefreshRound())
 	m.lostNodes.Store(&nodeList{})
@@ -175,16 +178,22 @@ func (m *Mirror) publishView(position cursor, records []record) {
 	}
 
 	next := new(*previous)
-	next.cursor, next.history, next.replaced = position, slices.DeleteFunc(history, func(r *record) bool { return r == nil }), make(chan struct{})
+	next.cursor = position
+	next.history = slices.DeleteFunc(history, func(r *record) bool { return r == nil })
+	next.replaced = make(chan struct{})
 	if policyVersion != previous.policyVersion {
-		next.policies, next.policyVersion = collectValues(next, func(r *record) *core.Policy { return r.Policy }), policyVersion
+		next.policies = collectValues(next, func(r *record) *core.Policy { return r.Policy })
+		next.policyVersion = policyVersion
 		slices.SortFunc(next.policies, func(a, b core.Policy) int { return cmp.Compare(a.Prefix, b.Prefix) })
 	}
 	if hasMemberChange {
-		next.members, next.membersChanged = collectValues(next, func(r *record) *core.Member { return r.Member }), make(chan struct{})
+		next.members = collectValues(next, func(r *record) *core.Member { return r.Member })
+		next.membersChanged = make(chan struct{})
 		slices.SortFunc(next.members, func(a, b core.Member) int { return cmp.Compare(a.ID, b.ID) })
 		mergeDefaultHosts(next.members)
-		next.presentMembers = slices.DeleteFunc(slices.Clone(next.members), func(member core.Member) bool { return member.Role == core.Removed })
+		next.presentMembers = slices.DeleteFunc(slices.Clone(next.members), func(member core.Member) bool {
+			return member.Role == core.Removed
+		})
 		defer close(previous.membersChanged)
 	}
 	m.view.Store(next)
@@ -214,7 +223,9 @@ func (v *view) readChanges(since cursor) changes {
 
 // findVersion returns the index of the first record of history that has at least version.
 func findVersion(history []*record, version uint64) int {
-	index, _ := slices.BinarySearchFunc(history, version, func(r *record, version uint64) int { return cmp.Compare(r.Version, version) })
+	index, _ := slices.BinarySearchFunc(history, version, func(r *record, version uint64) int {
+		return cmp.Compare(r.Version, version)
+	})
 	return index
 }
 

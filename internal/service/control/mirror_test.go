@@ -25,11 +25,16 @@ func openTestMirror(t testing.TB, disk vfs.FS) *Mirror {
 }
 
 func makeRuleRecord(version uint64, prefix string) record {
-	return record{Name: policyPrefix + prefix, Version: version, Policy: &core.Policy{Prefix: core.Path(prefix), MaxAge: time.Duration(version)}}
+	return record{
+		Name: policyPrefix + prefix, Version: version, Policy: &core.Policy{
+			Prefix: core.Path(prefix), MaxAge: time.Duration(version),
+		},
+	}
 }
 
 func writeRecords(t testing.TB, mirror *Mirror, lineage uint64, records ...record) {
-	require.NoError(t, mirror.applyRecords(t.Context(), cursor{Lineage: lineage, Version: records[len(records)-1].Version}, records))
+	require.NoError(t, mirror.applyRecords(t.Context(),
+		cursor{Lineage: lineage, Version: records[len(records)-1].Version}, records))
 }
 
 func syncMirror(t *testing.T, target, source *Mirror) (pageCount, recordCount int) {
@@ -80,7 +85,9 @@ func TestLocalSuspensionIsDurableUntilTheLossIsRecorded(t *testing.T) {
 	require.NoError(t, openTestMirror(t, disk).DeclareLost([]core.NodeID{7}))
 	mirror := openTestMirror(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	require.True(t, mirror.isReclaimSuspended())
-	writeRecords(t, mirror, 0, record{Name: formatMemberName(7), Version: 1, Member: &core.Member{ID: 7}, Departure: declaredLost})
+	writeRecords(t, mirror, 0, record{
+		Name: formatMemberName(7), Version: 1, Member: &core.Member{ID: 7}, Departure: declaredLost,
+	})
 	require.False(t, mirror.isReclaimSuspended())
 }
 
@@ -102,13 +109,19 @@ func BenchmarkMirrorUpdate(b *testing.B) {
 	mirror := openTestMirror(b, vfs.NewMem())
 	var records []record
 	for id := range core.NodeID(nodeCount) {
-		records = append(records, record{Name: formatMemberName(id), Version: uint64(len(records) + 1), Member: &core.Member{ID: id}})
+		records = append(records, record{
+			Name: formatMemberName(id), Version: uint64(len(records) + 1), Member: &core.Member{ID: id},
+		})
 	}
 	for index := range shardCount {
 		descriptor := shard.Descriptor{
-			Kind: shard.Index, Start: shard.Key(fmt.Sprintf("%032d", index)), End: shard.Key(fmt.Sprintf("%032d", index+1)), Replicas: make([]shard.Replica, 5),
+			Kind: shard.Index, Start: shard.Key(fmt.Sprintf("%032d", index)),
+			End: shard.Key(fmt.Sprintf("%032d", index+1)), Replicas: make([]shard.Replica, 5),
 		}
-		records = append(records, record{Name: formatShardName(shard.Index, descriptor.Start), Version: uint64(len(records) + 1), Shard: &DirectoryEntry{Descriptor: descriptor}})
+		records = append(records, record{
+			Name: formatShardName(shard.Index, descriptor.Start), Version: uint64(len(records) + 1),
+			Shard: &DirectoryEntry{Descriptor: descriptor},
+		})
 	}
 	writeRecords(b, mirror, 0, records...)
 	for changed := records[len(records)-1]; b.Loop(); {

@@ -81,7 +81,9 @@ func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Po
 		case !policy.IsSinceRead || values.GetReadResolution() < policy.GetReadResolution():
 			policy.ReadsRecordedSince = now
 		}
-		policy.MaxAge, policy.IsSinceRead, policy.KeepLastCount = values.MaxAge, values.IsSinceRead, values.KeepLastCount
+		policy.MaxAge = values.MaxAge
+		policy.IsSinceRead = values.IsSinceRead
+		policy.KeepLastCount = values.KeepLastCount
 		policy.IsUntaggedOnly, policy.CoversImages = values.IsUntaggedOnly, values.CoversImages
 	}
 	if u.Parts&QuotaPart != 0 {

@@ -38,7 +38,9 @@ func waitUntilBalanced(cluster *nodetest.Cluster) {
 		before := cluster.Nodes[0].Mirror.ListDirectory()
 		time.Sleep(time.Minute)
 		for _, entry := range cluster.Nodes[0].Mirror.ListDirectory() {
-			if !slices.ContainsFunc(before, func(old control.DirectoryEntry) bool { return reflect.DeepEqual(old, entry) }) {
+			if !slices.ContainsFunc(before, func(old control.DirectoryEntry) bool {
+				return reflect.DeepEqual(old, entry)
+			}) {
 				return fmt.Errorf("shard %s has moved", entry.Descriptor.ID)
 			}
 		}
@@ -47,7 +49,9 @@ func waitUntilBalanced(cluster *nodetest.Cluster) {
 }
 
 func startTree(t *testing.T, nodeCount int, options ...nodetest.Option) *treeFixture {
-	options = append(options, func(config *node.Config) { config.HeartbeatFanout, config.DeadTimeout = 2, 30*time.Second })
+	options = append(options, func(config *node.Config) {
+		config.HeartbeatFanout, config.DeadTimeout = 2, 30*time.Second
+	})
 	f := &treeFixture{Cluster: nodetest.Start(t, nodeCount, options...), t: t}
 	waitUntilBalanced(f.Cluster)
 	for index, member := range f.Nodes {
@@ -62,7 +66,9 @@ func startTree(t *testing.T, nodeCount int, options ...nodetest.Option) *treeFix
 }
 
 func (f *treeFixture) isControlReplica(index int) bool {
-	return slices.ContainsFunc(f.Nodes[index].Shards.ListStatuses(), func(status shard.Status) bool { return status.Descriptor.Kind == shard.Control })
+	return slices.ContainsFunc(f.Nodes[index].Shards.ListStatuses(), func(status shard.Status) bool {
+		return status.Descriptor.Kind == shard.Control
+	})
 }
 
 // watchLiveness requires that no node but victim is ever suspected, and returns its final liveness.
@@ -71,7 +77,8 @@ func (f *treeFixture) watchLiveness(victim core.NodeID, duration time.Duration) 
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(10 * time.Millisecond) {
 		members, _ := mirror.ListMembers()
 		for _, member := range members {
-			require.True(f.t, member.ID == victim || member.Liveness == core.Alive, "%s is %s", member.Host, member.Liveness)
+			require.True(f.t, member.ID == victim || member.Liveness == core.Alive, "%s is %s",
+				member.Host, member.Liveness)
 		}
 	}
 	member, _ := mirror.GetMember(victim)
@@ -116,7 +123,8 @@ func TestRelaysCarryChangesInBothDirections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startTree(t, 16)
 		leaf := f.Nodes[f.followers[14]]
-		require.NoError(t, f.Nodes[f.leader].Control.UpdatePolicy(t.Context(), control.RetentionPart, core.Policy{Prefix: "logs/", MaxAge: time.Hour}))
+		require.NoError(t, f.Nodes[f.leader].Control.UpdatePolicy(t.Context(), control.RetentionPart,
+			core.Policy{Prefix: "logs/", MaxAge: time.Hour}))
 		time.Sleep(100 * time.Millisecond)
 		require.Len(t, leaf.Mirror.ListPolicies(), 1)
 
@@ -181,12 +189,15 @@ func TestBusiestIdleNodeIsIndependentOfClusterSize(t *testing.T) {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log := &callLog{byteCounts: map[[2]string]int{}}
-				f := startTree(t, nodeCount, func(config *node.Config) { config.Transport = loggingTransport{config.Transport, config.Address, log} })
+				f := startTree(t, nodeCount, func(config *node.Config) {
+					config.Transport = loggingTransport{config.Transport, config.Address, log}
+				})
 				time.Sleep(3 * time.Minute) // Each node audits its blobs once, 3 minutes after its start.
 				log.takeMaximums()
 				time.Sleep(time.Minute)
 				callerCount, byteCount := log.takeMaximums()
-				require.LessOrEqual(t, callerCount, 4, "the leader has the children of the root and of its own position")
+				require.LessOrEqual(t, callerCount, 4,
+					"the leader has the children of the root and of its own position")
 				require.Less(t, byteCount/60, 1200)
 
 				survey := f.Nodes[f.leader].Control.CollectSurvey(t.Context())

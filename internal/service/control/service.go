@@ -36,7 +36,8 @@ const (
 var (
 	identifyMethod = rpc.NewMethod[codec.Empty, Identity]("control.identify")
 
-	errNotJoined = fmt.Errorf("%w: the node has not joined a cluster; check --join, or run `dedupvol init` to create one", core.ErrUnavailable)
+	errNotJoined = fmt.Errorf("%w: the node has not joined a cluster; "+
+		"check --join, or run `dedupvol init` to create one", core.ErrUnavailable)
 	errOnlyVoter = fmt.Errorf("%w: the node has restarted as the only voter of the control shard; %s",
 		core.ErrUnavailable, OnlyVoterAction)
 )
@@ -106,8 +107,12 @@ func NewService(config Config) *Service {
 	s.children = newChildTable(s.heartbeatTimeout - s.heartbeatInterval/2)
 	s.reportVersion.Store(rand.Uint64())
 	s.leader.Store(&leaderView{replaced: make(chan struct{})})
-	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) { return new(s.getIdentity()), nil })
-	surveyMethod.Handle(s.endpoint, func(ctx context.Context, _ *codec.Empty) (*Survey, error) { return s.pollMembers(ctx), nil })
+	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) {
+		return new(s.getIdentity()), nil
+	})
+	surveyMethod.Handle(s.endpoint, func(ctx context.Context, _ *codec.Empty) (*Survey, error) {
+		return s.pollMembers(ctx), nil
+	})
 	syncMethod.Handle(s.endpoint, s.serveSync)
 	trafficMethod.Handle(s.endpoint, s.serveTraffic)
 	return s
@@ -115,7 +120,9 @@ func NewService(config Config) *Service {
 
 // Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
 func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
-	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) { return s.buildReport(), nil })
+	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) {
+		return s.buildReport(), nil
+	})
 	subtreeMethod.Handle(s.endpoint, s.serveSubtree)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRefreshes(ctx) })
@@ -148,7 +155,8 @@ func (s *Service) CheckMembership() error {
 	case syncedAt == nil || time.Since(*syncedAt) > isolationTimeout:
 		return fmt.Errorf("%w: the node reaches no other member", core.ErrUnavailable)
 	case needsRegistration(recorded, s.config.Self) || (recorded.Liveness != core.Alive && !isControlDown):
-		return fmt.Errorf("%w: the control shard has not yet recorded the node as alive at %s", core.ErrUnavailable, s.config.Self.Address)
+		return fmt.Errorf("%w: the control shard has not yet recorded the node as alive at %s",
+			core.ErrUnavailable, s.config.Self.Address)
 	}
 	return nil
 }
@@ -184,6 +192,7 @@ func (s *Service) IsSuspendedByRecovery() bool {
 }
 
 func needsRegistration(recorded, actual core.Member) bool {
-	return recorded.Role == core.Removed || recorded.Address != actual.Address || recorded.Endpoint != actual.Endpoint ||
+	return recorded.Role == core.Removed || recorded.Address != actual.Address ||
+		recorded.Endpoint != actual.Endpoint ||
 		cmp.Or(recorded.DefaultHost, recorded.Host) != actual.Host || recorded.Zone != actual.Zone
 }

@@ -51,7 +51,8 @@ func (s *Service) buildVersionedReport() *Report {
 	if previous := s.lastReport.Load(); previous != nil {
 		masked := *report
 		masked.Version, masked.Usage.FreeBytes = previous.Version, previous.Usage.FreeBytes
-		if reflect.DeepEqual(&masked, previous) && !differsByStep(report.Usage.FreeBytes, previous.Usage.FreeBytes, freeSpaceSteps*freeSpaceSteps) {
+		if reflect.DeepEqual(&masked, previous) &&
+			!differsByStep(report.Usage.FreeBytes, previous.Usage.FreeBytes, freeSpaceSteps*freeSpaceSteps) {
 			return previous
 		}
 	}
@@ -100,7 +101,9 @@ func (s *Service) pollSubtrees(ctx context.Context, timeout time.Duration, minDe
 			continue
 		}
 		calls.Go(func() {
-			if part, err := subtreeMethod.Call(ctx, s.endpoint, node, &subtreeRequest{Timeout: timeout - subtreeLevelTimeout}); err == nil {
+			part, err := subtreeMethod.Call(ctx, s.endpoint, node,
+				&subtreeRequest{Timeout: timeout - subtreeLevelTimeout})
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				reports = append(reports, part.Reports...)

@@ -167,7 +167,8 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 		s.recordHints(request.Hints)
 		response.Hints = s.listHints()
 	}
-	response.Responder, response.HasUnrecordedLoss = s.getIdentity(), response.HasUnrecordedLoss || s.mirror.hasUnrecordedLoss()
+	response.Responder, response.HasUnrecordedLoss = s.getIdentity(), response.HasUnrecordedLoss ||
+		s.mirror.hasUnrecordedLoss()
 	response.Changes = s.mirror.view.Load().readChanges(request.Cursor)
 	return response, nil
 }

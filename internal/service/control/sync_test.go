@@ -55,8 +55,11 @@ func TestControlShardElectsLeaderWithVoterThatMirrorsHaveMissed(t *testing.T) {
 			}}
 		})
 		waitUntilBalanced(cluster)
-		leaderIndex := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool { return member.Control.GetHeartbeatSurvey() != nil })
-		leader, followers := cluster.Nodes[leaderIndex], slices.Delete(slices.Clone(cluster.Nodes), leaderIndex, leaderIndex+1)
+		leaderIndex := slices.IndexFunc(cluster.Nodes, func(member *node.Node) bool {
+			return member.Control.GetHeartbeatSurvey() != nil
+		})
+		leader := cluster.Nodes[leaderIndex]
+		followers := slices.Delete(slices.Clone(cluster.Nodes), leaderIndex, leaderIndex+1)
 		blockedAddresses.Store(nodetest.FormatAddress((leaderIndex+1)%3), nil)
 		blockedAddresses.Store(nodetest.FormatAddress((leaderIndex+2)%3), nil)
 		cluster.Network.SetFaults(rpctest.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 6 * time.Millisecond})
@@ -64,7 +67,9 @@ func TestControlShardElectsLeaderWithVoterThatMirrorsHaveMissed(t *testing.T) {
 		cluster.AddNode()
 		require.NoError(t, cluster.Nodes[3].Control.WaitForMembership(t.Context()))
 		require.NoError(t, leader.Control.SetRole(t.Context(), leader.ID(), core.Draining))
-		require.Eventually(t, func() bool { return countControlVoters(followers[0]) == 4 && countControlVoters(followers[1]) == 4 },
+		require.Eventually(t, func() bool {
+			return countControlVoters(followers[0]) == 4 && countControlVoters(followers[1]) == 4
+		},
 			time.Minute, time.Millisecond)
 		cluster.StopNode(leaderIndex)
 

@@ -1,4 +1,4 @@
-// Package fence decides for good whether a record names an item: an entry a blob, or a link a ref.
+// Package fence decides permanently whether a record names an item: an entry a blob, or a link a ref.
 //
 // The shard that would hold the record answers "present", or answers "absent" in a log entry that
 // also raises its floor above the item's epoch, so that a delayed command can no longer create the
@@ -49,14 +49,17 @@ type Resolver struct {
 
 // NewResolver declares a resolver with two of the machine's operation codes.
 func NewResolver(kind shard.Kind, queryCode, commandCode uint8) Resolver {
-	return Resolver{shard.NewQuery[question, answer](kind, queryCode), shard.NewCommand[question, answer](kind, commandCode)}
+	return Resolver{
+		shard.NewQuery[question, answer](kind, queryCode), shard.NewCommand[question, answer](kind, commandCode),
+	}
 }
 
 // Handle registers the resolver. isNamed reports whether the record at key names the item id.
 func (r Resolver) Handle(machine *shard.Machine, isNamed func(reader *shard.Reader, key shard.Key, id [16]byte) bool) {
-	r.query.Handle(machine, func(_ context.Context, reader *shard.Reader, key shard.Key, asked *question) (answer, error) {
-		return answer{isNamed(reader, key, asked.ID)}, nil
-	})
+	r.query.Handle(machine,
+		func(_ context.Context, reader *shard.Reader, key shard.Key, asked *question) (answer, error) {
+			return answer{isNamed(reader, key, asked.ID)}, nil
+		})
 	r.command.Handle(machine, func(tx *shard.Transaction, key shard.Key, asked *question) (answer, error) {
 		isPresent := isNamed(&tx.Reader, key, asked.ID)
 		if !isPresent {
@@ -98,7 +101,9 @@ func Select[Value any](values []Value, outcomes []Outcome, selected Outcome) []V
 
 type call = shard.Call[question, answer]
 
-func queryShards(ctx context.Context, router *shard.Router, callBatch func(context.Context, *shard.Router, []call), items []Item) []Outcome {
+func queryShards(
+	ctx context.Context, router *shard.Router, callBatch func(context.Context, *shard.Router, []call), items []Item,
+) []Outcome {
 	calls := make([]call, len(items))
 	for index, item := range items {
 		calls[index] = call{Header: shard.Header{Key: item.Key}, Request: question{ID: item.ID, Epoch: item.Epoch}}

@@ -41,7 +41,8 @@ func BenchmarkApply(b *testing.B) {
 		for _, acquisition := range batch {
 			refs = append(refs, acquisition.Ref)
 		}
-		duplicateEntries = append(duplicateEntries, acquireCommand.EncodeEntry(follower.Standalone, listAcquireCalls(batch)))
+		duplicateEntries = append(duplicateEntries,
+			acquireCommand.EncodeEntry(follower.Standalone, listAcquireCalls(batch)))
 		releaseEntries = append(releaseEntries,
 			releaseRefCommand.EncodeEntry(follower.Standalone, listRefCalls[codec.Empty](refs)))
 	}

@@ -125,6 +125,8 @@ func (c *claim) recordRenewal(now time.Time, request *renewRequest) {
 		c.holders[request.Claimant] = &holder{deadline: now, byteCount: request.ByteCount, hasStarted: true}
 		c.wakeWaiters()
 	case current == nil || !current.hasStarted || request.ByteCount >= current.byteCount+ClaimProgressBytes:
-		c.holders[request.Claimant] = &holder{deadline: now.Add(claimTimeout), byteCount: request.ByteCount, hasStarted: true}
+		c.holders[request.Claimant] = &holder{
+			deadline: now.Add(claimTimeout), byteCount: request.ByteCount, hasStarted: true,
+		}
 	}
 }

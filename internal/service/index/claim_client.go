@@ -61,7 +61,9 @@ func (c *Client) RequestClaims(ctx context.Context, claims []Claim) []ClaimAnswe
 	answers, now := make([]ClaimAnswer, len(calls)), time.Now()
 	for index := range calls {
 		call := &calls[index]
-		answers[index] = ClaimAnswer{Entry: call.Response.Entry, Err: call.Err, callID: call.Request.CallID, receivedAt: now}
+		answers[index] = ClaimAnswer{
+			Entry: call.Response.Entry, Err: call.Err, callID: call.Request.CallID, receivedAt: now,
+		}
 		answers[index].IsHeld = call.Err == nil && call.Response == claimResponse{} && call.Request.Claimant != ""
 	}
 	return answers

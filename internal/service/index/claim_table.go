@@ -36,7 +36,9 @@ func (c *claimTable) updateClaim(key shard.Key, update func(now time.Time, curre
 	defer c.mu.Unlock()
 	if now.Sub(c.sweptAt) > claimRetention {
 		c.sweptAt = now
-		maps.DeleteFunc(c.claims, func(_ shard.Key, old *claim) bool { return now.Sub(old.getDeadline(false)) > claimRetention })
+		maps.DeleteFunc(c.claims, func(_ shard.Key, old *claim) bool {
+			return now.Sub(old.getDeadline(false)) > claimRetention
+		})
 	}
 	if c.claims[key] == nil {
 		c.claims[key] = newClaim()
@@ -54,7 +56,9 @@ func (c *claimTable) endClaim(key shard.Key) {
 	}
 }
 
-func (c *claimTable) serveClaim(ctx context.Context, reader *shard.Reader, key shard.Key, request *claimRequest) (claimResponse, error) {
+func (c *claimTable) serveClaim(
+	ctx context.Context, reader *shard.Reader, key shard.Key, request *claimRequest,
+) (claimResponse, error) {
 	var response claimResponse
 	var changed <-chan struct{}
 	var remaining time.Duration
@@ -102,7 +106,9 @@ func (c *claimTable) expireIfSilent(ctx context.Context, key shard.Key, node cor
 	c.updateClaim(key, func(now time.Time, current *claim) { current.expireHolders(now, node) })
 }
 
-func (c *claimTable) serveRenew(_ context.Context, reader *shard.Reader, key shard.Key, request *renewRequest) (codec.Empty, error) {
+func (c *claimTable) serveRenew(
+	_ context.Context, reader *shard.Reader, key shard.Key, request *renewRequest,
+) (codec.Empty, error) {
 	if _, exists := getEntry(reader, key); !exists {
 		c.updateClaim(key, func(now time.Time, current *claim) { current.recordRenewal(now, request) })
 	}

@@ -16,7 +16,8 @@ func TestFailedRoundsDoubleTheHolders(t *testing.T) {
 	for round := range 5 {
 		grantCount := 0
 		for waiter := range 100 {
-			if tested.admitClaimant(claimStart.Add(time.Duration(round)*claimTimeout), &claimRequest{Claimant: strconv.Itoa(waiter)}) {
+			if tested.admitClaimant(claimStart.Add(time.Duration(round)*claimTimeout),
+				&claimRequest{Claimant: strconv.Itoa(waiter)}) {
 				grantCount++
 			}
 		}
@@ -49,7 +50,8 @@ func TestOnlyProgressExtendsClaim(t *testing.T) {
 		tested.recordRenewal(claimStart, &renewRequest{})
 		require.False(t, tested.admitClaimant(claimStart, &claimRequest{Claimant: "waiter"}), name)
 		tested.recordRenewal(claimStart.Add(claimTimeout/2), &test.renewal)
-		require.Equal(t, !test.isExtended, tested.admitClaimant(claimStart.Add(claimTimeout), &claimRequest{Claimant: "waiter"}), name)
+		require.Equal(t, !test.isExtended,
+			tested.admitClaimant(claimStart.Add(claimTimeout), &claimRequest{Claimant: "waiter"}), name)
 	}
 }
 

@@ -55,7 +55,9 @@ func (c *Client) EvaluateOutage(ctx context.Context, outage Outage) (effect Outa
 	return effect, err
 }
 
-func evaluateOutagePage(reader *shard.Reader, topology *redundancy.Topology, start shard.Key, outage *Outage) outagePage {
+func evaluateOutagePage(
+	reader *shard.Reader, topology *redundancy.Topology, start shard.Key, outage *Outage,
+) outagePage {
 	nodes := slices.DeleteFunc(slices.Concat(outage.Stopping, outage.Unavailable), func(node core.NodeID) bool {
 		return !ListsNode(reader, node)
 	})

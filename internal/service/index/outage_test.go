@@ -25,7 +25,9 @@ var firstZone = []core.NodeID{1, 2, 3, 4}
 
 func newOutageFixture(tb testing.TB) *outageFixture {
 	db, err := database.Open(database.Config{
-		FS: vfs.NewMem(), Directory: "/db", Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { tb.Error(err) },
+		FS: vfs.NewMem(), Directory: "/db", Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) {
+			tb.Error(err)
+		},
 	})
 	require.NoError(tb, err)
 	tb.Cleanup(func() { require.NoError(tb, db.Close()) })

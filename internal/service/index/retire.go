@@ -21,7 +21,7 @@ type retiredNodes struct {
 
 var retireCommand = shard.NewCommand[retiredNodes, shard.Key](shard.Index, 40)
 
-// RetireNodes keeps every index shard, for good, from listing a further blob on one of nodes. It goes
+// RetireNodes keeps every index shard, permanently, from listing a further blob on one of nodes. It goes
 // from left to right, because a merge keeps the setting of the left shard.
 func (c *Client) RetireNodes(ctx context.Context, nodes []core.NodeID) (err error) {
 	for header := (shard.Header{}); ; {

@@ -59,8 +59,9 @@ func runScriptCommand(s *shard.Standalone, command scripttest.Command) (output s
 	case "set-replicas":
 		header.ID = core.NewID[core.CommandID]()
 		request := &relistRequest{
-			ExpectedReplicas: command.GetLocations("expected"), ExpectedEncoding: getEncoding(command, "expected-fragments"),
-			Replicas: blobs, Encoding: getEncoding(command, "fragments"),
+			ExpectedReplicas: command.GetLocations("expected"),
+			ExpectedEncoding: getEncoding(command, "expected-fragments"),
+			Replicas:         blobs, Encoding: getEncoding(command, "fragments"),
 		}
 		request.IsFinal = len(blobs) == 0 || len(blobs) == redundancy.MinReplicaCount && request.Encoding == nil
 		_, err = relistCommand.CallStandalone(s, header, request)

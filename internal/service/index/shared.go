@@ -46,7 +46,9 @@ func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec
 	var contents []SharedContent
 	for row := range reader.Scan(shard.Row{Table: sharedTable}) {
 		entry, _ := getEntry(reader, row.Key)
-		contents = append(contents, SharedContent{Fingerprint: DecodeKey(row.Key), Size: entry.Size, RefCount: entry.RefCount})
+		contents = append(contents, SharedContent{
+			Fingerprint: DecodeKey(row.Key), Size: entry.Size, RefCount: entry.RefCount,
+		})
 		if len(contents) == maxRankedRows {
 			break
 		}
@@ -54,7 +56,8 @@ func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec
 	contents = selectMostShared(contents)
 	for position := range contents {
 		key := EncodeKey(contents[position].Fingerprint)
-		for row, value := range reader.ScanUntil(shard.Row{Table: refTable, Key: key}, shard.Row{Table: refTable, Key: key + "\x01"}) {
+		first, end := shard.Row{Table: refTable, Key: key}, shard.Row{Table: refTable, Key: key + "\x01"}
+		for row, value := range reader.ScanUntil(first, end) {
 			contents[position].ExamplePath = decodeRef(reader, row, value).Path
 			break
 		}
@@ -64,7 +67,9 @@ func serveRanking(_ context.Context, reader *shard.Reader, _ shard.Key, _ *codec
 
 func selectMostShared(contents []SharedContent) []SharedContent {
 	// A shard answers twice if the caller has missed a merge.
-	slices.SortFunc(contents, func(a, b SharedContent) int { return slices.Compare(a.Fingerprint[:], b.Fingerprint[:]) })
+	slices.SortFunc(contents, func(a, b SharedContent) int {
+		return slices.Compare(a.Fingerprint[:], b.Fingerprint[:])
+	})
 	contents = slices.CompactFunc(contents, func(a, b SharedContent) bool { return a.Fingerprint == b.Fingerprint })
 	slices.SortStableFunc(contents, func(a, b SharedContent) int {
 		return cmp.Or(cmp.Compare(b.RefCount, a.RefCount), cmp.Compare(b.Size, a.Size))

@@ -58,7 +58,8 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		sent, linked := &call.Request.File, &call.Response
 		file := core.File{
 			Path: core.Path(call.Key), Attributes: sent.Attributes, IsTemporary: sent.IsTemporary,
-			Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size, Modified: linked.Modified, MD5: linked.MD5,
+			Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size,
+			Modified: linked.Modified, MD5: linked.MD5,
 		}
 		if linked.KeptAttributes != nil {
 			file.Attributes = *linked.KeptAttributes

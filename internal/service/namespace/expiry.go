@@ -8,7 +8,10 @@ import (
 )
 
 func makeExpiryRow(file *core.File) shard.Row {
-	return shard.Row{Table: expiryTable, Partition: uint64(max(file.Attributes.Expires, 0) / expiryPeriod), Key: shard.Key(file.Path)}
+	return shard.Row{
+		Table: expiryTable, Partition: uint64(max(file.Attributes.Expires, 0) / expiryPeriod),
+		Key: shard.Key(file.Path),
+	}
 }
 
 // expireLinks is the task that deletes links after Attributes.Expires, unless they were overwritten.

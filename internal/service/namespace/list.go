@@ -166,7 +166,8 @@ func serveList(_ context.Context, reader *shard.Reader, start shard.Key, request
 	// Each grouped prefix ends a scan, and the next scan seeks past its paths.
 	for isSeeking := true; isSeeking && isBelowLimit(); {
 		isSeeking = false
-		for row, value := range reader.ScanUntil(shard.Row{Table: linkTable, Key: shard.Key(next)}, shard.Row{Table: linkTable, Key: shard.Key(end)}) {
+		first := shard.Row{Table: linkTable, Key: shard.Key(next)}
+		for row, value := range reader.ScanUntil(first, shard.Row{Table: linkTable, Key: shard.Key(end)}) {
 			if responseSize >= request.MaxSize {
 				page.Resume = core.Path(row.Key)
 				return page, nil

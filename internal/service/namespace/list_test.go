@@ -46,7 +46,8 @@ func TestListMatchesModelAcrossShards(t *testing.T) {
 		var paths []core.Path
 		for index := range 300 {
 			paths = append(paths, generatePath(1+random.IntN(4)))
-			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(paths[index])}, core.File{}, namespace.Evidence{}, core.Precondition{})
+			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(paths[index])}, core.File{},
+				namespace.Evidence{}, core.Precondition{})
 			require.NoError(t, err)
 		}
 		cluster.WaitUntil(func() error {

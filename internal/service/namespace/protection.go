@@ -95,7 +95,9 @@ func (d *decodedSetting) UnmarshalMsg(encoded []byte) ([]byte, error) {
 		if err := codec.Decode(encoded, &setting); err != nil {
 			return nil, err
 		}
-		cached = &decodedSetting{encoded: bytes.Clone(encoded), policies: setting.Policies, retiredNodes: setting.RetiredNodes}
+		cached = &decodedSetting{
+			encoded: bytes.Clone(encoded), policies: setting.Policies, retiredNodes: setting.RetiredNodes,
+		}
 		lastDecoded.Store(cached)
 	}
 	*d = *cached

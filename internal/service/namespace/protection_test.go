@@ -20,7 +20,9 @@ func TestProtectionSurvivesOlderVersionsSplitsAndMerges(t *testing.T) {
 		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows = 16 })
 		client := namespace.NewClient(cluster.Nodes[0].Router)
 		installPolicies := func(sequence uint64, policies ...core.Policy) {
-			source := func() (core.Policies, core.PolicyVersion) { return policies, core.PolicyVersion{Sequence: sequence} }
+			source := func() (core.Policies, core.PolicyVersion) {
+				return policies, core.PolicyVersion{Sequence: sequence}
+			}
 			require.NoError(t, client.InstallProtections(t.Context(), source, "z"))
 		}
 		waitForShardCount := func(expected int) {

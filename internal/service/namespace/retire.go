@@ -41,7 +41,8 @@ func checkNotRetired(reader *shard.Reader, sealed []core.Location) error {
 	reader.GetSetting(&current)
 	for _, location := range sealed {
 		if slices.Contains(current.retiredNodes, location.Node) {
-			return fmt.Errorf("%w: the removal of node %s, which sealed a copy, has begun", core.ErrFenced, location.Node)
+			return fmt.Errorf("%w: the removal of node %s, which sealed a copy, has begun",
+				core.ErrFenced, location.Node)
 		}
 	}
 	return nil

@@ -35,11 +35,14 @@ func TestLogicalBytesExcludeTemporaryLinksOfBothFormats(t *testing.T) {
 		client := namespace.NewClient(cluster.Nodes[0].Router)
 		expiring := core.Attributes{Expires: core.NewTimestamp(time.Now().Add(time.Hour))}
 		linkFile := func(path core.Path, file core.File) {
-			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(path)}, file, namespace.Evidence{}, core.Precondition{})
+			_, err := client.Link(t.Context(), shard.Header{Key: shard.Key(path)}, file, namespace.Evidence{},
+				core.Precondition{})
 			require.NoError(t, err)
 		}
 		unlinkFile := func(path core.Path) {
-			require.NoError(t, client.UnlinkAll(t.Context(), []namespace.UnlinkCall{{Header: shard.Header{Key: shard.Key(path)}}})[0])
+			require.NoError(t, client.UnlinkAll(t.Context(), []namespace.UnlinkCall{
+				{Header: shard.Header{Key: shard.Key(path)}},
+			})[0])
 		}
 		getOldPath := func(index int) core.Path { return core.HiddenPrefix + core.Path(fmt.Sprint("old/", index)) }
 

@@ -23,7 +23,9 @@ type TrashCursor struct {
 }
 
 // ListTrash returns a page of the trashed links of the files and repositories under prefix, in path order.
-func (c Client) ListTrash(ctx context.Context, prefix core.Path, cursor TrashCursor) ([]TrashedFile, TrashCursor, error) {
+func (c Client) ListTrash(
+	ctx context.Context, prefix core.Path, cursor TrashCursor,
+) ([]TrashedFile, TrashCursor, error) {
 	for _, keys := range listCoveredRanges(prefix) {
 		if shard.Key(cursor.Path) < keys.start {
 			cursor = TrashCursor{Path: core.Path(keys.start)}
@@ -68,7 +70,9 @@ func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
 	counter.LastSequence++
 	counter.LinkCount++
 	tx.Set(counterRow, &counter)
-	trashed := &TrashedFile{File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age), Sequence: counter.LastSequence}
+	trashed := &TrashedFile{
+		File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age), Sequence: counter.LastSequence,
+	}
 	tx.Set(makeTrashRow(shard.Key(file.Path), file.Ref), trashed)
 	tx.Set(trashed.makeExpiryRow(), &codec.Empty{})
 }
@@ -139,9 +143,12 @@ func findLastTrashed(reader *shard.Reader, key shard.Key) core.RefID {
 	return last.File.Ref
 }
 
-func serveListTrash(_ context.Context, reader *shard.Reader, key shard.Key, request *trashRequest) (trashResponse, error) {
+func serveListTrash(
+	_ context.Context, reader *shard.Reader, key shard.Key, request *trashRequest,
+) (trashResponse, error) {
 	page, responseSize := trashResponse{NextPath: core.Path(min(request.End, getShardEnd(reader)))}, 0
-	for row, value := range reader.ScanUntil(makeTrashRow(key, request.FirstRef), makeTrashRow(request.End, core.RefID{})) {
+	first := makeTrashRow(key, request.FirstRef)
+	for row, value := range reader.ScanUntil(first, makeTrashRow(request.End, core.RefID{})) {
 		if len(page.Files) == core.MaxListLimit || responseSize >= maxListResponseSize {
 			page.NextPath, page.NextRef = core.Path(row.Key), row.ID
 			break

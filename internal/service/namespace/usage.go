@@ -28,7 +28,9 @@ func (c Client) PollUsage(ctx context.Context, policies core.Policies) (map[core
 	return c.measurePrefixes(ctx, staleTotalQuery, prefixes)
 }
 
-func (c Client) measurePrefixes(ctx context.Context, query usageQuery, prefixes []core.Path) (map[core.Path]Usage, error) {
+func (c Client) measurePrefixes(
+	ctx context.Context, query usageQuery, prefixes []core.Path,
+) (map[core.Path]Usage, error) {
 	var ranges []keyRange
 	bounds := []int{0}
 	for _, prefix := range prefixes {

@@ -36,7 +36,9 @@ func countDepth(path core.Path) int { return strings.Count(string(path), "/") }
 
 func summarizeLink(file *core.File) summary {
 	depth := countDepth(file.Path)
-	link := summary{rowCount: 1, minDepth: depth, maxDepth: depth, minModified: file.Modified, maxModified: file.Modified}
+	link := summary{
+		rowCount: 1, minDepth: depth, maxDepth: depth, minModified: file.Modified, maxModified: file.Modified,
+	}
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
 	case !file.Path.IsHidden():
 		link.Usage = Usage{FileCount: 1, LogicalBytes: file.Size}

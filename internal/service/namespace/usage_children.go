@@ -32,7 +32,9 @@ func comparePaths(a, b Child) int { return cmp.Compare(a.Path, b.Path) }
 
 // MeasureDirectories returns a page of the directories directly under prefix that sort after after, with their
 // usage. The repository NAME counts as the directory "NAME/". next is empty on the last page.
-func (c Client) MeasureDirectories(ctx context.Context, prefix, after core.Path) (page []Child, next core.Path, err error) {
+func (c Client) MeasureDirectories(
+	ctx context.Context, prefix, after core.Path,
+) (page []Child, next core.Path, err error) {
 	// One directory beyond the page shows whether another page follows.
 	const limit = core.MaxListLimit + 1
 	directories, err := c.measureRepositories(ctx, prefix)
@@ -60,7 +62,8 @@ func (c Client) measureRepositories(ctx context.Context, prefix core.Path) (chil
 		}
 		for _, child := range page {
 			after = child.Path
-			if name := after[len(core.RegistryPrefix) : len(after)-1]; child.Usage.LogicalBytes+child.Usage.TrashBytes > 0 {
+			name := after[len(core.RegistryPrefix) : len(after)-1]
+			if child.Usage.LogicalBytes+child.Usage.TrashBytes > 0 {
 				child.Usage.UploadBytes = 0 // lacks the chunks
 				directories.addParts(Child{Path: name + "/", Usage: child.Usage})
 			}
@@ -116,7 +119,9 @@ func (u *usageIndexes) serveChildren(
 			}
 		}
 	}
-	return usageResponse{Children: directories.listFirst(request.Limit, comparePaths), ShardEnd: getShardEnd(reader)}, nil
+	return usageResponse{
+		Children: directories.listFirst(request.Limit, comparePaths), ShardEnd: getShardEnd(reader),
+	}, nil
 }
 
 // findChild returns the directory directly under prefix that holds path, or else path. In the registry, the

@@ -151,7 +151,9 @@ func generateLinks(random *rand.Rand, count int) (links []core.File) {
 			fmt.Sprintf("c/%d/%d", random.IntN(4000), random.IntN(2)),
 			fmt.Sprintf("%s%s:blobs/%d/pin", core.RegistryPrefix, repository, random.IntN(200)),
 		}[random.IntN(4)]
-		links = append(links, core.File{Path: core.Path(path), Size: 1 + random.Int64N(1000), Modified: core.Timestamp(1 + random.IntN(5000))})
+		links = append(links, core.File{
+			Path: core.Path(path), Size: 1 + random.Int64N(1000), Modified: core.Timestamp(1 + random.IntN(5000)),
+		})
 	}
 	return links
 }

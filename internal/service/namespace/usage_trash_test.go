@@ -20,7 +20,8 @@ func TestTrashBytesMatchModelAcrossBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := nodetest.Start(t, 2).Nodes[0]
 		client, random := namespace.NewClient(first.Router), rand.New(rand.NewPCG(1, 0))
-		require.NoError(t, first.Control.UpdatePolicy(t.Context(), control.ProtectionParts, core.Policy{TrashAge: time.Hour}))
+		require.NoError(t, first.Control.UpdatePolicy(t.Context(), control.ProtectionParts,
+			core.Policy{TrashAge: time.Hour}))
 		require.NoError(t, client.InstallProtections(t.Context(), first.Mirror.GetVersionedPolicies, ""))
 		expected := map[core.Path]int64{"": 0, "a/": 0, "a/1": 0, "b/1/": 0, "c/7": 0}
 		for range 4 {

@@ -26,10 +26,11 @@ func (g *Guard) RegisterCollector(machine *shard.Machine) {
 		}
 		latest.Store(measured)
 	})
-	measureQuery.Handle(machine, func(ctx context.Context, _ *shard.Reader, _ shard.Key, _ *codec.Empty) (measurement, error) {
-		if err := measurements.awaitRound(ctx); err != nil {
-			return measurement{}, err
-		}
-		return *latest.Load(), nil
-	})
+	measureQuery.Handle(machine,
+		func(ctx context.Context, _ *shard.Reader, _ shard.Key, _ *codec.Empty) (measurement, error) {
+			if err := measurements.awaitRound(ctx); err != nil {
+				return measurement{}, err
+			}
+			return *latest.Load(), nil
+		})
 }

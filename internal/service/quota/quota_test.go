@@ -28,7 +28,9 @@ func saveBytes(t *testing.T, through *node.Node, path string, size int) error {
 }
 
 func setQuota(t *testing.T, through *node.Node, prefix core.Path, byteCount int64) {
-	require.NoError(t, through.Control.UpdatePolicy(t.Context(), control.QuotaPart, core.Policy{Prefix: prefix, QuotaBytes: byteCount}))
+	require.NoError(t, through.Control.UpdatePolicy(t.Context(), control.QuotaPart, core.Policy{
+		Prefix: prefix, QuotaBytes: byteCount,
+	}))
 }
 
 func TestOneNodeEnforcesNestedQuotasExactly(t *testing.T) {
@@ -40,7 +42,8 @@ func TestOneNodeEnforcesNestedQuotasExactly(t *testing.T) {
 		require.ErrorIs(t, saveBytes(t, nodes[0], "team/new", 41), core.ErrQuotaExceeded)
 		require.ErrorIs(t, saveBytes(t, nodes[0], "team/logs/a", 11), core.ErrQuotaExceeded)
 		require.NoError(t, saveBytes(t, nodes[0], "team/new", 40))
-		require.ErrorContains(t, saveBytes(t, nodes[0], "team/logs/a", 1), `prefix "team/" holds 100 of at most 100 bytes`)
+		require.ErrorContains(t, saveBytes(t, nodes[0], "team/logs/a", 1),
+			`prefix "team/" holds 100 of at most 100 bytes`)
 
 		require.NoError(t, saveBytes(t, nodes[0], "other", 500))
 		require.NoError(t, saveBytes(t, nodes[0], "team/new", 30))

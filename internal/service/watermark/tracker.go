@@ -30,7 +30,9 @@ type Tracker struct {
 
 // NewTracker returns a Tracker with a lag of 1 to MaxLag epochs.
 func NewTracker(router *shard.Router, lag core.Epoch) *Tracker {
-	return &Tracker{namespace: namespace.NewClient(router), epochs: router.Endpoint().Epochs(), lag: min(max(lag, 1), MaxLag)}
+	return &Tracker{
+		namespace: namespace.NewClient(router), epochs: router.Endpoint().Epochs(), lag: min(max(lag, 1), MaxLag),
+	}
 }
 
 // IsRecent reports whether a link with epoch is unlikely to be fenced.

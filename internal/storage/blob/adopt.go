@@ -37,7 +37,8 @@ func (m *mount) retryAdoption(ctx context.Context, step func() error) bool {
 			return true
 		}
 		if ctx.Err() == nil {
-			m.config.Logger.Warn("search for blobs without a catalog row failed", "directory", m.directory, "error", err)
+			m.config.Logger.Warn("search for blobs without a catalog row failed",
+				"directory", m.directory, "error", err)
 		}
 		core.Sleep(ctx, adoptionRetryDelay)
 	}

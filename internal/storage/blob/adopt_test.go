@@ -88,7 +88,10 @@ func TestCatalogAndFilesOfDifferentAges(t *testing.T) {
 		}{
 			{catalog: vfs.NewMem(), blobs: h.after, present: current, lost: h.deleted, adopted: current},
 			{catalog: h.before, blobs: h.after, present: current, lost: h.deleted, adopted: h.added},
-			{catalog: h.after, blobs: h.before, present: slices.Concat(h.kept, h.deleted), lost: h.added, adopted: h.deleted},
+			{
+				catalog: h.after, blobs: h.before, present: slices.Concat(h.kept, h.deleted), lost: h.added,
+				adopted: h.deleted,
+			},
 			{catalog: h.after, blobs: vfs.NewMem(), lost: current},
 		} {
 			f.restart(combineDisks(t, test.catalog, test.blobs))

@@ -24,7 +24,8 @@ func TestVerifyBlockRejectsEveryChange(t *testing.T) {
 			require.ErrorIs(t, layout.VerifyBlock(index, encoded[1:]), core.ErrCorrupt)
 			for offset := range encoded {
 				encoded[offset] ^= 1
-				require.ErrorIs(t, layout.VerifyBlock(index, encoded), core.ErrCorrupt, "block %d, offset %d", index, offset)
+				require.ErrorIs(t, layout.VerifyBlock(index, encoded), core.ErrCorrupt,
+					"block %d, offset %d", index, offset)
 				encoded[offset] ^= 1
 			}
 		}
@@ -60,7 +61,9 @@ func TestAuditFindsEachKindOfDamage(t *testing.T) {
 		f.requireReadable(f.addBlob(smallSize)) // the removed segment was the active one
 		f.flipBit(f.addBlob(largeSize), 0)
 		truncated := f.data.getFilePath(f.addBlob(largeSize))
-		for _, path := range []string{truncated, f.data.getFilePath(Key{}), f.data.getExtentPath(99), f.data.joinPath(uploadDirectory, "x")} {
+		for _, path := range []string{
+			truncated, f.data.getFilePath(Key{}), f.data.getExtentPath(99), f.data.joinPath(uploadDirectory, "x"),
+		} {
 			file, err := f.memory.Create(path, writeCategory)
 			require.NoError(t, err)
 			require.NoError(t, file.Close())
@@ -69,7 +72,9 @@ func TestAuditFindsEachKindOfDamage(t *testing.T) {
 			report, err := f.Audit(t.Context(), verify)
 			require.NoError(t, err)
 			require.Len(t, report.Examples, 6+index)
-			require.Equal(t, AuditReport{MissingBlobs: 2, CorruptBlobs: int64(1 + index), OrphanedFiles: 3, Examples: report.Examples}, report)
+			require.Equal(t, AuditReport{
+				MissingBlobs: 2, CorruptBlobs: int64(1 + index), OrphanedFiles: 3, Examples: report.Examples,
+			}, report)
 		}
 		require.EqualValues(t, 4, f.GetUsage().CorruptCount)
 	})

@@ -22,10 +22,13 @@ import (
 func openDiskStore(b testing.TB) *Store {
 	directory := b.TempDir()
 	logger, onFatal := slog.New(slog.DiscardHandler), func(err error) { b.Error(err) }
-	db, err := database.Open(database.Config{FS: vfs.Default, Directory: directory + "/db", Logger: logger, OnFatal: onFatal})
+	db, err := database.Open(database.Config{
+		FS: vfs.Default, Directory: directory + "/db", Logger: logger, OnFatal: onFatal,
+	})
 	require.NoError(b, err)
 	store, err := Open(Config{
-		FS: vfs.Default, Directory: directory + "/blobs", DB: db, Epochs: core.NewEpochClock(time.Second), Logger: logger, OnFatal: onFatal,
+		FS: vfs.Default, Directory: directory + "/blobs", DB: db, Epochs: core.NewEpochClock(time.Second),
+		Logger: logger, OnFatal: onFatal,
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() {

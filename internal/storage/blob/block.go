@@ -70,7 +70,8 @@ func (l Layout) DecodeBlock(index int64, encoded, destination []byte) (data []by
 		}
 	}
 	if !l.matchesProof(index, data, proof) {
-		return nil, fmt.Errorf("%w: block %d of content %s does not match its hash", core.ErrCorrupt, index, l.Fingerprint)
+		return nil, fmt.Errorf("%w: block %d of content %s does not match its hash",
+			core.ErrCorrupt, index, l.Fingerprint)
 	}
 	return data, nil
 }

@@ -28,7 +28,9 @@ func TestCompressedBlobsSurviveReplayCompactionAndAdoption(t *testing.T) {
 		}
 		f.restart(f.captureDisk())
 		requireUnchanged()
-		removedCount, err := f.segmentCollector.compactExtents(t.Context(), func(uint64, extentUsage) bool { return true })
+		removedCount, err := f.segmentCollector.compactExtents(t.Context(), func(uint64, extentUsage) bool {
+			return true
+		})
 		require.NoError(t, err)
 		require.Equal(t, 1, removedCount)
 		requireUnchanged()

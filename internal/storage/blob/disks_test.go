@@ -92,7 +92,9 @@ func (f *fixture) requireOffline(all, offline []Key) {
 	}
 	require.EqualValues(f.t, len(offline), f.GetUsage().OfflineCount)
 	require.Zero(f.t, f.GetUsage().CorruptCount)
-	f.requireReadable(slices.DeleteFunc(slices.Clone(all), func(key Key) bool { return slices.Contains(offline, key) })...)
+	f.requireReadable(slices.DeleteFunc(slices.Clone(all), func(key Key) bool {
+		return slices.Contains(offline, key)
+	})...)
 	require.Zero(f.t, f.fatalCount.Load())
 }
 

@@ -101,8 +101,10 @@ func BenchmarkErasure(b *testing.B) {
 						deleteAndCollect(b, store, deleted)
 					}
 					b.ReportMetric(float64(len(keys))/time.Since(start).Seconds(), "deletes/s")
-					b.ReportMetric(float64(countWrittenBytes(b)-writtenBytes)/float64(len(keys)*size), "written/deleted")
-					b.ReportMetric(float64(sumAllocatedBytes(b, store))/float64(store.GetUsage().ContentBytes), "disk/live")
+					b.ReportMetric(float64(countWrittenBytes(b)-writtenBytes)/float64(len(keys)*size),
+						"written/deleted")
+					b.ReportMetric(float64(sumAllocatedBytes(b, store))/float64(store.GetUsage().ContentBytes),
+						"disk/live")
 				}
 			})
 		}

@@ -135,7 +135,8 @@ func (x *extentSet) writeIndex(extent uint64) error {
 		return err
 	}
 	erasures, err := x.catalog.listErasures(id)
-	if err != nil || slices.ContainsFunc(append(erasures, members...), func(b storedBlob) bool { return b.getEnd() > length }) {
+	isTruncated := func(b storedBlob) bool { return b.getEnd() > length }
+	if err != nil || slices.ContainsFunc(append(erasures, members...), isTruncated) {
 		return err // The extent was truncated. Its index follows once the lost records are deleted and erased.
 	}
 	file, err := m.fs.OpenReadWrite(m.getExtentPath(extent), writeCategory)

@@ -214,7 +214,8 @@ func (x *extentSet) adoptRecords(ctx context.Context, records []storedBlob, isDu
 				return err
 			}
 		}
-		if err := errors.Join(m.adoptCopy(b.key, func() (record, error) { return b.record, nil }), ctx.Err()); err != nil {
+		err := errors.Join(m.adoptCopy(b.key, func() (record, error) { return b.record, nil }), ctx.Err())
+		if err != nil {
 			return err
 		}
 	}

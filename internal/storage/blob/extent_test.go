@@ -118,7 +118,8 @@ func (f *fixture) writeFile(path string, data []byte) {
 	require.NoError(f.t, file.Close())
 }
 
-// requireErasedExtents checks that the extents hold nothing but live records, zeros and an index, also after a power cut.
+// requireErasedExtents checks that the extents hold nothing but live records, zeros and an index, also after a power
+// cut.
 func (f *fixture) requireErasedExtents() {
 	f.t.Helper()
 	require.Zero(f.t, f.GetUsage().GarbageBytes)
@@ -162,7 +163,8 @@ func (f *fixture) captureEveryStep(operation func()) (images []*vfs.MemFS) {
 	var mu sync.Mutex
 	random := newRandom()
 	f.setInterceptor(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite || op.Kind == errorfs.OpFileClose || strings.Contains(op.Path, "DISK") {
+		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite || op.Kind == errorfs.OpFileClose ||
+			strings.Contains(op.Path, "DISK") {
 			return nil
 		}
 		mu.Lock()
@@ -337,7 +339,9 @@ func TestFormat2MigratesAndSurvivesCrashAtEveryStep(t *testing.T) {
 		for _, image := range f.captureEveryStep(waitForDisks) {
 			f.restart(image)
 			f.requireSettled(keys)
-			packed := slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return !f.getRow(key).isInDiskExtent() })
+			packed := slices.DeleteFunc(slices.Clone(keys), func(key Key) bool {
+				return !f.getRow(key).isInDiskExtent()
+			})
 			require.Len(t, packed, 11)
 		}
 		require.Contains(t, string(f.readFile(diskA+"/DISK")), "format 3")

@@ -41,7 +41,9 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.random = rand.New(rand.NewPCG(uint64(seed), 0))
-				cloneConfig := vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(uint64(seed), 1))}
+				cloneConfig := vfs.CrashCloneCfg{
+					UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(uint64(seed), 1)),
+				}
 				var mu sync.Mutex
 				var images []crashImage
 				var live, deleted []Key
@@ -49,7 +51,9 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 					mu.Lock()
 					defer mu.Unlock()
 					update()
-					images = append(images, crashImage{cloneFiles(f.memory, cloneConfig), slices.Clone(live), slices.Clone(deleted)})
+					images = append(images, crashImage{
+						cloneFiles(f.memory, cloneConfig), slices.Clone(live), slices.Clone(deleted),
+					})
 				}
 				compactionCount, erasureCount := 0, 0
 				f.setInterceptor(func(op errorfs.Op) (err error) {
@@ -70,7 +74,8 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 				for range 50 {
 					switch choice := f.random.IntN(10); {
 					case choice < 6 || len(live) == 0:
-						key := f.addBlob(1 + f.random.IntN([]int{50, testBlockSize, testBlockSize, largeSize}[f.random.IntN(4)]))
+						key := f.addBlob(1 +
+							f.random.IntN([]int{50, testBlockSize, testBlockSize, largeSize}[f.random.IntN(4)]))
 						captureImage(func() { live = append(live, key) })
 					case choice < 9:
 						index := f.random.IntN(len(live))

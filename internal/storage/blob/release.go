@@ -35,7 +35,9 @@ type releaser struct {
 }
 
 func newReleaser() *releaser {
-	return &releaser{group: core.NewGroup(), fileSlots: semaphore.NewWeighted(maxReleaseCount), stepLock: make(ioLock, 1)}
+	return &releaser{
+		group: core.NewGroup(), fileSlots: semaphore.NewWeighted(maxReleaseCount), stepLock: make(ioLock, 1),
+	}
 }
 
 // releaseFile closes the file of key, which is open for writing. If it has no link, it first shrinks in the

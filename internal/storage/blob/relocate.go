@@ -104,9 +104,9 @@ func (m *mount) takeOverBlob(r relocation) error {
 	return m.mounts.removeSurplus(surplus)
 }
 
-// switchRows points rows at durable copies in m, and returns the copies that no row names anymore. After a failure, those
-// are the copies of the transactions that were committed. The caller has their keys in changingBlobs exclusively until it
-// has removed them.
+// switchRows points rows at durable copies in m, and returns the copies that no row names anymore. After a failure,
+// those are the copies of the transactions that were committed. The caller has their keys in changingBlobs exclusively
+// until it has removed them.
 func (m *mount) switchRows(copies []relocation) (surplus []storedBlob, _ error) {
 	for chunk := range slices.Chunk(copies, maxTransactionKeys) {
 		committedCount := len(surplus)

@@ -86,7 +86,8 @@ func (s *segmentSet) checkCatalog(files []uint64) error {
 	}
 	s.generation = slices.Max(generations)
 	if mismatch := s.describeMismatch(files, generations); mismatch != "" {
-		s.config.Logger.Warn("the blob catalog does not match the segments, which are now rescanned", "reason", mismatch)
+		s.config.Logger.Warn("the blob catalog does not match the segments, which are now rescanned",
+			"reason", mismatch)
 		err = s.resetCatalog(true)
 	} else if s.catalog.state.Version == 0 {
 		err = s.resetCatalog(false)
@@ -127,7 +128,9 @@ func (s *segmentSet) describeMismatch(files, generations []uint64) string {
 	case s.catalog.state.NeedsRescan: // The interrupted rescan covers the differences below.
 		return ""
 	}
-	for _, segment := range s.catalog.listExtents(0, func(_ uint64, usage extentUsage) bool { return usage.LiveBytes > 0 }) {
+	for _, segment := range s.catalog.listExtents(0, func(_ uint64, usage extentUsage) bool {
+		return usage.LiveBytes > 0
+	}) {
 		if _, exists := slices.BinarySearch(files, segment); !exists {
 			return fmt.Sprintf("segment %016x is missing", segment)
 		}

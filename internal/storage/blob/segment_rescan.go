@@ -25,7 +25,8 @@ func (s *segmentSet) adoptSegments(ctx context.Context, segments []uint64) {
 func (s *segmentSet) finishRescan() error {
 	return s.catalog.updateCatalog(func(t *transaction) error {
 		totals := t.state.Totals
-		s.config.Logger.Info("rescanned the segments", "blob_count", totals.BlobCount, "corrupt_count", totals.CorruptCount)
+		s.config.Logger.Info("rescanned the segments", "blob_count", totals.BlobCount,
+			"corrupt_count", totals.CorruptCount)
 		t.state.NeedsRescan = false
 		return nil
 	})

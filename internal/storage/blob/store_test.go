@@ -19,7 +19,9 @@ func TestBlobLifecycle(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.config.Epochs.Observe(7)
 		var keys []Key
-		for _, size := range []int{1, testBlockSize - 1, testBlockSize, testBlockSize + 1, 2 * testBlockSize, 70 * testBlockSize} {
+		for _, size := range []int{
+			1, testBlockSize - 1, testBlockSize, testBlockSize + 1, 2 * testBlockSize, 70 * testBlockSize,
+		} {
 			keys = append(keys, f.addBlob(size))
 		}
 		slices.SortFunc(keys, Key.Compare)
@@ -29,7 +31,8 @@ func TestBlobLifecycle(t *testing.T) {
 		require.NoError(t, f.Confirm([]Key{keys[1], keys[1], {}}))
 		page, err := f.ListPending(keys[0], 1)
 		require.NoError(t, err)
-		require.Equal(t, []Info{{Key: keys[2], Size: page[0].Size, StoredSize: page[0].Size, Epoch: 7, Pending: true}}, page)
+		require.Equal(t, []Info{{Key: keys[2], Size: page[0].Size, StoredSize: page[0].Size, Epoch: 7, Pending: true}},
+			page)
 		f.requireConsistent()
 
 		require.NoError(t, f.Delete(slices.Concat(keys, keys)))

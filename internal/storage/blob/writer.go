@@ -133,7 +133,7 @@ func (w *Writer) FlushBlocks(reportProgress func() error) error {
 	return err
 }
 
-// Seal makes the appended bytes a durable, pending blob. The caller vouches that they match
+// Seal makes the appended bytes a durable, pending blob. The caller guarantees that they match
 // key.Fingerprint. A further call with a new key.ID creates another blob from the same bytes, even
 // if the first was deleted.
 func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
@@ -146,7 +146,7 @@ func (w *Writer) Seal(key Key, size int64) (core.Epoch, error) {
 func (w *Writer) SetFragmentSaving(byteCount int64) { w.fragmentSaving = byteCount }
 
 // SealFragment is Seal for opaque bytes that belong to the content key.Fingerprint, and were appended
-// as raw blocks. The caller vouches that digest is their SHA-256. They are never compressed.
+// as raw blocks. The caller guarantees that digest is their SHA-256. They are never compressed.
 // key.ID must come from NewFragmentID.
 func (w *Writer) SealFragment(key Key, digest core.Fingerprint, size int64) (core.Epoch, error) {
 	if w.storedSize != w.rawSize {

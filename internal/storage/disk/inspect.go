@@ -34,7 +34,9 @@ func (d *Disk) inspectDirectory(dataDirectory string) (found inspection, err err
 	if errors.Is(err, fs.ErrNotExist) {
 		return found, nil
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == temporaryLabelFile || name == "lost+found" })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == temporaryLabelFile || name == "lost+found"
+	})
 	if found.exists = true; len(names) > 0 {
 		found.unknownName = slices.Min(names)
 	}

@@ -48,7 +48,8 @@ func (d *Disk) readLabel() (found label, err error) {
 	_, err = fmt.Sscanf(text, labelFormat, &found.version, &found.disk, &found.node, &found.cluster)
 	isSupported := found.version >= minLabelVersion && found.version <= labelVersion
 	if err != nil || !isSupported || found.disk == 0 || found.encode() != text {
-		return label{}, newOfflineError(Refused, "its file %s is damaged or has an unknown format: %.40q", labelFile, text)
+		return label{}, newOfflineError(Refused, "its file %s is damaged or has an unknown format: %.40q",
+			labelFile, text)
 	}
 	return found, nil
 }

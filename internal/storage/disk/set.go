@@ -98,7 +98,9 @@ func (s *Set) updateRegistry(update func(*registry) (onCommit func(), _ error)) 
 	s.updateLock <- struct{}{}
 	defer func() { <-s.updateLock }()
 	s.mu.Lock()
-	next := &registry{Records: slices.Clone(s.registry.Records), MountDirectories: slices.Clip(s.registry.MountDirectories)}
+	next := &registry{
+		Records: slices.Clone(s.registry.Records), MountDirectories: slices.Clip(s.registry.MountDirectories),
+	}
 	onCommit, err := update(next)
 	s.mu.Unlock()
 	if err != nil {
@@ -154,7 +156,8 @@ func (s *Set) SetDraining(id ID, isDraining bool) error {
 func (s *Set) Remove(id ID, checkEmpty func(isOnline bool) error) error {
 	return s.updateRecord(id, func(known *record, attached *Disk) (func(), error) {
 		if attached != nil && known.Role == core.Active {
-			return nil, fmt.Errorf("%w: disk %s is active; run `dedupvol disk drain %[2]s` first", core.ErrPrecondition, id)
+			return nil, fmt.Errorf("%w: disk %s is active; run `dedupvol disk drain %[2]s` first",
+				core.ErrPrecondition, id)
 		}
 		known.Role, known.MayHoldFiles = core.Removed, attached == nil
 		return func() {

@@ -51,8 +51,11 @@ func TestAdmission(t *testing.T) {
 		"removed while offline":       {"/failed", inspectLabel(12, self, cluster), ""},
 	} {
 		input := admission{
-			directory: test.directory, found: test.found, registry: known, otherDirectories: map[ID]string{13: "/original"},
-			mayShare: true, node: self, cluster: cluster, isNodeGone: func(id core.NodeID) bool { return id == deadNode },
+			directory: test.directory, found: test.found, registry: known,
+			otherDirectories: map[ID]string{13: "/original"},
+			mayShare:         true, node: self, cluster: cluster, isNodeGone: func(id core.NodeID) bool {
+				return id == deadNode
+			},
 		}
 		if test.expectedError == "" {
 			require.NoError(t, input.checkDirectory(), name)

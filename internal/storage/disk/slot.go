@@ -189,7 +189,8 @@ func (s *slot) recordCause(d *Disk, cause *offlineError) {
 		s.failureCount++
 	}
 	if (wasAttached || *cause != *s.offline) && !errors.Is(cause, errRemoved) {
-		s.set.config.Logger.Error("disk is offline", "directory", s.directory, "state", cause.state, "reason", cause.reason)
+		s.set.config.Logger.Error("disk is offline", "directory", s.directory, "state", cause.state,
+			"reason", cause.reason)
 	}
 	s.disk, s.offline = nil, cause
 }

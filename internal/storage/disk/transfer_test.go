@@ -53,7 +53,8 @@ func measureShares(t *testing.T, windowSize int64, backgroundCount int) (foregro
 	for index := range 8 + backgroundCount {
 		file, priority := openFile(fmt.Sprint(index)), Priority(min(index/8, 1))
 		readers.Go(func() {
-			for offset := int64(0); file.LoadRange(ctx, describeBlock(offset, priority)) == nil; offset += modelBlockSize {
+			for offset := int64(0); file.LoadRange(ctx,
+				describeBlock(offset, priority)) == nil; offset += modelBlockSize {
 				readBytes[priority].Add(modelBlockSize)
 			}
 		})

@@ -198,7 +198,9 @@ func TestEncoderMemoryFollowsOnlyTheBlockCount(t *testing.T) {
 		return int64(stats.HeapAlloc)
 	}
 	initialHeap, block := measureHeap(), make([]byte, 48)
-	layout := Layout{Scheme: core.Scheme{DataCount: 16, ParityCount: 4}, CellSize: 1 << 20, StoredSize: core.MaxFileSize}
+	layout := Layout{
+		Scheme: core.Scheme{DataCount: 16, ParityCount: 4}, CellSize: 1 << 20, StoredSize: core.MaxFileSize,
+	}
 	encoder, err := NewEncoder(layout, &discardingSink{})
 	for index := int64(0); index < blockCount && err == nil; index++ {
 		err = encoder.AppendBlock(block)

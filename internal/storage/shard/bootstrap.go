@@ -28,9 +28,13 @@ func (s *Store) Bootstrap(ctx context.Context, batch *pebble.Batch, splitKeys ma
 		var right Descriptor
 		for _, start := range slices.Backward(append([]Key{""}, splitKeys[machine.Kind]...)) {
 			descriptor := Descriptor{
-				ID: core.NewShortID[ID](), Kind: machine.Kind, Start: start, End: right.Start, Generation: 1, Replicas: []Replica{self},
+				ID: core.NewShortID[ID](), Kind: machine.Kind, Start: start, End: right.Start, Generation: 1,
+				Replicas: []Replica{self},
 			}
-			initial := state{Descriptor: descriptor, Next: right.ID, Self: self.ID, Applied: initialPosition, Truncated: initialPosition}
+			initial := state{
+				Descriptor: descriptor, Next: right.ID, Self: self.ID, Applied: initialPosition,
+				Truncated: initialPosition,
+			}
 			tx.saveState(&initial)
 			created, right = append(created, initial), descriptor
 		}

@@ -52,7 +52,8 @@ func (s *Store) runCompactions() {
 			if err := s.config.DB.Compact(ctx, bounds.lower, bounds.upper, false); ctx.Err() != nil {
 				return
 			} else if err != nil {
-				s.config.Logger.Warn("background action failed", "action", "compact deleted rows", "shard", id, "error", err)
+				s.config.Logger.Warn("background action failed", "action", "compact deleted rows",
+					"shard", id, "error", err)
 			}
 		}
 		core.Sleep(ctx, max(time.Since(start), time.Second))

@@ -174,7 +174,10 @@ func (s *Store) forceReplicas(ctx context.Context, r *replica, survivors []Repli
 		term = max(term, received.Term)
 	}
 	command := operation{Code: codeForce, Payload: codec.Encode(&forceRequest{Survivors: survivors})}
-	forced := &entry{Term: term + generationGap, Index: r.last.Index + 1, Data: codec.Encode(&proposal{Operations: []operation{command}})}
+	forced := &entry{
+		Term: term + generationGap, Index: r.last.Index + 1,
+		Data: codec.Encode(&proposal{Operations: []operation{command}}),
+	}
 	tx := newStoreWrite(s.config.DB)
 	tx.setRaw(makeLogKey(r.id, forced.Index), forced)
 	tx.setRaw(makeReplicaKey(hardStatePrefix, r.id), &hardState{Term: forced.Term, Commit: forced.Index})

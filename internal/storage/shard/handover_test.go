@@ -19,7 +19,9 @@ func TestHandoverRightAfterAMembershipChangeIsNotDropped(t *testing.T) {
 		c.network.SetFaults(rpctest.Faults{MinDelay: time.Millisecond})
 		// The successor acknowledges the change, and then gets its commit and the handover at once.
 		time.AfterFunc(1500*time.Microsecond, func() {
-			c.stores[successor].findReplica(status.Descriptor.ID).postFunction(func() { time.Sleep(10 * time.Millisecond) })
+			c.stores[successor].findReplica(status.Descriptor.ID).postFunction(func() {
+				time.Sleep(10 * time.Millisecond)
+			})
 		})
 		require.NoError(c, leader.AddLearner(c.Context(), status.Descriptor.Generation, 4))
 		leader.TransferLeadership(successor)

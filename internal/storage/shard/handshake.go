@@ -52,7 +52,8 @@ func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*repo
 		r.markActive()
 		return &report{
 			Replica: r.state.Self, Descriptor: r.state.Descriptor, Term: r.hardState.Term, Last: r.last,
-			IsSettledLeader: r.isSettledLeader(), Vector: r.state.Descriptor.buildVector(s.endpoint.Incarnations().GetTable()),
+			IsSettledLeader: r.isSettledLeader(),
+			Vector:          r.state.Descriptor.buildVector(s.endpoint.Incarnations().GetTable()),
 		}
 	})
 }
@@ -163,7 +164,8 @@ func (r *replica) finishHandshake(collected *survey) {
 		}
 	case r.recovery.phase == awaitingReports:
 		r.recovery = recovery{
-			phase: catchingUp, abstainTerm: computed.abstainTerm, required: computed.required, descriptor: collected.descriptor,
+			phase: catchingUp, abstainTerm: computed.abstainTerm, required: computed.required,
+			descriptor: collected.descriptor,
 		}
 		// A forgotten vote was also a promise to ignore the leaders of earlier terms.
 		r.adoptTerm(computed.abstainTerm)

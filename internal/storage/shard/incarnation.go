@@ -136,7 +136,9 @@ func (r *replica) admitProcess(from rpc.Process, received *message) bool {
 		return false
 	}
 	if sender := &r.getPeer(received.From).vector; received.Generation >= sender.generation {
-		sender.incarnation, sender.generation, sender.digest = from.Incarnation, received.Generation, received.VectorDigest
+		sender.incarnation = from.Incarnation
+		sender.generation = received.Generation
+		sender.digest = received.VectorDigest
 		if len(received.Vector) > 0 {
 			sender.processes = received.Vector
 		}

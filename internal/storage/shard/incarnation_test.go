@@ -41,7 +41,9 @@ func TestLeaderDiscardsResponsesOfASupersededProcess(t *testing.T) {
 				c.disks[1] = oldDisk
 				c.setLinkBlocked(5, 1, true)
 				c.startNode(1)
-				c.waitUntil("node 1 has its reports", func() bool { return callNodeReplica(c, 1, (*replica).hasRequiredLog) })
+				c.waitUntil("node 1 has its reports", func() bool {
+					return callNodeReplica(c, 1, (*replica).hasRequiredLog)
+				})
 				c.isolateNode(2)
 				c.waitUntil("node 1 leads", func() bool { return c.stores[1].ListStatuses()[0].IsLeader })
 

@@ -4,7 +4,7 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // Raft tells a follower of a commit only through a leader. If the leader is lost just after it has
 // removed a voter, the others hold that entry but still count the removed voter, which has deleted
-// itself, and may lack a quorum for good. A descriptor on any node proves the commit instead.
+// itself, and may lack a quorum permanently. A descriptor on any node proves the commit instead.
 
 const leaderlessSurveyTicks = 5 * electionTicks
 
@@ -21,8 +21,11 @@ func (r *replica) startLeaderlessSurvey() {
 // commitThrough commits the log up to an entry that is known to be committed, if the log has it.
 func (r *replica) commitThrough(committed Position) {
 	term, err := r.storage.Term(committed.Index)
-	if err == nil && term == committed.Term && committed.Index > r.hardState.Commit && r.pendingWriteCount == 0 && r.leaderID == 0 {
+	if err == nil && term == committed.Term && committed.Index > r.hardState.Commit &&
+		r.pendingWriteCount == 0 && r.leaderID == 0 {
 		// A heartbeat without a sender advances the commit index and establishes no leader.
-		r.stepAll([]*raftpb.Message{{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.hardState.Term), Commit: &committed.Index}})
+		r.stepAll([]*raftpb.Message{
+			{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.hardState.Term), Commit: &committed.Index},
+		})
 	}
 }

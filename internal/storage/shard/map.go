@@ -139,7 +139,9 @@ func (m *Map) findRoute(kind Kind, key Key) *route {
 
 // findSegment returns the index of the last segment that starts at or before key, or -1.
 func findSegment(segments []segment, key Key) int {
-	index, isExact := slices.BinarySearchFunc(segments, key, func(s segment, key Key) int { return cmp.Compare(s.start, key) })
+	index, isExact := slices.BinarySearchFunc(segments, key, func(s segment, key Key) int {
+		return cmp.Compare(s.start, key)
+	})
 	if isExact {
 		return index
 	}

@@ -57,7 +57,8 @@ func (l *Leader) changeReplicas(ctx context.Context, change *replicaChange) erro
 	submitted := &submission{done: make(chan bool, 1)}
 	r.postFunction(func() {
 		r.markActive()
-		isProposed := r.isSettledLeader() && change.isValid(&r.state) && r.raft.ProposeConfChange(change.toRaft()) == nil
+		isProposed := r.isSettledLeader() && change.isValid(&r.state) &&
+			r.raft.ProposeConfChange(change.toRaft()) == nil
 		if r.trackProposal([]*submission{submitted}, isProposed); isProposed {
 			r.leadership.changeIndex = r.leadership.lastIndex
 			r.descriptorIndex.Store(r.leadership.lastIndex)
@@ -118,7 +119,9 @@ func (a *application) applyReplicaChange(position Position, data []byte) {
 func (r *replica) updateReplicas(change *replicaChange) {
 	descriptor := &r.state.Descriptor
 	descriptor.Generation++
-	descriptor.Replicas = slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member Replica) bool { return member.ID == change.Replica.ID })
+	descriptor.Replicas = slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member Replica) bool {
+		return member.ID == change.Replica.ID
+	})
 	if change.IsRemoval {
 		delete(r.peers, change.Replica.ID)
 	} else {

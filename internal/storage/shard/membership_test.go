@@ -49,7 +49,8 @@ func TestMoveDuringFlappingPartitionKeepsOneLeader(t *testing.T) {
 		acknowledged, err := c.sendIncrement(c.newHeader("a"))
 		require.NoError(c, err)
 		majorityLeader := getStatus(1).Leader
-		require.LessOrEqual(c, getStatus(2).Applied.Term, getStatus(majorityLeader).Applied.Term, "both sides have committed")
+		require.LessOrEqual(c, getStatus(2).Applied.Term, getStatus(majorityLeader).Applied.Term,
+			"both sides have committed")
 
 		c.crashNode(majorityLeader)
 		c.network.Heal()

@@ -86,7 +86,9 @@ func (o Outbox[Payload]) NewTask(deliver Delivery[Payload]) Task {
 }
 
 // acknowledgeRows removes the rows that are done, and returns their number.
-func (o Outbox[Payload]) acknowledgeRows(ctx context.Context, router *Router, rows []Record[Payload], isDone []bool) int {
+func (o Outbox[Payload]) acknowledgeRows(
+	ctx context.Context, router *Router, rows []Record[Payload], isDone []bool,
+) int {
 	calls := o.listAcknowledgements(rows, isDone)
 	newAcknowledgeCommand(o.kind).CallBatch(ctx, router, calls)
 	return len(calls)

@@ -59,7 +59,8 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 			return callNodeReplica(c, 2, func(r *replica) bool {
 				r.adoptTerm(term) // ends the lease of the previous leader
 				r.receiveMessage(c.stores[node].endpoint.Incarnations().GetOwn(), &message{
-					Type: int32(raftpb.MsgVote), From: candidate.ID, To: r.state.Self, Term: term, LogTerm: status.Applied.Term, Index: status.Applied.Index,
+					Type: int32(raftpb.MsgVote), From: candidate.ID, To: r.state.Self, Term: term,
+					LogTerm: status.Applied.Term, Index: status.Applied.Index,
 				})
 				return r.raft.BasicStatus().GetVote() == uint64(candidate.ID)
 			})
@@ -68,7 +69,9 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 		c.crashNode(2)
 		c.disks[2] = oldDisk
 		c.startNode(2)
-		c.waitUntil("the handshake has finished", func() bool { return callNodeReplica(c, 2, (*replica).hasRequiredLog) })
+		c.waitUntil("the handshake has finished", func() bool {
+			return callNodeReplica(c, 2, (*replica).hasRequiredLog)
+		})
 		require.False(c, requestVote(1, status.Term+1))
 		require.True(c, requestVote(1, status.Term+2))
 	})
@@ -231,7 +234,8 @@ func TestComputeBounds(t *testing.T) {
 	newSurvey := func(voterCount int, lost []core.NodeID, reporters ...core.NodeID) *survey {
 		collected := &survey{lost: lost, reports: map[core.NodeID]*report{}}
 		for id := 1; id <= voterCount; id++ {
-			collected.descriptor.Replicas = append(collected.descriptor.Replicas, Replica{ID: ReplicaID(id), Node: core.NodeID(id)})
+			collected.descriptor.Replicas = append(collected.descriptor.Replicas,
+				Replica{ID: ReplicaID(id), Node: core.NodeID(id)})
 		}
 		for _, node := range reporters {
 			collected.reports[node] = &report{Term: 7, Last: Position{Term: 7, Index: uint64(node)}}
@@ -260,7 +264,9 @@ func TestLeaderIgnoresRejectionOfAnAcknowledgedEntry(t *testing.T) {
 		admitted, err := callReplica(c.Context(), r, func() (admitted []bool) {
 			follower, _ := r.state.Descriptor.FindReplica(2)
 			for _, index := range []uint64{r.state.Applied.Index, r.last.Index + 1} {
-				admitted = append(admitted, r.admitMessage(&message{Type: int32(raftpb.MsgAppResp), From: follower.ID, Reject: true, Index: index}))
+				admitted = append(admitted, r.admitMessage(&message{
+					Type: int32(raftpb.MsgAppResp), From: follower.ID, Reject: true, Index: index,
+				}))
 			}
 			return admitted
 		})

@@ -148,7 +148,9 @@ func (r *replica) runEventLoop() {
 		select {
 		case <-r.wake:
 			r.mu.Lock()
-			work, r.inbox = r.inbox, inbox{messages: work.messages[:0], writes: work.writes[:0], submissions: work.submissions[:0]}
+			work, r.inbox = r.inbox, inbox{
+				messages: work.messages[:0], writes: work.writes[:0], submissions: work.submissions[:0],
+			}
 			r.mu.Unlock()
 			err = r.processInbox(&work)
 			clear(work.messages)
@@ -264,7 +266,9 @@ func (r *replica) updateRole() {
 	r.markActive()
 	r.endLeadership()
 	if status.RaftState == raft.StateLeader {
-		r.leadership = &leadership{term: r.hardState.Term, lastIndex: r.last.Index, proposed: map[uint64][]*submission{}}
+		r.leadership = &leadership{
+			term: r.hardState.Term, lastIndex: r.last.Index, proposed: map[uint64][]*submission{},
+		}
 		r.logger.Info("elected leader", "term", r.hardState.Term)
 	}
 	r.publishView()

@@ -30,12 +30,14 @@ func (a *application) applyOnce(command *operation) result {
 		coverage.Mark("repeated command got its recorded result")
 	case row.Partition < prunedBelow:
 		coverage.Mark("command refused after its result was pruned")
-		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age", core.ErrOutcomeUnknown))
+		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age",
+			core.ErrOutcomeUnknown))
 	case command.IsResultQuery:
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the command has no recorded result", core.ErrFenced))
 	case command.Epoch < a.state.Floor:
 		coverage.Mark("command refused below the floor")
-		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d", core.ErrFenced, command.Epoch, a.state.Floor))
+		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d",
+			core.ErrFenced, command.Epoch, a.state.Floor))
 	default:
 		recorded = a.runCommand(command)
 		if errors.Is(recorded.Failure.Err(), core.ErrFenced) {
@@ -83,7 +85,9 @@ func newPruneCommand(kind Kind) Command[pruneRequest, codec.Empty] {
 
 func (p *pruneRequest) listSpans(kind Kind) []span {
 	var spans []span
-	for _, end := range []Row{{Table: resultTable, Partition: p.ResultFloor}, {Table: expiringResultTable, Partition: p.ExpiryFloor}} {
+	for _, end := range []Row{
+		{Table: resultTable, Partition: p.ResultFloor}, {Table: expiringResultTable, Partition: p.ExpiryFloor},
+	} {
 		spans = append(spans, span{(&Row{Table: end.Table}).appendBound(nil, kind), end.appendBound(nil, kind)})
 	}
 	return spans
@@ -133,7 +137,8 @@ func pruneResults(ctx context.Context, leader *Leader) {
 			isNeeded, err = prune.matchesResults(leader)
 		}
 		if err == nil && isNeeded {
-			_, err = newPruneCommand(kind).Call(ctx, store.config.Router, Header{Key: leader.GetStatus().Descriptor.Start}, prune)
+			_, err = newPruneCommand(kind).Call(ctx, store.config.Router,
+				Header{Key: leader.GetStatus().Descriptor.Start}, prune)
 		}
 		leader.LogFailure(ctx, "prune results", err)
 	}

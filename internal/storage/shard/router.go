@@ -136,13 +136,19 @@ func failCalls(kind Kind, calls []*routedCall, cause error) {
 			class = core.ErrOutcomeUnknown
 		}
 		// cause contributes only its text: its own class must not reach the caller.
-		call.result = result{Failure: core.NewFailure(fmt.Errorf("%w: the %s shard did not answer: %s", class, kind, cause.Error()))}
+		call.result = result{
+			Failure: core.NewFailure(fmt.Errorf("%w: the %s shard did not answer: %s", class, kind, cause.Error())),
+		}
 	}
 }
 
 // sendAttempt sends calls to the presumed leader. It returns those that remain, and why.
-func (r *Router) sendAttempt(ctx context.Context, deadline time.Time, target *route, calls []*routedCall) ([]*routedCall, error) {
-	sent := &request{Kind: target.descriptor.Kind, Shard: target.descriptor.ID, Operations: make([]operation, len(calls))}
+func (r *Router) sendAttempt(
+	ctx context.Context, deadline time.Time, target *route, calls []*routedCall,
+) ([]*routedCall, error) {
+	sent := &request{
+		Kind: target.descriptor.Kind, Shard: target.descriptor.ID, Operations: make([]operation, len(calls)),
+	}
 	for index, call := range calls {
 		sent.Operations[index] = call.operation
 	}

@@ -36,25 +36,35 @@ func serveScan(_ context.Context, reader *Reader, firstKey Key, scan *scanReques
 
 // ScanTable yields a table of all shards of kind in pages, each read linearizably. It ends after
 // an error. A row that exists throughout is yielded exactly once, also if shards split or merge meanwhile.
-func ScanTable[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table) iter.Seq2[[]Record[Value], error] {
+func ScanTable[Value any, _ codec.Pointer[Value]](
+	ctx context.Context, router *Router, kind Kind, table Table,
+) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
-	return scanShards[Value](ctx, router, kind, span{all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper})
+	return scanShards[Value](ctx, router, kind, span{
+		all.getSpan(table, 0).lower, all.getSpan(table, math.MaxInt64).upper,
+	})
 }
 
 // ScanPartition is ScanTable for one partition. It also yields empty pages, so that a caller can pace its calls.
-func ScanPartition[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, table Table, partition uint64) iter.Seq2[[]Record[Value], error] {
+func ScanPartition[Value any, _ codec.Pointer[Value]](
+	ctx context.Context, router *Router, kind Kind, table Table, partition uint64,
+) iter.Seq2[[]Record[Value], error] {
 	all := Descriptor{Kind: kind}
 	return scanRange[Value](ctx, router, Descriptor{Kind: kind}, all.getSpan(table, partition))
 }
 
 // ScanKey is ScanTable for the rows that have the table and the key of after, and a higher ID.
-func ScanKey[Value any, _ codec.Pointer[Value]](ctx context.Context, router *Router, kind Kind, after Row) iter.Seq2[[]Record[Value], error] {
+func ScanKey[Value any, _ codec.Pointer[Value]](
+	ctx context.Context, router *Router, kind Kind, after Row,
+) iter.Seq2[[]Record[Value], error] {
 	bounds := span{append(after.appendKey(nil, kind), 0), append(after.appendBound(nil, kind), 1)}
 	return scanRange[Value](ctx, router, Descriptor{Kind: kind, Start: after.Key, End: after.Key + "\x00"}, bounds)
 }
 
 // scanShards yields no empty page.
-func scanShards[Value any](ctx context.Context, router *Router, kind Kind, bounds span) iter.Seq2[[]Record[Value], error] {
+func scanShards[Value any](
+	ctx context.Context, router *Router, kind Kind, bounds span,
+) iter.Seq2[[]Record[Value], error] {
 	return func(yield func([]Record[Value], error) bool) {
 		for records, err := range scanRange[Value](ctx, router, Descriptor{Kind: kind}, bounds) {
 			if (err != nil || len(records) > 0) && !yield(records, err) {
@@ -72,7 +82,9 @@ type scanCursor struct {
 
 // scanRange reads bounds from each shard that overlaps keys. Rows of several partitions are not in key order, so
 // a position is valid only for the range of the shard that gave it, and a split or a merge must not extend that range.
-func scanRange[Value any](ctx context.Context, router *Router, keys Descriptor, bounds span) iter.Seq2[[]Record[Value], error] {
+func scanRange[Value any](
+	ctx context.Context, router *Router, keys Descriptor, bounds span,
+) iter.Seq2[[]Record[Value], error] {
 	return func(yield func([]Record[Value], error) bool) {
 		for stack := []scanCursor{{keys, bounds.lower}}; len(stack) > 0; {
 			cursor := stack[len(stack)-1]

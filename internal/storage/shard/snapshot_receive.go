@@ -74,10 +74,12 @@ func (s *Store) checkSnapshot(incoming *state) error {
 	// The tombstone of an earlier replica on this node may already list the new one.
 	_, isSuccessor := known.findReplicaByID(incoming.Self)
 	if !isNewer || descriptor.Generation <= known.Generation && (known.ID != descriptor.ID || !isSuccessor) {
-		return fmt.Errorf("%w: the snapshot of shard %s at index %d is stale", core.ErrPrecondition, descriptor.ID, incoming.Applied.Index)
+		return fmt.Errorf("%w: the snapshot of shard %s at index %d is stale",
+			core.ErrPrecondition, descriptor.ID, incoming.Applied.Index)
 	}
 	if overlapping := s.listOverlapping(descriptor); len(overlapping) > 0 {
-		return fmt.Errorf("%w: the snapshot of shard %s overlaps shard %s", core.ErrPrecondition, descriptor.ID, overlapping[0].id)
+		return fmt.Errorf("%w: the snapshot of shard %s overlaps shard %s",
+			core.ErrPrecondition, descriptor.ID, overlapping[0].id)
 	}
 	return nil
 }

@@ -32,7 +32,8 @@ func (s *Store) ListStatuses() []Status {
 		statuses = append(statuses, r.view.Load().toStatus())
 	}
 	slices.SortFunc(statuses, func(a, b Status) int {
-		return cmp.Or(cmp.Compare(a.Descriptor.Kind, b.Descriptor.Kind), cmp.Compare(a.Descriptor.Start, b.Descriptor.Start))
+		return cmp.Or(cmp.Compare(a.Descriptor.Kind, b.Descriptor.Kind),
+			cmp.Compare(a.Descriptor.Start, b.Descriptor.Start))
 	})
 	return statuses
 }

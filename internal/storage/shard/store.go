@@ -99,7 +99,8 @@ func Open(config Config) (*Store, error) {
 	config.MaxOutboxRows = cmp.Or(config.MaxOutboxRows, 32<<10)
 	s := &Store{
 		config: config, endpoint: config.Router.endpoint, shards: config.Router.shards, replicas: map[ID]*replica{},
-		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1), group: core.NewGroup(),
+		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1),
+		group:     core.NewGroup(),
 		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[ID]span{}},
 		limiter: keyLimiter{semaphores: map[Key]keySemaphore{}},
 	}
@@ -109,7 +110,8 @@ func Open(config Config) (*Store, error) {
 		s.machines[machine.Kind] = machine
 	}
 	s.group.Go(s.writer.runWriteLoop)
-	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory), config.FS.MkdirAll(config.SnapshotDirectory, 0o700))
+	err := errors.Join(config.FS.RemoveAll(config.SnapshotDirectory),
+		config.FS.MkdirAll(config.SnapshotDirectory, 0o700))
 	if err == nil {
 		err = s.startIncarnation()
 	}

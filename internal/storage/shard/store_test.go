@@ -59,7 +59,8 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 		deposed := c.findLeader("a")
 		c.isolateNode(1)
 		require.True(c, deposed.GetStatus().IsLeader)
-		results, err := deposed.replica.executeOperations(c.Context(), []operation{{Code: counterQuery.code, Key: "a"}}, false)
+		results, err := deposed.replica.executeOperations(c.Context(),
+			[]operation{{Code: counterQuery.code, Key: "a"}}, false)
 		require.NoError(c, err)
 		require.Empty(c, results)
 	})
@@ -251,7 +252,8 @@ func TestSparseRequestsKeepShardIdle(t *testing.T) {
 		time.Sleep(3 * c.stores[1].config.TickInterval)
 		requireIdle()
 		for _, store := range c.stores {
-			require.Equal(c, c.stores[1].listReplicas()[0].view.Load().state.Applied, store.listReplicas()[0].view.Load().state.Applied)
+			require.Equal(c, c.stores[1].listReplicas()[0].view.Load().state.Applied,
+				store.listReplicas()[0].view.Load().state.Applied)
 		}
 	})
 }

@@ -107,7 +107,9 @@ func (r *Router) confirmTerm(round *witnessRound, leader *termReport) bool {
 			incarnations.Observe(process)
 		}
 	}
-	return !slices.ContainsFunc(reports, func(received *termReport) bool { return !incarnations.Observe(received.Sender) })
+	return !slices.ContainsFunc(reports, func(received *termReport) bool {
+		return !incarnations.Observe(received.Sender)
+	})
 }
 
 // reportTerm returns nil unless the replica is a voter at generation that remembers all its votes.

@@ -35,7 +35,9 @@ func newTableFixture(t *testing.T) tableFixture {
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	for _, key := range []Key{"b", "w"} {
 		for partition := range uint64(3) {
-			for _, row := range []Row{{Table: counterTable, Key: key}, {Table: partitionedTable, Partition: partition, Key: key}} {
+			for _, row := range []Row{
+				{Table: counterTable, Key: key}, {Table: partitionedTable, Partition: partition, Key: key},
+			} {
 				require.NoError(t, db.Set(row.appendKey(nil, Namespace), codec.Encode(new(counter)), pebble.NoSync))
 			}
 		}
@@ -79,7 +81,9 @@ func requireModel(t *testing.T, model map[Row]counter, reader *Reader, first Row
 	require.Equal(t, exists, reader.Get(first, &value), "row %v", first)
 	require.Equal(t, expected, value, "row %v", first)
 
-	compareRows := func(a, b Row) int { return slices.Compare(a.appendKey(nil, Namespace), b.appendKey(nil, Namespace)) }
+	compareRows := func(a, b Row) int {
+		return slices.Compare(a.appendKey(nil, Namespace), b.appendKey(nil, Namespace))
+	}
 	var expectedRows, actualRows []Record[counter]
 	for _, row := range slices.SortedFunc(maps.Keys(model), compareRows) {
 		if row.Table == first.Table && compareRows(row, first) >= 0 {
@@ -124,7 +128,9 @@ func TestWriteBackTableMatchesAMap(t *testing.T) {
 				end := Row{Table: partitionedTable, Partition: random.Uint64N(3)}
 				bounds := span{(&Row{Table: end.Table}).appendBound(nil, Namespace), end.appendBound(nil, Namespace)}
 				f.runCommand(func(tx *Transaction) { tx.deleteRows(bounds) })
-				maps.DeleteFunc(model, func(row Row, _ counter) bool { return row.Table == end.Table && row.Partition < end.Partition })
+				maps.DeleteFunc(model, func(row Row, _ counter) bool {
+					return row.Table == end.Table && row.Partition < end.Partition
+				})
 				f.writeCheckpoint()
 			}
 			if random.Uint64N(2<<seed) == 0 {
@@ -138,7 +144,9 @@ func TestWriteBackTableMatchesAMap(t *testing.T) {
 }
 
 func TestShortLivedRowsNeverReachPebble(t *testing.T) {
-	f, transient, overwritten := newTableFixture(t), Row{Table: counterTable, Key: "d"}, Row{Table: counterTable, Key: "e"}
+	f := newTableFixture(t)
+	transient := Row{Table: counterTable, Key: "d"}
+	overwritten := Row{Table: counterTable, Key: "e"}
 	f.runCommand(func(tx *Transaction) { tx.Insert(transient, new(counter)) })
 	for range 10 {
 		f.runCommand(func(tx *Transaction) { tx.Set(overwritten, new(counter)) })

@@ -39,7 +39,9 @@ func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		return f.FS.GetDiskUsage(path)
 	}
 	used := min(SumFileSizes(f.directory), capacity)
-	return vfs.DiskUsage{TotalBytes: uint64(capacity), UsedBytes: uint64(used), AvailBytes: uint64(capacity - used)}, nil
+	return vfs.DiskUsage{
+		TotalBytes: uint64(capacity), UsedBytes: uint64(used), AvailBytes: uint64(capacity - used),
+	}, nil
 }
 
 func (f *faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -47,7 +49,9 @@ func (f *faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return f.wrapFile(name, file, err)
 }
 
-func (f *faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *faultyFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
 	return f.wrapFile(name, file, err)
 }

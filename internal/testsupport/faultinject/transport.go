@@ -21,11 +21,13 @@ type faultyTransport struct {
 func countBlockedFrame(counters *Counters) { counters.BlockedFrameCount++ }
 
 func (t *faultyTransport) waitToSend(ctx context.Context, address string) error {
-	return t.injector.waitWhile(ctx, func(s *Settings) bool { return slices.Contains(s.BlockedDestinations, address) }, countBlockedFrame)
+	return t.injector.waitWhile(ctx, func(s *Settings) bool { return slices.Contains(s.BlockedDestinations, address) },
+		countBlockedFrame)
 }
 
 func (t *faultyTransport) waitToReceive(ctx context.Context, address string) error {
-	return t.injector.waitWhile(ctx, func(s *Settings) bool { return slices.Contains(s.BlockedSources, address) }, countBlockedFrame)
+	return t.injector.waitWhile(ctx, func(s *Settings) bool { return slices.Contains(s.BlockedSources, address) },
+		countBlockedFrame)
 }
 
 func (t *faultyTransport) Call(ctx context.Context, address string, request []byte) ([]byte, error) {

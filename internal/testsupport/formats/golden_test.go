@@ -77,7 +77,8 @@ func describeBlobStore(t *testing.T) []string {
 	require.NoError(t, err)
 	defer db.Close()
 	store, err := blob.Open(blob.Config{
-		FS: disk, Directory: "/blobs", DB: db, Epochs: core.NewEpochClock(time.Hour), Logger: logger, BlockSize: blockSize,
+		FS: disk, Directory: "/blobs", DB: db, Epochs: core.NewEpochClock(time.Hour), Logger: logger,
+		BlockSize: blockSize,
 	})
 	require.NoError(t, err)
 	defer store.Close()
@@ -87,7 +88,9 @@ func describeBlobStore(t *testing.T) []string {
 	}
 	// The frame of 64 times "Z" is literal, because another version of the encoder may choose other bytes.
 	frame := []byte("\x28\xb5\x2f\xfd\x20\x40\x03\x02\x00Z")
-	getFrame := func([]byte) blob.StoredBlock { return blob.StoredBlock{Data: frame, RawSize: blockSize, IsFinal: true} }
+	getFrame := func([]byte) blob.StoredBlock {
+		return blob.StoredBlock{Data: frame, RawSize: blockSize, IsFinal: true}
+	}
 	for _, size := range []int{blockSize, 2 * blockSize} {
 		writeBlob(t, store, core.BlobID{0xab}, bytes.Repeat([]byte("Z"), size), getFrame)
 	}
@@ -103,7 +106,9 @@ func describeBlobStore(t *testing.T) []string {
 	return lines
 }
 
-func writeBlob(t *testing.T, store *blob.Store, id core.BlobID, data []byte, encodeBlock func([]byte) blob.StoredBlock) {
+func writeBlob(
+	t *testing.T, store *blob.Store, id core.BlobID, data []byte, encodeBlock func([]byte) blob.StoredBlock,
+) {
 	key := blob.Key{Fingerprint: sha256.Sum256(data), ID: id}
 	if len(data) <= store.SmallLimit() {
 		_, err := store.PutBlock(key, encodeBlock(data))

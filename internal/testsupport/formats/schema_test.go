@@ -102,7 +102,9 @@ func formatType(t types.Type) string { return types.TypeString(t, (*types.Packag
 
 // isMessage ignores a method that t has only from an embedded field.
 func isMessage(t *types.Named) bool {
-	return slices.ContainsFunc(slices.Collect(t.Methods()), func(m *types.Func) bool { return m.Name() == "MarshalMsg" })
+	return slices.ContainsFunc(slices.Collect(t.Methods()), func(m *types.Func) bool {
+		return m.Name() == "MarshalMsg"
+	})
 }
 
 // markMessages adds added to the scopes of all messages that a value of type t contains.
@@ -211,7 +213,8 @@ func (s *schema) addMessage(message *types.Named, isTuple bool) {
 	}
 	for index, field := range slices.Collect(fields.Fields()) {
 		fieldType := formatType(field.Type())
-		s.addLine(messageScope, "type %s %s %02d %s %s %s", name, layout, index, field.Name(), fieldType, fields.Tag(index))
+		s.addLine(messageScope, "type %s %s %02d %s %s %s",
+			name, layout, index, field.Name(), fieldType, fields.Tag(index))
 	}
 }
 

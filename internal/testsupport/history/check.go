@@ -44,7 +44,9 @@ func isLinearizable(operations []*Operation) bool {
 			if operation.Value != (Value{}) && !slices.ContainsFunc(operations, isRead) {
 				operation.Value.Tag = "?"
 			}
-			checked = append(checked, porcupine.Operation{Input: operation, Call: operation.Start, Return: operation.Start})
+			checked = append(checked, porcupine.Operation{
+				Input: operation, Call: operation.Start, Return: operation.Start,
+			})
 		default:
 			start := findEarliestEffect(operation, operations)
 			if start > operation.End {
@@ -68,7 +70,9 @@ func isLinearizable(operations []*Operation) bool {
 			return len(next) > 0, next
 		},
 		Equal: func(a, b any) bool {
-			return slices.EqualFunc(a.([]state), b.([]state), func(a, b state) bool { return a.subsumes(b) && b.subsumes(a) })
+			return slices.EqualFunc(a.([]state), b.([]state), func(a, b state) bool {
+				return a.subsumes(b) && b.subsumes(a)
+			})
 		},
 	}, checked)
 }
@@ -124,12 +128,14 @@ func (s state) listSuccessors(operation *Operation, isFirstWrite bool) (successo
 	if operation.Outcome == Unknown {
 		return []state{{s.value, append(slices.Clip(s.pending), operation.Request)}}
 	}
-	if next, outcome := operation.applyTo(s.value); outcome == operation.Outcome && (operation.Kind != Get || outcome == NotFound || operation.Observed == s.value) {
+	next, outcome := operation.applyTo(s.value)
+	if outcome == operation.Outcome && (operation.Kind != Get || outcome == NotFound || operation.Observed == s.value) {
 		return []state{{next, s.pending}}
 	}
 	for index, write := range s.pending {
 		next, outcome := write.applyTo(s.value)
-		if outcome == Succeeded && slices.Index(s.pending, write) == index && (isFirstWrite || write.IfAbsent || write.IfMatch != "") {
+		if outcome == Succeeded && slices.Index(s.pending, write) == index &&
+			(isFirstWrite || write.IfAbsent || write.IfMatch != "") {
 			remaining := slices.Concat(s.pending[:index], s.pending[index+1:])
 			successors = append(successors, state{next, remaining}.listSuccessors(operation, false)...)
 		}

@@ -90,7 +90,10 @@ func TestPendingWritesAgreeWithEndlessOperations(t *testing.T) {
 		var operations []Operation
 		var endless []porcupine.Operation
 		for index := range int64(8) {
-			o := Operation{Start: 2 * index, End: 2*(index+random.Int64N(2)) + 1, Observed: values[random.IntN(4)], Outcome: Unknown}
+			o := Operation{
+				Start: 2 * index, End: 2*(index+random.Int64N(2)) + 1,
+				Observed: values[random.IntN(4)], Outcome: Unknown,
+			}
 			if o.Kind = []Kind{Put, Put, Get, Delete}[random.IntN(4)]; o.Kind != Get {
 				o.Value, o.IfMatch = values[1+random.IntN(3)], []string{"", "", "a", "b"}[random.IntN(4)]
 				o.IfAbsent = o.Kind == Put && random.IntN(4) == 0
@@ -100,7 +103,8 @@ func TestPendingWritesAgreeWithEndlessOperations(t *testing.T) {
 				_, o.Outcome = o.applyTo(o.Observed)
 				end = o.End
 			}
-			operations, endless = append(operations, o), append(endless, porcupine.Operation{Input: o, Call: o.Start, Return: end})
+			operations = append(operations, o)
+			endless = append(endless, porcupine.Operation{Input: o, Call: o.Start, Return: end})
 		}
 		expected := porcupine.CheckOperations(reference, endless)
 		require.Equal(t, expected, CheckLinearizability(operations) == nil, "%+v", operations)

@@ -15,7 +15,8 @@ func (c *Cluster) WaitForBalancedLeaders() {
 		leaderCounts, totalCount := make([]int, len(c.Nodes)), 0
 		for index, running := range c.Nodes {
 			for _, status := range running.Shards.ListStatuses() {
-				isPublished := running.Mirror.GetDirectoryEntry(status.Descriptor.Kind, status.Descriptor.Start).Term == status.Term
+				isPublished := running.Mirror.GetDirectoryEntry(status.Descriptor.Kind,
+					status.Descriptor.Start).Term == status.Term
 				if status.IsLeader && isPublished && status.Descriptor.Kind != shard.Control {
 					leaderCounts[index]++
 					totalCount++

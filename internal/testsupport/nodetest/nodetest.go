@@ -75,7 +75,8 @@ func (c *Cluster) AddNode(options ...Option) {
 // AddDisk adds a host with disk and no running node, and returns its index.
 func (c *Cluster) AddDisk(disk *vfs.MemFS) int {
 	index := len(c.Nodes)
-	c.Nodes, c.Disks, c.Addresses = append(c.Nodes, nil), append(c.Disks, disk), append(c.Addresses, FormatAddress(index))
+	c.Nodes, c.Disks, c.Addresses = append(c.Nodes, nil), append(c.Disks, disk),
+		append(c.Addresses, FormatAddress(index))
 	return index
 }
 
@@ -87,9 +88,12 @@ func (c *Cluster) CopyDisk(index int) *vfs.MemFS {
 // StartNode starts the stopped node at index on Disks[index]. It does not wait for readiness.
 func (c *Cluster) StartNode(index int, options ...Option) error {
 	config := node.Config{
-		FS: c.Disks[index], Directory: "/data", Clock: time.Now, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) },
-		Address: c.Addresses[index], Endpoint: fmt.Sprintf("http://node-%d.invalid", index), Host: fmt.Sprintf("host-%d", index),
-		Transport: c.Network.NewTransport(c.Addresses[index]), JoinAddresses: []string{FormatAddress(0), FormatAddress(1), FormatAddress(2)},
+		FS: c.Disks[index], Directory: "/data", Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		OnFatal: func(err error) { panic(err) },
+		Address: c.Addresses[index], Endpoint: fmt.Sprintf("http://node-%d.invalid", index),
+		Host:          fmt.Sprintf("host-%d", index),
+		Transport:     c.Network.NewTransport(c.Addresses[index]),
+		JoinAddresses: []string{FormatAddress(0), FormatAddress(1), FormatAddress(2)},
 	}
 	if os.Getenv("DEDUPVOL_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("at", config.Host)

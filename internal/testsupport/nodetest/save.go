@@ -44,7 +44,8 @@ func (v CommitDroppingVolume) Put(ctx context.Context, request volume.PutRequest
 		blobs, epoch = append(blobs, core.Location{Node: host.ID(), Blob: key.ID}), min(epoch, sealedEpoch)
 	}
 	header := shard.Header{Key: shard.Key(request.Path), ID: core.NewID[core.CommandID](), Epoch: epoch}
-	_, err = namespace.NewClient(coordinator.Router).Link(ctx, header, file, namespace.Evidence{Blobs: blobs, IsSealed: true}, request.Precondition)
+	_, err = namespace.NewClient(coordinator.Router).Link(ctx, header, file,
+		namespace.Evidence{Blobs: blobs, IsSealed: true}, request.Precondition)
 	require.NoError(t, err)
 	_, err = index.NewClient(coordinator.Router).Lookup(ctx, file.Fingerprint)
 	require.ErrorIs(t, err, core.ErrContentMissing)

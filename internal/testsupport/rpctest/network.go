@@ -128,8 +128,8 @@ func (n *Network) getProcess(address string) *process {
 	return n.processes[address]
 }
 
-// drawFate decides whether a frame is lost, and its delay otherwise. It requires n.mu.
-func (n *Network) drawFate() (delay time.Duration, lost bool) {
+// sampleDelivery decides whether a frame is lost, and its delay otherwise. It requires n.mu.
+func (n *Network) sampleDelivery() (delay time.Duration, lost bool) {
 	delay = n.faults.MinDelay + time.Duration(n.random.Float64()*float64(max(n.faults.MaxDelay-n.faults.MinDelay, 0)))
 	if n.random.Float64() < n.faults.LongDelayRate {
 		delay += time.Duration(n.random.Float64() * float64(n.faults.LongDelay))
@@ -153,7 +153,7 @@ func (n *Network) transmitFrame(from, to *process, deliver func()) {
 		copyCount++
 	}
 	for range copyCount {
-		switch delay, lost := n.drawFate(); {
+		switch delay, lost := n.sampleDelivery(); {
 		case lost:
 		case delay == 0:
 			n.enqueueTasks(to, deliver)

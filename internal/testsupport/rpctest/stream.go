@@ -34,7 +34,9 @@ func newStreamEnd(ctx context.Context, network *Network, owner *process) *stream
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(owner.ctx, func() { cancel(errConnectionReset) })
 	context.AfterFunc(ctx, func() { stop() })
-	return &streamEnd{network: network, owner: owner, ctx: ctx, cancel: cancel, incoming: make(chan frame, streamWindow)}
+	return &streamEnd{
+		network: network, owner: owner, ctx: ctx, cancel: cancel, incoming: make(chan frame, streamWindow),
+	}
 }
 
 func (s *streamEnd) SendFrame(kind byte, payload []byte) error {
@@ -48,7 +50,7 @@ func (s *streamEnd) SendFrame(kind byte, payload []byte) error {
 		if s.owner.paused || s.peer.owner.paused || n.blocked[route{s.owner.address, s.peer.owner.address}] {
 			destination = nil
 		}
-		delay, lost := n.drawFate()
+		delay, lost := n.sampleDelivery()
 		n.mu.Unlock()
 		if lost || s.owner.ctx.Err() != nil {
 			s.cancel(errConnectionReset)

@@ -77,7 +77,9 @@ func (s *simulation) saveTree(paths []core.Path) {
 			}
 		}
 		if len(missing) > 0 {
-			for position, err := range s.sendPuts(ctx, n, batching.Map(missing, func(index int) *write { return writes[index] })) {
+			for position, err := range s.sendPuts(ctx, n, batching.Map(missing, func(index int) *write {
+				return writes[index]
+			})) {
 				errs[missing[position]] = err
 			}
 		}
@@ -116,7 +118,8 @@ func (s *simulation) linkFiles(paths []core.Path) {
 }
 
 func (s *simulation) copyFiles(paths []core.Path) {
-	_ = choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error { // The history holds the outcomes.
+	// The history holds the outcomes.
+	_ = choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
 		requests, finishers := make([]volume.CopyRequest, len(paths)), make([]func(error), len(paths))
 		for index, path := range paths {
 			requests[index], finishers[index] = s.beginCopy(path)
@@ -142,7 +145,8 @@ func (s *simulation) getFiles(paths []core.Path) {
 			return s.recorder.BeginOperation(history.Request{Kind: history.Get, Path: string(path)})
 		})
 		for index, read := range n.Volume.GetAll(ctx, volume.GetAllRequest{Paths: paths, AcceptsZstd: drawBool(0.5)}) {
-			s.logger.Info("read", "at", coordinator.name, "path", paths[index], "value", toValue(read.File), "error", read.Err)
+			s.logger.Info("read", "at", coordinator.name, "path", paths[index], "value", toValue(read.File),
+				"error", read.Err)
 			finishers[index](classifyError(read.Err), toValue(read.File))
 			s.checkBatchRead(&read)
 		}

@@ -41,7 +41,11 @@ const (
 var bulkDiskFaults = []fault{
 	{"failed --disk", onVictim(func(i *instance) { i.breakBulkDisk(choose(bulkFails, bulkFailsSyncs)) })},
 	{"hung --disk", onVictim(func(i *instance) { i.breakBulkDisk(bulkHangs) })},
-	{"full --disk", func(i *instance) { setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], bulkIsFull) }},
+	{
+		"full --disk", func(i *instance) {
+			setTemporarily(&i.disk.bulkFaults[rand.IntN(len(bulkDirectories))], bulkIsFull)
+		},
+	},
 	{"unmounted --disk", onVictim(unmountBulkDisk)},
 	{"replaced --disk", onVictim(replaceBulkDisk)},
 	{"old copy of a --disk", onVictim(restoreBulkDisk)},
@@ -63,7 +67,9 @@ func (s *scenario) addBulkDisks() {
 
 // findBulkFault returns nil unless path is on a bulk disk.
 func (d *disk) findBulkFault(path string) *bulkFault {
-	index := slices.IndexFunc(bulkDirectories, func(directory string) bool { return strings.HasPrefix(path, directory) })
+	index := slices.IndexFunc(bulkDirectories, func(directory string) bool {
+		return strings.HasPrefix(path, directory)
+	})
 	if index < 0 {
 		return nil
 	}
@@ -81,7 +87,8 @@ func (d *mountedDisk) interceptBulkOperation(operation errorfs.Op, current *bulk
 	for *current == bulkHangs {
 		time.Sleep(monitorInterval)
 	}
-	needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWriteAt}, operation.Kind)
+	needsSpace := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpLink, errorfs.OpFileWriteAt},
+		operation.Kind)
 	switch {
 	case *current == bulkFails, *current == bulkFailsSyncs && isSync:
 		return syscall.EIO

@@ -47,7 +47,9 @@ func (s *simulation) destroyTwoHosts() {
 	recordMark("incident: two hosts destroyed")
 	first := choose(s.instances...).machine.host
 	second := choose(s.selectInstances(func(i *instance) bool { return i.machine.host != first })...).machine.host
-	destroyed := s.selectInstances(func(i *instance) bool { return i.machine.host == first || i.machine.host == second })
+	destroyed := s.selectInstances(func(i *instance) bool {
+		return i.machine.host == first || i.machine.host == second
+	})
 	s.twoHostsLostAt = time.Now()
 	runOnEach(destroyed, (*instance).eraseDisk)
 	s.readAllPaths()

@@ -146,7 +146,9 @@ func displaceHolders(target *instance) {
 		}
 		entry, err := index.NewClient(n.Router).Lookup(ctx, file.Fingerprint)
 		holders = target.selectInstances(func(i *instance) bool {
-			return slices.ContainsFunc(entry.ListLocations(), func(l core.Location) bool { return l.Node == i.disk.node })
+			return slices.ContainsFunc(entry.ListLocations(), func(l core.Location) bool {
+				return l.Node == i.disk.node
+			})
 		})
 		return err
 	})
@@ -160,7 +162,9 @@ func displaceHolders(target *instance) {
 	for range 10 {
 		time.Sleep(monitorInterval)
 		for _, path := range target.paths {
-			target.startCheck(func(ctx context.Context, n *node.Node) error { return target.checkContent(ctx, n, path) })
+			target.startCheck(func(ctx context.Context, n *node.Node) error {
+				return target.checkContent(ctx, n, path)
+			})
 		}
 	}
 	runOnEach(holders, (*instance).startProcess)

@@ -67,7 +67,7 @@ func (s *simulation) followStatus() {
 	}
 }
 
-// selectLostNodes returns the node IDs among arguments whose disks are gone for good.
+// selectLostNodes returns the node IDs among arguments whose disks are permanently lost.
 func (s *simulation) selectLostNodes(arguments []string) (lost []core.NodeID) {
 	for _, argument := range arguments {
 		if id, err := core.ParseNodeID(argument); err == nil && s.findInstance(id) == nil {
@@ -177,7 +177,7 @@ func (s *simulation) drainAndRemoveNode(id core.NodeID) error {
 
 // removeNode discards the node's disk as soon as the cluster allows it, or else lets the node exit.
 func (s *simulation) removeNode(id core.NodeID) error {
-	s.expelledNodes[id] = true
+	s.removalRequests[id] = true
 	err := s.runCommand(func(ctx context.Context, n *node.Node) error { return n.RemoveMember(ctx, id) })
 	if err != nil || slices.Contains(s.removedNodes, id) {
 		return err
@@ -204,7 +204,7 @@ func (i *instance) handleRefusedStart(err error) {
 	i.logger.Info("start refused", "at", i.name, "error", err)
 	isSuperseded := errors.Is(err, node.ErrSuperseded) && i.disk.mayBeDisabled
 	switch {
-	case i.expelledNodes[i.disk.node]:
+	case i.removalRequests[i.disk.node]:
 		recordMark("removed node refused to start")
 		i.discardRemoved()
 	case isSuperseded && i.twin != nil:

@@ -58,7 +58,8 @@ func (s *simulation) chooseTrashed(ctx context.Context, n *node.Node) (core.File
 func (s *simulation) checkTrashedLink(ctx context.Context, n *node.Node) error {
 	file, err := s.chooseTrashed(ctx, n)
 	if err == nil && hasLostRef(ctx, n, file) {
-		s.reportLoss("a trashed link has neither a ref nor a queued acquisition: path %s, write %s", file.Path, toValue(file))
+		s.reportLoss("a trashed link has neither a ref nor a queued acquisition: path %s, write %s",
+			file.Path, toValue(file))
 	}
 	return err
 }
@@ -111,7 +112,9 @@ func (s *simulation) restoreFile() {
 func (s *simulation) checkImmutability() {
 	path := choose(s.paths...) + core.Path("/"+s.allocateName("release")+".tar")
 	err := choose(s.instances...).sendRequest(func(ctx context.Context, n *node.Node) error {
-		_, err := n.Volume.Link(ctx, volume.LinkRequest{Target: volume.Target{Path: path}, Fingerprint: core.EmptyFingerprint})
+		_, err := n.Volume.Link(ctx, volume.LinkRequest{
+			Target: volume.Target{Path: path}, Fingerprint: core.EmptyFingerprint,
+		})
 		if err != nil {
 			return err
 		}
@@ -152,7 +155,9 @@ func checkPrefixes(ctx context.Context, n *node.Node) error {
 }
 
 func purgeTrash(ctx context.Context, n *node.Node, prefix core.Path) error {
-	return visitTrash(ctx, n, prefix, func(trashed core.File) error { return n.Volume.PurgeTrashed(ctx, trashed.Path, trashed.Ref) })
+	return visitTrash(ctx, n, prefix, func(trashed core.File) error {
+		return n.Volume.PurgeTrashed(ctx, trashed.Path, trashed.Ref)
+	})
 }
 
 // visitTrash runs visit concurrently, because batches put thousands of links in the trash.

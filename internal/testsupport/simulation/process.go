@@ -92,7 +92,7 @@ func (p *process) runNode(config node.Config) {
 	i.disk.mayBeDisabled = i.disk.mayBeDisabled || i.twin != nil
 	// Without its last incarnation or a right clock, a start can rank below an earlier one.
 	mayBeSuperseded := i.disk.isCloned || i == i.victim && i.hasClockJumped
-	isExpected := i.expelledNodes[opened.ID()] || mayBeSuperseded && errors.Is(err, node.ErrSuperseded)
+	isExpected := i.removalRequests[opened.ID()] || mayBeSuperseded && errors.Is(err, node.ErrSuperseded)
 	if !isExpected {
 		i.reportViolation("a node exited without cause: %s: %v", i.name, err)
 	}

@@ -159,7 +159,8 @@ func (r *observedReplica) checkCommits() {
 		if known := h.commits[index].entryTerm; known == 0 {
 			h.commits[index] = commit{term, r.current.Term}
 		} else if known != term {
-			r.reportRaftViolation("state machine safety", "index %d is committed with terms %d and %d", index, known, term)
+			r.reportRaftViolation("state machine safety", "index %d is committed with terms %d and %d",
+				index, known, term)
 		}
 	}
 }

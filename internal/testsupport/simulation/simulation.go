@@ -49,9 +49,9 @@ type simulation struct {
 	// histories holds what the replicas of each shard have done so far.
 	histories map[shard.ID]*raftHistory
 
-	// expelledNodes holds the nodes whose removal was requested, and removedNodes those for which it
+	// removalRequests holds the nodes whose removal was requested, and removedNodes those for which it
 	// was acknowledged.
-	expelledNodes         map[core.NodeID]bool
+	removalRequests       map[core.NodeID]bool
 	removedNodes          []core.NodeID
 	nameCounts            map[string]int
 	joinCount, writeCount int
@@ -84,8 +84,9 @@ func Run(seed uint64, logLevel slog.Level) {
 		s := &simulation{
 			scenario: drawScenario(), network: rpctest.NewNetwork(seed), rootToken: node.NewRootToken(),
 			trace: crc32.NewIEEE(), start: time.Now(), steps: make(chan *instance),
-			expelledNodes: map[core.NodeID]bool{}, nameCounts: map[string]int{}, histories: map[shard.ID]*raftHistory{},
-			logger: slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
+			removalRequests: map[core.NodeID]bool{}, nameCounts: map[string]int{},
+			histories: map[shard.ID]*raftHistory{},
+			logger:    slog.New(logHandler{slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: logLevel})}),
 		}
 		s.createCluster()
 		for _, disturb := range s.rounds {

@@ -85,7 +85,9 @@ func (s *simulation) newDelete(path core.Path) *write {
 }
 
 func (w *write) toDeleteRequest() volume.DeleteRequest {
-	return volume.DeleteRequest{Path: w.target.Path, Precondition: w.target.Precondition, Idempotency: w.target.Idempotency}
+	return volume.DeleteRequest{
+		Path: w.target.Path, Precondition: w.target.Precondition, Idempotency: w.target.Idempotency,
+	}
 }
 
 // writeAttempt returns an error for each write.
@@ -127,7 +129,8 @@ func (s *simulation) sendAttempt(writes []*write, attempt writeAttempt) {
 			w.err = errs[index]
 		}
 		w.attemptCount++
-		s.logger.Info("write", "at", coordinator.name, "request", w.request, "key", w.target.Idempotency.Key, "error", w.err)
+		s.logger.Info("write", "at", coordinator.name, "request", w.request,
+			"key", w.target.Idempotency.Key, "error", w.err)
 		if latest := classifyError(w.err); latest != history.Refused {
 			w.outcome = latest
 		}

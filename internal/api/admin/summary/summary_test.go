@@ -41,7 +41,10 @@ func TestFigures(t *testing.T) {
 			"Physical":               "0 B|redundancy included",
 			"Saved by deduplication": "0 B|0% of the logical bytes",
 		}},
-		"reclaimable content": {func(s *schema.Status) { s.LogicalBytes, s.ReclaimableBytes = 100, 150 }, map[string]string{
+		"reclaimable content": {func(s *schema.Status) {
+			s.LogicalBytes, s.ReclaimableBytes = 100,
+				150
+		}, map[string]string{
 			"Distinct":               "50 B|",
 			"Deleted":                "150 B|not yet reclaimed",
 			"Saved by deduplication": "50 B|50% of the logical bytes",

@@ -29,7 +29,9 @@ func (h *Host) FetchPositions(ctx context.Context, node core.NodeID, keys []blob
 			break
 		}
 		for _, found := range response.Positions {
-			positions = append(positions, blob.Position{Disk: disk.ID(found.Disk), Extent: found.Extent, Offset: found.Offset})
+			positions = append(positions, blob.Position{
+				Disk: disk.ID(found.Disk), Extent: found.Extent, Offset: found.Offset,
+			})
 		}
 	}
 	return positions

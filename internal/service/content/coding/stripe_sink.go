@@ -32,7 +32,8 @@ func (s *stripeSink) VerifyBlock(index int64, encoded []byte) error {
 }
 
 func (s *stripeSink) WriteStripe(cells [][]byte) error {
-	schedule, err := s.pacer.ScheduleBatch(s.ctx, pacing.Batch{Count: len(cells), Size: len(cells[0]), Nodes: s.targets})
+	schedule, err := s.pacer.ScheduleBatch(s.ctx,
+		pacing.Batch{Count: len(cells), Size: len(cells[0]), Nodes: s.targets})
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,9 @@ func (d *Downloader) ReadSmall(ctx context.Context, contents []core.Content) []S
 	getKey := func(content core.Content) blockKey {
 		return blockKey{fingerprint: content.Fingerprint, size: content.Size}
 	}
-	blocks := batching.Map(contents, func(content core.Content) *verifiedBlock { return d.Cache.getBlock(getKey(content)) })
+	blocks := batching.Map(contents, func(content core.Content) *verifiedBlock {
+		return d.Cache.getBlock(getKey(content))
+	})
 	for _, position := range d.fetchSmall(ctx, contents, blocks) {
 		d.Cache.addBlock(getKey(contents[position]), blocks[position])
 	}

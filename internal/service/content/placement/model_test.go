@@ -43,7 +43,8 @@ func BenchmarkPlacementGroups(b *testing.B) {
 			scheme := core.Scheme{DataCount: counts[0], ParityCount: counts[1]}
 			name := fmt.Sprintf("hosts=%d/%d+%d", hostCount, scheme.DataCount, scheme.ParityCount)
 			for _, count := range []int{1, 4, 8, 16, 64, 0} {
-				b.Run(fmt.Sprintf("%s/rings=%d", name, count), placementModel{hostCount, scheme, count, false}.reportMetrics)
+				b.Run(fmt.Sprintf("%s/rings=%d", name, count),
+					placementModel{hostCount, scheme, count, false}.reportMetrics)
 			}
 			b.Run(name+"/unequal", placementModel{hostCount, scheme, countRings(scheme), true}.reportMetrics)
 		}

@@ -45,7 +45,9 @@ type fragmentUpload struct {
 func (u *Uploader) OpenFragmentWriter(
 	ctx context.Context, targets []core.NodeID, contentSize, size int64,
 ) (*FragmentWriter, error) {
-	w := &FragmentWriter{epochs: u.Endpoint.Epochs(), fragmentCount: len(targets), isSmallContent: u.IsSmall(contentSize)}
+	w := &FragmentWriter{
+		epochs: u.Endpoint.Epochs(), fragmentCount: len(targets), isSmallContent: u.IsSmall(contentSize),
+	}
 	request := uploadRequest{ExpectedSize: size, IsFragment: true, IsSmallContent: w.isSmallContent}
 	for fragment, node := range targets {
 		if node != 0 {
@@ -159,7 +161,8 @@ func (r *receiver) verifyFragment(
 		return err
 	}
 	if layout.Fingerprint != digest {
-		return fmt.Errorf("%w: fragment %s has the digest %s, expected %s", core.ErrCorrupt, key, layout.Fingerprint, digest)
+		return fmt.Errorf("%w: fragment %s has the digest %s, expected %s",
+			core.ErrCorrupt, key, layout.Fingerprint, digest)
 	}
 	scratch := buffer.New(layout.GetDataSize(0))
 	defer scratch.Release()

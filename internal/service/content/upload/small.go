@@ -32,7 +32,9 @@ type Sealed struct {
 // StageBytes is Stage for a small body that stays in the caller's memory. The Upload needs no Close. It never
 // changes data, and reads it only during calls.
 func (u *Uploader) StageBytes(data []byte) *Upload {
-	return &Upload{uploader: u, memory: &buffer.Buffer{Data: data}, size: int64(len(data)), fingerprint: sha256.Sum256(data)}
+	return &Upload{
+		uploader: u, memory: &buffer.Buffer{Data: data}, size: int64(len(data)), fingerprint: sha256.Sum256(data),
+	}
 }
 
 // SealAll is Seal for each of uploads. It divides the small ones into packs of up to a block. The bodies of a pack
@@ -111,7 +113,8 @@ func compressPack(uploads []*Upload) (*buffer.Buffer, []smallBlob) {
 // listBlobs returns the expectedCount blobs that node has created.
 func (r *putResponse) listBlobs(node core.NodeID, hostName string, expectedCount int) ([]sealedBlob, error) {
 	if len(r.IDs) != expectedCount {
-		return nil, fmt.Errorf("%w: node %s stored %d of %d blobs", core.ErrUnavailable, node, len(r.IDs), expectedCount)
+		return nil, fmt.Errorf("%w: node %s stored %d of %d blobs",
+			core.ErrUnavailable, node, len(r.IDs), expectedCount)
 	}
 	return batching.Map(r.IDs, func(id core.BlobID) sealedBlob {
 		return sealedBlob{location: core.Location{Node: node, Blob: id}, hostName: hostName, epoch: r.Epoch}

@@ -33,7 +33,8 @@ type SmallCopy struct {
 func (u *Uploader) ReplicateSmall(ctx context.Context, copies []*SmallCopy) {
 	copiesByTarget := map[core.NodeID][]*SmallCopy{}
 	for _, current := range copies {
-		selectNode := u.Placer.NewWriteSelector(current.Content.Size, nil, current.Content.Replicas, current.Excluded...)
+		selectNode := u.Placer.NewWriteSelector(current.Content.Size, nil, current.Content.Replicas,
+			current.Excluded...)
 		if target, ok := selectNode(nil); ok {
 			copiesByTarget[target] = append(copiesByTarget[target], current)
 		}
@@ -49,7 +50,9 @@ func (u *Uploader) ReplicateSmall(ctx context.Context, copies []*SmallCopy) {
 			packs = append(packs, pack{target, part})
 		}
 	}
-	batching.ProcessAll(packs, maxConcurrentCopies, func(current pack) { u.copyPack(ctx, current.target, current.copies) })
+	batching.ProcessAll(packs, maxConcurrentCopies, func(current pack) {
+		u.copyPack(ctx, current.target, current.copies)
+	})
 }
 
 func (u *Uploader) copyPack(ctx context.Context, target core.NodeID, copies []*SmallCopy) {

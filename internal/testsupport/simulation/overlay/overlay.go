@@ -100,7 +100,8 @@ func BuildProgram(importPath string, hunks []Hunk, outputPath string) error {
 	if err := os.WriteFile(overlayPath, encoded, 0o600); err != nil {
 		return err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-tags=simulation", "-overlay", overlayPath, "-o", outputPath, importPath)
+	build := exec.Command("go", "build", "-buildvcs=false", "-tags=simulation", "-overlay", overlayPath,
+		"-o", outputPath, importPath)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w\n%s", importPath, err, output)

@@ -21,11 +21,12 @@ var (
 	seedCount = flag.Uint64("seeds", 300, "number of seeds to run; 0 only builds")
 	firstSeed = flag.Uint64("first", 1, "first seed")
 	replay    = flag.Bool("replay", false, "run only the first seed, and print its log")
-	mutations = flag.String("mutations", "", "require that a seed catches each mutation whose name matches this `regexp`")
-	binary    = flag.String("binary", "bin/simulate", "`path` at which to build the patched program")
-	timeout   = flag.Duration("timeout", 3*time.Minute, "real time after which a seed counts as spinning")
-	isWorker  = flag.Bool("worker", false, "simulate the first seed in this process (internal)")
-	logLevel  slog.Level
+	mutations = flag.String("mutations", "",
+		"require that a seed catches each mutation whose name matches this `regexp`")
+	binary   = flag.String("binary", "bin/simulate", "`path` at which to build the patched program")
+	timeout  = flag.Duration("timeout", 3*time.Minute, "real time after which a seed counts as spinning")
+	isWorker = flag.Bool("worker", false, "simulate the first seed in this process (internal)")
+	logLevel slog.Level
 )
 
 func main() {

@@ -72,7 +72,8 @@ func visitSeeds(mutation string, visit func(seed uint64, r result) bool) {
 				r := runSeed(seed, mutation, silentLevel)
 				if mutation == "" && r.hasPassed && seed%replayInterval == 0 {
 					if second := runSeed(seed, "", slog.LevelDebug); second.verdict != r.verdict {
-						r.hasPassed, r.verdict = false, fmt.Sprintf("a second run gave %q after %q", second.verdict, r.verdict)
+						r.hasPassed, r.verdict = false, fmt.Sprintf("a second run gave %q after %q",
+							second.verdict, r.verdict)
 					}
 				}
 				mu.Lock()
@@ -112,7 +113,8 @@ func runSeeds() (err error) {
 			err = errors.Join(err, fmt.Errorf("no seed reached %q", name))
 		}
 	}
-	fmt.Printf("%d of %d seeds failed; %.2f s of CPU per seed\n", failureCount, *seedCount, cpuTime.Seconds()/float64(*seedCount))
+	fmt.Printf("%d of %d seeds failed; %.2f s of CPU per seed\n",
+		failureCount, *seedCount, cpuTime.Seconds()/float64(*seedCount))
 	return err
 }
 
