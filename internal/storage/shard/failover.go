@@ -88,6 +88,13 @@ func (r *replica) abandonLeader() {
 	r.campaignEagerly()
 }
 
+// forgetResignedLeader lets a follower grant a pre-vote of its own leader, which has therefore stepped down.
+func (r *replica) forgetResignedLeader(received *message) {
+	if received.getType() == raftpb.MsgPreVote && received.From == r.leaderID && received.Term > r.hardState.Term {
+		r.stepAll([]*raftpb.Message{{Type: raftpb.MsgForgetLeader.Enum()}})
+	}
+}
+
 // campaignEagerly repeats its pre-vote on every tick, because the other replicas may not exist yet,
 // or not yet have abandoned the leader.
 func (r *replica) campaignEagerly() {

@@ -55,6 +55,21 @@ func TestFailedLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 	}
 }
 
+func TestShardServesAtOnceWhenItsPausedMajorityResumes(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(publicationDelay)
+		c.incrementCounter("a", 10)
+		leader := c.findLeader("a").GetStatus()
+		// A paused process gets no ticks, so the followers do not notice that the leader steps down.
+		const pauseDuration = 3 * time.Second
+		for _, follower := range []core.NodeID{2, 3} {
+			c.stores[follower].findReplica(leader.Descriptor.ID).postFunction(func() { time.Sleep(pauseDuration) })
+		}
+		require.Less(c, c.measureIncrement(), pauseDuration+100*time.Millisecond)
+		require.Greater(c, c.findLeader("a").GetStatus().Term, leader.Term)
+	})
+}
+
 func TestLeaderThatAMajorityHearsIsNotReplaced(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		time.Sleep(publicationDelay)

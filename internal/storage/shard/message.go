@@ -110,6 +110,7 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		if received.getType() == raftpb.MsgVote {
 			r.resolveSplitVote(received)
 		}
+		r.forgetResignedLeader(received)
 		if r.needsSnapshot {
 			r.store.requestSnapshot(from.Node, received)
 		}

@@ -140,8 +140,12 @@ func (r *replica) handleTick() {
 		// The replica may be unable to campaign, and have the only log that could win.
 		r.broadcastSignal(signalNeedSnapshot)
 	}
+	wasLeader := r.raft.BasicStatus().RaftState == raft.StateLeader
 	r.raft.Tick()
 	r.repeatPreVote()
+	if wasLeader && r.raft.BasicStatus().RaftState != raft.StateLeader {
+		r.campaignEagerly() // the leader has lost its quorum, and the followers find the pre-vote when they return
+	}
 }
 
 func (r *replica) isResponsive(id ReplicaID) bool {
