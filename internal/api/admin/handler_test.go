@@ -98,6 +98,17 @@ func TestStatusSeesEveryAcknowledgedWrite(t *testing.T) {
 	})
 }
 
+func TestRemovalOfADrainedNodeKeepsTheTolerance(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
+		f.saveFile("a", "a")
+		route := "/v1/nodes/" + f.Nodes[3].ID().String()
+		f.requireCode(http.StatusNoContent, "PUT "+route+"/drain")
+		time.Sleep(time.Minute)
+		f.requireCode(http.StatusNoContent, "DELETE "+route)
+		require.Equal(t, 1, fetchJSON[schema.Status](f, "GET /v1/status").Redundancy.ToleratedHostFailures)
+	}, func(config *node.Config) { config.OnFatal = func(error) {} }) // the removed node stops itself
+}
+
 func TestChangesAreLoggedWithTheirToken(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
 		f.requireCode(http.StatusOK, "GET /v1/tokens")

@@ -22,6 +22,8 @@ const (
 type measurement struct {
 	redundancy.Health
 	downNodes []core.NodeID
+	// drainedNodes were draining, and had no blob of the shard.
+	drainedNodes []core.NodeID
 }
 
 func isDown(member core.Member) bool {
@@ -29,14 +31,17 @@ func isDown(member core.Member) bool {
 }
 
 // GetHealth combines the last measurements of the index shards that this node leads. It does not block.
-// It assumes that a node which has gone down since a measurement holds a blob of every entry.
+// It assumes that a node which has gone down since a measurement holds a blob of every entry, unless it was
+// removed after a drain.
 func (r *Repairer) GetHealth() redundancy.Health {
 	health := redundancy.NewHealth()
 	downNodes := r.GetTopology().ListNodes(isDown)
 	for _, value := range r.measurements.Range {
 		measured := value.(measurement)
 		for _, node := range downNodes {
-			if !slices.Contains(measured.downNodes, node) {
+			member, _ := r.config.Members.GetMember(node)
+			isEmpty := member.Role == core.Removed && slices.Contains(measured.drainedNodes, node)
+			if !isEmpty && !slices.Contains(measured.downNodes, node) {
 				measured.SubtractHosts(1)
 			}
 		}
@@ -77,6 +82,9 @@ func (r *Repairer) watchHealth(ctx context.Context, leader *shard.Leader) {
 // measureShard reads one row for each class, the queued rows, and entries only while a node is down.
 func measureShard(reader *shard.Reader, topology *redundancy.Topology) measurement {
 	measured := measurement{Health: redundancy.NewHealth(), downNodes: topology.ListNodes(isDown)}
+	measured.drainedNodes = topology.ListNodes(func(member core.Member) bool {
+		return member.Role != core.Active && !isDown(member) && !index.ListsNode(reader, member.ID)
+	})
 	for _, class := range index.ListClasses(reader) {
 		measured.AddContent(topology, class, class.Scheme.ParityCount)
 		if !topology.IsFinal(class) {
