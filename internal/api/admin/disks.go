@@ -26,7 +26,7 @@ func (h *Handler) addDiskRoutes() {
 
 func (h *Handler) listDisks(r *http.Request) (any, error) {
 	list := schema.DiskList{Disks: []schema.Disk{}}
-	for _, node := range h.buildStatus(h.config.Control.CollectSurvey(r.Context()), nil).Nodes {
+	for _, node := range h.buildStatus(h.config.Control.CollectSurvey(r.Context())).Nodes {
 		list.Disks = append(list.Disks, node.Disks...)
 	}
 	return list, nil

@@ -22,7 +22,7 @@ func (h *Handler) listEndpoints(*http.Request) (any, error) {
 }
 
 func (h *Handler) listNodes(r *http.Request) (any, error) {
-	return schema.NodeList{Nodes: h.buildStatus(h.config.Control.CollectSurvey(r.Context()), nil).Nodes}, nil
+	return schema.NodeList{Nodes: h.buildStatus(h.config.Control.CollectSurvey(r.Context())).Nodes}, nil
 }
 
 func withNodeID(operation func(context.Context, core.NodeID) error) func(*http.Request) (any, error) {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"net/http"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -13,7 +12,7 @@ import (
 
 // addRedundancy reports the failures that the cluster tolerates. The figures are never too high: a host
 // whose state the index leaders cannot know counts as lost for all content.
-func (b *statusBuilder) addRedundancy(survey *control.Survey, shards *shard.Map) {
+func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 	members, _ := b.mirror.ListMembers()
 	health, uncertainHosts := redundancy.NewHealth(), map[string]bool{}
 	for _, member := range members {
@@ -35,7 +34,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey, shards *shard.Map)
 	health.SubtractHosts(len(uncertainHosts))
 
 	shardTolerance := len(members)
-	for _, descriptor := range slices.Concat(shards.List(shard.Control), shards.List(shard.Namespace), shards.List(shard.Index)) {
+	for _, descriptor := range b.descriptors {
 		shardTolerance = min(shardTolerance, b.countToleratedFailures(descriptor))
 	}
 	if len(b.leaderless) > 0 {

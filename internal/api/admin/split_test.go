@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 func TestSplittingShardsAreNotReportedAsUnavailable(t *testing.T) {
@@ -16,16 +17,16 @@ func TestSplittingShardsAreNotReportedAsUnavailable(t *testing.T) {
 		config.Balance.SplitRows, config.Balance.CheckInterval = 4, 20*time.Millisecond
 	}
 	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+		f.Network.SetFaults(rpctest.Faults{MinDelay: 3 * time.Millisecond, MaxDelay: 3 * time.Millisecond})
 		saved := make(chan struct{})
 		go func() {
 			defer close(saved)
 			for index := range 100 {
 				f.saveFile(fmt.Sprint(index), fmt.Sprint(index))
-				time.Sleep(30 * time.Millisecond)
 			}
 		}()
 		defer func() { <-saved }()
-		for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
+		for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(20 * time.Millisecond) {
 			problems := f.fetchProblems()
 			for _, running := range f.Nodes {
 				if status := f.newHandler(running).GetHeartbeatStatus(); status != nil {

@@ -38,16 +38,22 @@ func (h *Handler) getStatus(r *http.Request) (any, error) {
 	return built.Status, nil
 }
 
-// buildProbedStatus calls each shard that seems to lack a leader before it reports that. A survey is not atomic, so it
-// misses the leader of a shard that splits, merges or hands over meanwhile.
+// buildProbedStatus calls each shard for which survey names no leader, before it reports that. A survey is not atomic,
+// so it misses the leader of a shard that splits, merges or hands over meanwhile.
 func (h *Handler) buildProbedStatus(
 	ctx context.Context, survey *control.Survey, probes leaderProbes,
 ) (built *statusBuilder, hasNewLeader bool) {
-	built = h.buildStatus(survey, probes)
-	if !h.probeLeaders(ctx, built.leaderless, probes) {
-		return built, false
-	}
-	return h.buildStatus(survey, probes), true
+	built = h.newStatusBuilder(survey)
+	hasNewLeader = h.probeLeaders(ctx, slices.DeleteFunc(slices.Clone(built.descriptors), built.hasLeader), probes)
+	built.completeStatus(survey, probes)
+	return built, hasNewLeader
+}
+
+// buildStatus calls no shard.
+func (h *Handler) buildStatus(survey *control.Survey) *statusBuilder {
+	built := h.newStatusBuilder(survey)
+	built.completeStatus(survey, nil)
+	return built
 }
 
 // probeLeaders adds to probes the shards that it lacks, and reports whether any of those answers. The call also
@@ -80,6 +86,8 @@ type statusBuilder struct {
 	nodes  map[core.NodeID]*schema.Node
 	// dataFreePercents holds control.Usage.DataFreePercent by node ID.
 	dataFreePercents map[string]int64
+	// descriptors lists the shards that were known when the survey ended.
+	descriptors []shard.Descriptor
 	// replicas holds the current reports about each shard.
 	replicas map[shard.ID]map[core.NodeID]control.ReplicaReport
 
@@ -99,7 +107,7 @@ type statusBuilder struct {
 	awaited map[core.NodeID]bool
 }
 
-func (h *Handler) buildStatus(survey *control.Survey, probes leaderProbes) *statusBuilder {
+func (h *Handler) newStatusBuilder(survey *control.Survey) *statusBuilder {
 	b := &statusBuilder{
 		Status: schema.Status{ClusterID: h.config.Router.Endpoint().Cluster().String(), Problems: []schema.Problem{}},
 		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{}, dataFreePercents: map[string]int64{},
@@ -115,9 +123,20 @@ func (h *Handler) buildStatus(survey *control.Survey, probes leaderProbes) *stat
 		b.addReport(&survey.Reports[index], shards)
 	}
 	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
-		for _, descriptor := range shards.List(kind) {
-			b.addShard(descriptor, probes[descriptor.ID])
-		}
+		b.descriptors = append(b.descriptors, shards.List(kind)...)
+	}
+	b.misplacedCount = len(balance.ListMisplacedShards(b.mirror, shards))
+	return b
+}
+
+func (b *statusBuilder) hasLeader(descriptor shard.Descriptor) bool {
+	isLeader := func(replica shard.Replica) bool { return b.replicas[descriptor.ID][replica.Node].IsLeader }
+	return slices.ContainsFunc(descriptor.Replicas, isLeader)
+}
+
+func (b *statusBuilder) completeStatus(survey *control.Survey, probes leaderProbes) {
+	for _, descriptor := range b.descriptors {
+		b.addShard(descriptor, probes[descriptor.ID])
 	}
 	b.ReclaimableBytes = min(b.ReclaimableBytes, b.DistinctBytes) // it is measured less often
 	for _, node := range b.nodes {
@@ -126,11 +145,9 @@ func (h *Handler) buildStatus(survey *control.Survey, probes leaderProbes) *stat
 	slices.SortFunc(b.Nodes, func(a, b schema.Node) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address))
 	})
-	b.misplacedCount = len(balance.ListMisplacedShards(b.mirror, shards))
-	b.addRedundancy(survey, shards)
+	b.addRedundancy(survey)
 	b.addDamage()
 	b.diagnoseProblems()
-	return b
 }
 
 // addMember trusts the survey over the record, which is stale while control has no quorum.

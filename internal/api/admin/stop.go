@@ -20,7 +20,7 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 		return nil, err
 	}
 	survey := h.config.Control.CollectSurvey(r.Context())
-	status := h.buildStatus(survey, nil)
+	status := h.buildStatus(survey)
 	check := schema.StopCheck{UnavailableShards: []string{}, UnreadableContent: []string{}, ImpairedHosts: []schema.ImpairedHost{}}
 	reports := map[core.NodeID]*control.Report{}
 	for position := range survey.Reports {
