@@ -30,3 +30,8 @@ func WriteBack(file vfs.File, offset, size int64) error {
 	return os.NewSyscallError("sync_file_range",
 		unix.SyncFileRange(int(file.Fd()), offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 }
+
+// Evict removes the clean pages of the size bytes at offset from the page cache. It is only advice.
+func Evict(file vfs.File, offset, size int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, size, unix.FADV_DONTNEED)
+}

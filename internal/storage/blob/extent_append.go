@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/directio"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -64,7 +65,16 @@ func (w *runWriter) writeBack() error {
 	if w.writebackOffset = w.offset; start == w.offset {
 		return nil
 	}
-	return w.file.WriteBack(start, w.offset-start, disk.Background)
+	size := w.offset - start
+	if err := w.file.WriteBack(start, size, disk.Background); err != nil {
+		return err
+	}
+	// Blobs that clients read are in the hot tier, and the next window can reuse these pages.
+	_, err := disk.Control(w.file, func(raw vfs.File) (struct{}, error) {
+		directio.Evict(raw, start, size)
+		return struct{}{}, nil
+	})
+	return err
 }
 
 // syncRun makes the bytes durable. Sync alone would bypass the disk's queue.

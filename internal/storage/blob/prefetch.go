@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 
+	"github.com/wutong-build/dedupvol/internal/platform/directio"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -40,6 +41,13 @@ func (r *Reader) prefetchBlock(ctx context.Context, index int64, load disk.Load)
 		load.Size = config.getFileSize(r.row)
 	}
 	return r.prefetchRange(ctx, load)
+}
+
+// EvictBlocks removes the blocks up to index from the page cache, if the blob has its own file in Config.Directory.
+func (r *Reader) EvictBlocks(index int64) {
+	if offset, size, err := r.locateBlock(index); err == nil && r.row.getPosition() == (Position{}) {
+		directio.Evict(r.file, 0, offset+int64(size))
+	}
 }
 
 // getSpan returns the part of the file that the blob occupies.

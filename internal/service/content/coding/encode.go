@@ -112,6 +112,7 @@ func (c *Coder) readLocalReplica(ctx context.Context, key blob.Key, consume bloc
 		if len(encoded) <= reader.Layout().GetProofSize(index) {
 			return fmt.Errorf("%w: block %d of blob %s is empty", errUnverified, index, key)
 		}
+		reader.EvictBlocks(index)
 		if err := consume(index, encoded, !reader.GetInfo().AwaitsCompression); err != nil {
 			return err
 		}
