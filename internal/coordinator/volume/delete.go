@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
@@ -45,18 +46,12 @@ func (v *Volume) DeleteAll(ctx context.Context, requests []DeleteRequest) []erro
 }
 
 func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
-	sent, commands := make([]*pathCall[unlink], 0, len(calls)), make([]namespace.UnlinkCall, 0, len(calls))
+	sent := dropAbandonedWrites(calls, func(call *pathCall[unlink], err error) { *call.state.err = err })
 	epoch := v.epochs.Now() // A delete names no ref or blob, so each attempt may take the current epoch.
-	var callers callerCheck
-	for _, call := range calls {
-		if err := callers.checkItem(call); err != nil {
-			*call.state.err = fmt.Errorf("%w: the request ended before its delete: %w", core.ErrUnavailable, err)
-			continue
-		}
+	commands := batching.Map(sent, func(call *pathCall[unlink]) namespace.UnlinkCall {
 		header := call.state.Idempotency.buildHeader("delete", call.path, epoch)
-		sent = append(sent, call)
-		commands = append(commands, namespace.UnlinkCall{Header: header, Request: call.state.Precondition})
-	}
+		return namespace.UnlinkCall{Header: header, Request: call.state.Precondition}
+	})
 	for rank, err := range v.namespace.UnlinkAll(ctx, commands) {
 		call := sent[rank]
 		*call.state.err = err

@@ -3,7 +3,6 @@ package volume
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -81,15 +80,8 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save) {
 
 // sendLinks sets the result or the error of each save.
 func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
-	sent, calls := make([]*save, 0, len(saves)), make([]*namespace.LinkCall, 0, len(saves))
-	var callers callerCheck
-	for _, s := range saves {
-		if err := callers.checkItem(s); err != nil {
-			s.err = fmt.Errorf("%w: the request ended before its link: %w", core.ErrUnavailable, err)
-		} else {
-			sent, calls = append(sent, s), append(calls, &s.link)
-		}
-	}
+	sent := dropAbandonedWrites(saves, func(s *save, err error) { s.err = err })
+	calls := batching.Map(sent, func(s *save) *namespace.LinkCall { return &s.link })
 	for position, result := range v.namespace.LinkAll(ctx, calls) {
 		s := sent[position]
 		s.result.File, s.err = result.File, result.Err

@@ -2,6 +2,8 @@ package volume
 
 import (
 	"context"
+	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -63,13 +65,41 @@ func newJobQueue[Lane comparable, Item jobItem](process func(context.Context, La
 // recordStep adds the time and the peers of the batch in ctx to the request of each of items, which it has served.
 func recordStep[Item jobItem](ctx context.Context, name string, items []Item) {
 	batch := tracing.GetTrace(ctx).CaptureBatch(name)
-	var previous *job
-	for _, item := range items {
-		if current := item.getJob(); current != previous {
-			current.trace.AddBatch(&batch, item.getQueueTime())
-			previous = current
+	for current, run := range splitByJob(items) {
+		current.trace.AddBatch(&batch, run[0].getQueueTime())
+	}
+}
+
+// splitByJob yields each run of consecutive items that belong to one job.
+func splitByJob[Item jobItem](items []Item) iter.Seq2[*job, []Item] {
+	return func(yield func(*job, []Item) bool) {
+		for start, end := 0, 0; start < len(items); start = end {
+			current := items[start].getJob()
+			for end < len(items) && items[end].getJob() == current {
+				end++
+			}
+			if !yield(current, items[start:end]) {
+				return
+			}
 		}
 	}
+}
+
+// dropAbandonedWrites returns the writes whose clients still wait, and passes the others to fail. A client that has
+// disconnected may have retried elsewhere, and changed the path since. It makes one system call for each run of a job.
+func dropAbandonedWrites[Item jobItem](writes []Item, fail func(Item, error)) []Item {
+	awaited := make([]Item, 0, len(writes))
+	for current, run := range splitByJob(writes) {
+		err := core.CheckCaller(current.ctx)
+		if err == nil {
+			awaited = append(awaited, run...)
+			continue
+		}
+		for _, write := range run {
+			fail(write, fmt.Errorf("%w: the request ended before its write: %w", core.ErrUnavailable, err))
+		}
+	}
+	return awaited
 }
 
 // cancelAfterJobs calls cancel once the requests of all jobs have ended. It watches one of them at a time.
@@ -128,18 +158,4 @@ func (q pathQueue[State]) runCalls(ctx context.Context, calls []*pathCall[State]
 		q.queue.Add(id, shardCalls...)
 	}
 	current.running.Wait()
-}
-
-// callerCheck is core.CheckCaller with one system call for consecutive items of a job. A write is dropped if its client
-// has gone, because that client may have retried elsewhere, and changed the path since.
-type callerCheck struct {
-	checked *job
-	err     error
-}
-
-func (c *callerCheck) checkItem(item jobItem) error {
-	if current := item.getJob(); current != c.checked {
-		c.checked, c.err = current, core.CheckCaller(current.ctx)
-	}
-	return c.err
 }
