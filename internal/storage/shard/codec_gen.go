@@ -622,7 +622,7 @@ func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		z.Data, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Data")
 			return

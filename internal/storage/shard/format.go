@@ -104,7 +104,7 @@ type entry struct {
 	Term  uint64
 	Index uint64
 	Type  int32
-	Data  []byte
+	Data  []byte `msg:",zerocopy"`
 }
 
 // proposal is the data of a normal entry: all the commands that were queued together.

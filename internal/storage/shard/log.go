@@ -44,6 +44,8 @@ type logWriter struct {
 	// incarnations is the last table that is durable. Each batch includes the changes since.
 	incarnations atomic.Pointer[rpc.IncarnationTable]
 	batchCount   atomic.Int64
+	// valueBuffer is reused by all batches. It belongs to the goroutine of runWriteLoop.
+	valueBuffer []byte
 
 	mu        sync.Mutex
 	queue     []*logWrite
@@ -138,7 +140,7 @@ func (w *logWriter) runWriteLoop() {
 
 // persistWrites makes writes durable, and only then releases the votes and acknowledgements in them.
 func (w *logWriter) persistWrites(writes []*logWrite) error {
-	tx := newStoreWrite(w.store.config.DB)
+	tx := &storeWrite{batch: w.store.config.DB.NewBatchWithSize(estimateBatchBytes(writes)), valueBuffer: w.valueBuffer}
 	for _, write := range writes {
 		if write.flushed != nil {
 			tx.recordError(tx.batch.LogData(nil, nil)) // Pebble does not sync an empty batch
@@ -146,6 +148,7 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 			write.encodeRows(tx)
 		}
 	}
+	w.valueBuffer = tx.valueBuffer
 	w.store.work.logWrites.Add(int64(tx.batch.Count()))
 	incarnations := w.store.endpoint.Incarnations().GetTable()
 	tx.saveIncarnations(w.incarnations.Load(), incarnations)
@@ -166,6 +169,16 @@ func (w *logWriter) persistWrites(writes []*logWrite) error {
 		write.replica.updateInbox(func(queued *inbox) { queued.writes = append(queued.writes, write) })
 	}
 	return nil
+}
+
+// estimateBatchBytes lets the batch of writes be allocated once. Pebble would double it from 1 KiB.
+func estimateBatchBytes(writes []*logWrite) (byteCount int) {
+	for _, write := range writes {
+		for _, raftEntry := range write.entries {
+			byteCount += entryOverheadBytes + len(raftEntry.GetData())
+		}
+	}
+	return byteCount
 }
 
 func (w *logWrite) encodeRows(tx *storeWrite) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -68,7 +69,7 @@ func (r *replica) loadLog() error {
 	}
 	err = database.Scan(db, makeLogKey(r.id, r.last.Index+1), makeLogKey(r.id, math.MaxUint64), func(_, value []byte) error {
 		loaded := new(entry)
-		if err := codec.Decode(value, loaded); err != nil {
+		if err := codec.Decode(bytes.Clone(value), loaded); err != nil { // loaded.Data aliases its encoding
 			return err
 		}
 		if loaded.Index != r.last.Index+1 {
