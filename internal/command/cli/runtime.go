@@ -11,6 +11,8 @@ import (
 const (
 	// minHeadroomBytes keeps collections rare while the live heap is small.
 	minHeadroomBytes = 64 << 20
+	// spareHeapBytes is what the heap may use beyond the caches, of the 1 GiB that docs/sizing.md allows.
+	spareHeapBytes = 256 << 20
 	// maxCollectionInterval limits the headroom to what the process allocates in that time, so that
 	// an idle one returns its memory.
 	maxCollectionInterval = time.Minute
@@ -32,10 +34,10 @@ type heapSample struct {
 
 // computeGCPercent sizes the garbage that the heap may hold. The runtime's default is the live size,
 // which would double the caches although they have no pointers and cost a collection nothing. That
-// default applies here only within the part of cacheBytes that is unused. Beyond it, the headroom
+// default applies here only up to a heap of cacheBytes plus spareHeapBytes. Beyond it, the headroom
 // follows the bytes that a collection scans, so that no load can make the collector run continuously.
 func (s heapSample) computeGCPercent(cacheBytes float64) int {
-	unusedBytes := cacheBytes*7/8 - s.liveBytes // the rest is for memory outside the heap
+	unusedBytes := cacheBytes + spareHeapBytes - s.liveBytes
 	headroom := max(minHeadroomBytes+s.scannedBytes, min(minHeadroomBytes+s.liveBytes, unusedBytes))
 	headroom = min(headroom, s.allocatedBytesPerSecond*maxCollectionInterval.Seconds())
 	return max(int(100*headroom/max(s.liveBytes, runtimeMinHeapBytes)), minGCPercent)

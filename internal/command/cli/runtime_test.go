@@ -14,8 +14,8 @@ func TestHeapTargetFollowsCachesAndLoad(t *testing.T) {
 	}{
 		"idle":             {heapSample{10 * mib, 5 * mib, mib / 20}, 13},
 		"empty caches":     {heapSample{10 * mib, 5 * mib, 100 * mib}, 84},
-		"half-full caches": {heapSample{300 * mib, 20 * mib, 100 * mib}, 448},
-		"full caches":      {heapSample{560 * mib, 20 * mib, 100 * mib}, 644},
+		"half-full caches": {heapSample{300 * mib, 20 * mib, 100 * mib}, 664},
+		"full caches":      {heapSample{560 * mib, 20 * mib, 100 * mib}, 768},
 		"many requests":    {heapSample{1500 * mib, 900 * mib, 100 * mib}, 2464},
 	} {
 		target := test.sample.liveBytes * (1 + float64(test.sample.computeGCPercent(512*mib))/100)

@@ -20,7 +20,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-const entryCacheSize = 128 << 10
+// entryCacheSize is small because each garbage collection walks the cache's linked list. With 128 << 10 entries, that
+// was most of the marking on a full store. See journal/full-store.md.
+const entryCacheSize = 16 << 10
 
 // Config holds the dependencies of a Volume.
 type Config struct {
