@@ -7,7 +7,7 @@
 #
 # SYSTEMS    "native" and "s3" (dedupvol's two APIs) and the names of peers.sh. After an API,
 #            "-https" selects TLS, and "@PATH" another server binary under the same load generator.
-# NODES      the number of dedupvol's nodes; the default is 4
+# NODES      the number of nodes of each system; the default is 4
 # LOAD_CPUS  the cores of the load generator, such as 24-31; start the script under taskset with the others
 # ROUNDS     runs per system, each on an empty store; round N uses seed N
 # COSTS      a pattern for the workloads whose CPU time and writes are measured, which takes up to 20 s each

@@ -8,6 +8,7 @@
 #   settings=$(./peers.sh start garage data/garage) && set -a && eval "$settings"
 #
 # Requires Linux, micromamba, curl >= 7.75, ps, ss and setsid. Use one DATA_DIR per NAME.
+# NODES, from 4 to 24, replaces the 4 nodes, servers or drives below.
 #
 # Target: an acknowledged write is fsynced on two nodes, and reads see the latest write.
 # The sync behavior below was observed with strace (PUTs of 1 KB, 100 KB and 5 MB, and a
@@ -51,7 +52,8 @@ PEERS_PREFIX=$(realpath -m "${PEERS_PREFIX:-$HOME/.cache/dedup-peers}")
 readonly PEERS_PREFIX
 readonly HOST=127.0.0.1 BUCKET=bench REGION=us-east-1
 readonly NAME_PATTERN='garage|minio|minio-single|seaweedfs|seaweedfs-sync'
-readonly SERVER_INDEXES=(0 1 2 3)
+mapfile -t SERVER_INDEXES < <(seq 0 $((${NODES:-4} - 1)))
+readonly SERVER_INDEXES
 readonly START_TIMEOUT_SECONDS=120 STOP_TIMEOUT_SECONDS=20
 # Static test credentials in the format that Garage requires.
 readonly ACCESS_KEY=GK0123456789abcdef01234567
@@ -170,8 +172,8 @@ compression_level = $compression_level
 block_size = "10MiB"
 block_ram_buffer_max = "1GiB"
 disable_scrub = true
-rpc_bind_addr = "$HOST:$((base_port + 10 + index))"
-rpc_public_addr = "$HOST:$((base_port + 10 + index))"
+rpc_bind_addr = "$HOST:$((base_port + 24 + index))"
+rpc_public_addr = "$HOST:$((base_port + 24 + index))"
 rpc_secret = "$SECRET_KEY"
 
 [s3_api]
@@ -228,7 +230,7 @@ start_minio_single() {
   export_minio_settings
   endpoint_indexes=(0)
   start_process server minio server --quiet --certs-dir certs \
-    --address "$HOST:$base_port" "$PWD/node{0...3}"
+    --address "$HOST:$base_port" "$PWD/node{0...${SERVER_INDEXES[-1]}}"
   wait_until ensure_bucket
 }
 
@@ -246,7 +248,7 @@ configure_seaweedfs_bucket() {
 }
 
 start_seaweedfs() {
-  local index master_port=$((base_port + 20)) filer_port=$((base_port + 21))
+  local index master_port=$((base_port + 48)) filer_port=$((base_port + 49))
   local master_address=$HOST:$master_port.$((master_port + 50))
   local filer_address=$HOST:$filer_port.$((filer_port + 50))
   export AWS_EC2_METADATA_DISABLED=true
@@ -258,7 +260,7 @@ JSON
   start_weed_process master master "$master_port" -ip="$HOST" -mdir=master -peers=none \
     -defaultReplication=001 -telemetry=false
   for index in "${SERVER_INDEXES[@]}"; do
-    start_weed_process "node$index" volume "$((base_port + 10 + index))" -ip="$HOST" \
+    start_weed_process "node$index" volume "$((base_port + 24 + index))" -ip="$HOST" \
       -master="$master_address" -dir="node$index" -max=100 -index=memory \
       -hasSlowRead=false -preStopSeconds=0
   done
@@ -294,6 +296,7 @@ start_cluster() {
   local base_port=${PEERS_BASE_PORT:-${BASE_PORTS[$peer]}} endpoint_indexes=("${SERVER_INDEXES[@]}")
   [[ -d $PEERS_PREFIX/$peer/bin ]] ||
     exit_with_error "$peer is not installed in PEERS_PREFIX=$PEERS_PREFIX; run 'peers.sh install'"
+  ((${#SERVER_INDEXES[@]} >= 4 && ${#SERVER_INDEXES[@]} <= 24)) || exit_with_error "NODES=$NODES is not from 4 to 24"
   for pid_file in pids/*.pid; do
     ! is_running "$pid_file" || exit_with_error "a cluster is already running in DATA_DIR=$PWD"
   done
