@@ -23,7 +23,7 @@ const (
 	confirmationCount = 5
 )
 
-// NewTask returns the Task that audits the metadata whenever upkeep.WaitForAudit returns true. It looks for the
+// NewTask returns the Task that audits the metadata on the schedule of upkeep.ScheduleAudits. It looks for the
 // damage that nothing repairs, DanglingLinks and WrongRefCounts, and keeps the first damaged key of each shard in
 // the control state, where the status finds it. It also releases OrphanedRefs.
 func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upkeep *maintenance.Service) shard.Task {
@@ -42,7 +42,7 @@ func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upke
 		if t.kind == shard.Namespace && leader.GetStatus().Descriptor.Start != "" {
 			return // The leader of the first shard compares all links.
 		}
-		for upkeep.WaitForAudit(ctx) {
+		for range upkeep.ScheduleAudits(ctx) {
 			if t.kind == shard.Namespace {
 				t.compareRefs(ctx)
 				continue

@@ -43,13 +43,13 @@ func (s *Service) HasFailingCleanup() bool {
 // auditStrayFiles looks for files that the blob store did not write, and therefore never removes. It
 // repeats the search sooner while there are any.
 func (s *Service) auditStrayFiles(ctx context.Context) {
-	for ctx.Err() == nil && (s.hasStrayFiles.Load() || s.WaitForAudit(ctx)) {
-		start := time.Now()
-		report, err := s.config.Blobs.Audit(ctx, false)
-		s.logFailure(ctx, "audit the blob files", err)
-		s.hasStrayFiles.Store(err == nil && report.OrphanedFiles > 0)
-		if s.hasStrayFiles.Load() {
-			core.Sleep(ctx, max(cleanupTimeout, measurementSpacing*time.Since(start)))
+	for range s.ScheduleAudits(ctx) {
+		for isDue := true; isDue; {
+			start := time.Now()
+			report, err := s.config.Blobs.Audit(ctx, false)
+			s.logFailure(ctx, "audit the blob files", err)
+			s.hasStrayFiles.Store(err == nil && report.OrphanedFiles > 0)
+			isDue = s.hasStrayFiles.Load() && core.Sleep(ctx, max(cleanupTimeout, measurementSpacing*time.Since(start)))
 		}
 	}
 }

@@ -1,15 +1,11 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -22,10 +18,6 @@ const (
 	// fenceDelayEpochs lets the cluster pass the epochs of the blobs that this node sealed before its
 	// start, even if its clock was ahead then. See journal/late-commits.md.
 	fenceDelayEpochs = 18
-	// inventoryPageSize is the number of blobs in one comparison with the index.
-	inventoryPageSize = 16 << 10
-	// maxUrgentComparisons run at a time while the node may lack blobs, and otherwise one.
-	maxUrgentComparisons = 4
 	// maxRepeatDelay bounds the pause between two audits that find missing blobs. It is otherwise as long as one.
 	maxRepeatDelay = 30 * time.Second
 )
@@ -33,16 +25,26 @@ const (
 // auditInventory compares the local blobs with the index's list for this node, in both directions,
 // after every start and then at intervals. An old disk differs in both.
 func (s *Service) auditInventory(ctx context.Context) {
-	for isDue := true; isDue; {
-		version := s.config.GetSuspensionVersion()
-		s.retryAuditStep(ctx, s.reportMissingBlobs)
+	audit := func(isScrub bool) {
+		if isScrub || !s.config.Blobs.HasKeySums() {
+			s.retryAuditStep(ctx, s.config.Blobs.RecomputeKeySums)
+			s.auditedRowCount.Add(s.config.Blobs.GetUsage().BlobCount)
+		}
+		s.auditMissingBlobs(ctx, isScrub)
 		// The removal has its own pass, because it waits for the watermark and must not delay the report.
 		if s.mayHaveUnlistedBlobs.Swap(false) {
 			s.retryAuditStep(ctx, s.removeUnlistedBlobs)
 		}
-		isDue = s.waitForAuditAfter(ctx, version)
+	}
+	schedule := s.ScheduleAudits(ctx) // notices a forced recovery during the first audit
+	audit(false)
+	for isScrub := range schedule {
+		audit(isScrub)
 	}
 }
+
+// CountAuditedRows returns the number of rows that the comparisons of this node's blobs with the index have read.
+func (s *Service) CountAuditedRows() int64 { return s.auditedRowCount.Load() }
 
 // auditLateCommits finds the blobs that an old disk lacks although they were sealed before this
 // start, and that a delayed command listed only after the first audit. It fences such commands
@@ -56,7 +58,7 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 		select {
 		case <-fenceTimer.C:
 			s.retryAuditStep(ctx, s.fenceLateCommits)
-			s.retryAuditStep(ctx, s.reportMissingBlobs)
+			s.auditMissingBlobs(ctx, false)
 			s.retryAuditStep(ctx, func(ctx context.Context) error { return s.resolveAdoptedBlobs(ctx, diskReturned) })
 		case <-diskReturned:
 			diskReturned = s.config.Blobs.WatchDiskReturns()
@@ -96,23 +98,30 @@ func (s *Service) watchMissingBlobs(ctx context.Context) {
 		}
 		if core.Sleep(ctx, delay) {
 			start := time.Now()
-			s.retryAuditStep(ctx, s.reportMissingBlobs)
+			s.auditMissingBlobs(ctx, false)
 			delay = min(max(retryInterval, time.Since(start)), maxRepeatDelay)
 		}
 	}
 }
 
+func (s *Service) auditMissingBlobs(ctx context.Context, isScrub bool) {
+	s.retryAuditStep(ctx, func(ctx context.Context) error { return s.reportMissingBlobs(ctx, isScrub) })
+}
+
 // reportMissingBlobs requests the repair of the listed blobs that have no row in the catalog. Those that have
 // a row and no bytes become corrupt, which watchBlobs reports.
-func (s *Service) reportMissingBlobs(ctx context.Context) error {
+func (s *Service) reportMissingBlobs(ctx context.Context, isScrub bool) error {
 	if _, err := s.config.Blobs.Audit(ctx, false); err != nil {
 		return err
 	}
-	var hasFindings atomic.Bool
-	reportAbsent := func(absent []blob.Key) error {
+	hasFindings := false
+	err := s.compareInventory(ctx, isScrub, func(absent []blob.Key, unlisted []blob.Info) error {
+		if len(unlisted) > 0 {
+			s.mayHaveUnlistedBlobs.Store(true)
+		}
 		missing := s.selectMissingBlobs(absent)
 		if len(missing) > 0 {
-			hasFindings.Store(true)
+			hasFindings = true
 			s.mayLackBlobs.Store(true)
 			s.config.Logger.Warn("listed blobs are missing from the disk", "blob_count", len(missing))
 		}
@@ -123,16 +132,12 @@ func (s *Service) reportMissingBlobs(ctx context.Context) error {
 			core.Sleep(ctx, auditPause)
 		}
 		return nil
-	}
-	err := s.compareInventory(ctx, reportAbsent, func([]blob.Info) error {
-		s.mayHaveUnlistedBlobs.Store(true)
-		return nil
 	})
 	if err != nil {
 		return err
 	}
-	s.mayLackBlobs.Store(hasFindings.Load())
-	if hasFindings.Load() {
+	s.mayLackBlobs.Store(hasFindings)
+	if hasFindings {
 		core.Notify(s.foundMissingBlobs)
 	}
 	return nil
@@ -151,43 +156,28 @@ func (s *Service) selectMissingBlobs(absent []blob.Key) (missing []core.Fingerpr
 
 // removeUnlistedBlobs leaves the decision to resolveBlobs. A difference in the sums only selects the candidates.
 func (s *Service) removeUnlistedBlobs(ctx context.Context) error {
-	ignoreAbsent := func([]blob.Key) error { return nil }
-	return s.compareInventory(ctx, ignoreAbsent, func(candidates []blob.Info) error {
-		core.Sleep(ctx, auditPause)
-		return s.resolveBlobs(ctx, candidates)
-	})
-}
-
-// compareInventory passes over the catalog once. It calls visitAbsent for the listed blobs that the pass has not
-// seen, and visitUnlisted for the confirmed ones that were not listed. Both may be called concurrently.
-func (s *Service) compareInventory(
-	ctx context.Context, visitAbsent func([]blob.Key) error, visitUnlisted func([]blob.Info) error,
-) error {
-	comparisons, ctx := errgroup.WithContext(ctx)
-	comparisons.SetLimit(1)
-	if s.MayLackBlobs() {
-		comparisons.SetLimit(maxUrgentComparisons)
-	}
-	comparePage := func(page *index.BlobPage) error {
-		unlisted, err := s.index.CompareBlobs(ctx, s.self, page, auditPause, visitAbsent)
-		confirmed := slices.DeleteFunc(unlisted, func(info blob.Info) bool { return info.Pending })
-		for batch := range slices.Chunk(confirmed, batchSize) {
-			if err := visitUnlisted(batch); err != nil {
+	return s.compareInventory(ctx, false, func(_ []blob.Key, unlisted []blob.Info) error {
+		for candidates := range slices.Chunk(unlisted, batchSize) {
+			core.Sleep(ctx, auditPause)
+			if err := s.resolveBlobs(ctx, candidates); err != nil {
 				return err
 			}
 		}
-		return err
+		return nil
+	})
+}
+
+// compareInventory is index.Inventory.Compare without the pending blobs, which watchBlobs resolves.
+func (s *Service) compareInventory(ctx context.Context, isScrub bool, visit func([]blob.Key, []blob.Info) error) error {
+	start, inventory := time.Now(), index.Inventory{
+		Router: s.config.Router, Node: s.self, Catalog: s.config.Blobs, IsScrub: isScrub, Pause: auditPause,
 	}
-	for after := (blob.Key{}); ; {
-		infos, err := s.config.Blobs.Scan(after, inventoryPageSize)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return cmp.Or(comparisons.Wait(), err)
-		}
-		page := &index.BlobPage{After: after, Blobs: infos, IsLast: len(infos) < inventoryPageSize}
-		comparisons.Go(func() error { return comparePage(page) })
-		if page.IsLast {
-			return comparisons.Wait()
-		}
-		after = infos[len(infos)-1].Key
+	err := inventory.Compare(ctx, func(absent []blob.Key, unlisted []blob.Info) error {
+		return visit(absent, slices.DeleteFunc(unlisted, func(info blob.Info) bool { return info.Pending }))
+	})
+	if s.auditedRowCount.Add(inventory.RowCount); err == nil {
+		s.config.Logger.Info("compared the blobs with the index",
+			"row_count", inventory.RowCount, "is_scrub", isScrub, "duration", time.Since(start))
 	}
+	return err
 }

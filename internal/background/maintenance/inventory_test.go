@@ -98,6 +98,6 @@ func TestRestartAsksTheIndexAboutRangesAndNotBlobs(t *testing.T) {
 				namedCount++
 			}
 		}
-		require.LessOrEqual(t, namedCount, 1, "only the end of the range is named")
+		require.Zero(t, namedCount)
 	})
 }

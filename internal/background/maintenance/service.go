@@ -11,7 +11,6 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +46,8 @@ type Config struct {
 	ReclaimDelay time.Duration
 	// AuditInterval is the mean time between audits of the refs and confirmed blobs (24 hours).
 	AuditInterval time.Duration
+	// AuditsPerScrub is the number of audits of which one reads all rows (30).
+	AuditsPerScrub int
 	// RefreshMembers returns once Members has every change that preceded the call.
 	RefreshMembers func(context.Context) error
 	// IsReclaimSuspended stops the removal of refs, entries and blobs while it returns true.
@@ -63,6 +64,8 @@ type Service struct {
 	index  *index.Client
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
+	// auditedRowCount counts the rows that the comparisons of the catalog with the index have read.
+	auditedRowCount atomic.Int64
 	// These hold the receivers of outbox rows whose last delivery failed.
 	failingNodes  circuitBreaker[core.NodeID]
 	failingShards circuitBreaker[shard.ID]
@@ -80,6 +83,7 @@ type Service struct {
 // New returns a Service. Its deliveries and tasks run on shard leaders, and Run maintains the local disk.
 func New(config Config) *Service {
 	config.AuditInterval = cmp.Or(config.AuditInterval, 24*time.Hour)
+	config.AuditsPerScrub = cmp.Or(config.AuditsPerScrub, 30)
 	endpoint := config.Router.Endpoint()
 	s := &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
 	s.foundMissingBlobs = make(chan struct{}, 1)
@@ -134,26 +138,6 @@ func (s *Service) getReclaimEpoch() core.Epoch {
 
 func (s *Service) getEpochBefore(count core.Epoch) core.Epoch {
 	return max(s.epochs.Now(), count) - count
-}
-
-// WaitForAudit returns true after a random interval, which spreads a cluster's audits over time,
-// or when reclamation resumes after a forced recovery. It returns false if ctx ends.
-func (s *Service) WaitForAudit(ctx context.Context) bool {
-	return s.waitForAuditAfter(ctx, s.config.GetSuspensionVersion())
-}
-
-// waitForAuditAfter is WaitForAudit for a caller whose last audit began at the version audited.
-func (s *Service) waitForAuditAfter(ctx context.Context, audited control.SuspensionVersion) bool {
-	deadline := time.Now().Add(s.config.AuditInterval/2 + rand.N(s.config.AuditInterval))
-	for {
-		isDue := !time.Now().Before(deadline) || s.config.GetSuspensionVersion() != audited
-		if isDue && !s.config.IsReclaimSuspended() {
-			return true
-		}
-		if !core.Sleep(ctx, core.ComputeTickDelay(min(s.config.AuditInterval, time.Second))) {
-			return false
-		}
-	}
 }
 
 func (s *Service) logFailure(ctx context.Context, action string, err error) {

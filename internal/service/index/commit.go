@@ -117,7 +117,7 @@ func listAcquireCalls(acquisitions []Acquisition) []shard.Call[acquireRequest, c
 
 // applyCommit lists the blobs also if the entry exists. Their link may be acknowledged, and nothing
 // here shows that the other blobs are intact. Repair verifies them all, and trims the surplus.
-func (c *claimTable) applyCommit(tx *shard.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
+func (l blobLister) applyCommit(tx *shard.Transaction, key shard.Key, request *commitRequest) (commitResult, error) {
 	added := omitRetiredNodes(&tx.Reader, request.Replicas)
 	entry, exists := getEntry(&tx.Reader, key)
 	if exists {
@@ -125,9 +125,9 @@ func (c *claimTable) applyCommit(tx *shard.Transaction, key shard.Key, request *
 	} else {
 		entry = Entry{Size: request.Size, IsNew: true}
 		tx.Counters().Add(entry.measureCounters())
-		tx.AfterCommit(func() { c.endClaim(key) })
+		tx.AfterCommit(func() { l.claims.endClaim(key) })
 	}
-	relistBlobs(tx, key, nil, added)
+	l.relistBlobs(tx, key, nil, added)
 	entry.Replicas = append(entry.Replicas, added...)
 	entry.MD5 = cmp.Or(entry.MD5, request.MD5)
 	postponeReclaim(tx, key, &entry)

@@ -1,176 +1,188 @@
 package index
 
 import (
-	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// A node compares its catalog with nodeTable, which has the same order. It sends a sum of the hashed keys for each
-// short range, and the leader answers with the rows of the ranges whose sums differ. Both sides compute their sums
-// from the rows, in one sequential pass, so no command maintains a sum and none can hide a damaged row.
+// A node compares its catalog with nodeTable through the blob.KeySums that both sides maintain. It reads rows only
+// in the buckets whose sums differ.
 
 //go:generate go tool msgp -file inventory.go -o inventory_gen.go -io=false -tests=false -unexported
-//msgp:vartuple blobKey blobRange compareRequest compareResponse
-//msgp:ignore BlobPage
+//msgp:vartuple sumsRequest sumsResponse bucketSum bucketsRequest bucketsResponse
+//msgp:ignore Inventory Catalog
 
+// These limit one bucketsQuery.
 const (
-	// rangeBlobCount is the number of local blobs in one range.
-	rangeBlobCount = 128
-	// maxDifferingRows ends a response.
-	maxDifferingRows = 4096
+	maxRequestedBuckets = 1 << 10
+	maxListedRows       = 16 << 10
 )
 
 var (
-	compareQuery = shard.NewQuery[compareRequest, compareResponse](shard.Index, 70)
-
-	maxBlobKey = blobKey{core.Fingerprint(bytes.Repeat([]byte{0xff}, 32)), core.BlobID(bytes.Repeat([]byte{0xff}, 16))}
+	sumsQuery    = shard.NewQuery[sumsRequest, sumsResponse](shard.Index, 70)
+	bucketsQuery = shard.NewQuery[bucketsRequest, bucketsResponse](shard.Index, 75)
 )
 
-// blobKey is the encodable form of blob.Key.
-type blobKey struct {
-	Fingerprint core.Fingerprint
-	ID          core.BlobID
+type sumsRequest struct {
+	Node    core.NodeID
+	IsScrub bool
 }
 
-func (k blobKey) isAfter(other blobKey) bool { return blob.Key(k).Compare(blob.Key(other)) > 0 }
-
-func (k blobKey) computeHash() uint64 {
-	var encoded [len(k.Fingerprint) + len(k.ID)]byte
-	copy(encoded[copy(encoded[:], k.Fingerprint[:]):], k.ID[:])
-	return xxhash.Sum64(encoded[:])
+// sumsResponse describes the shard that ends at End. RowCount is the number of rows read for it.
+type sumsResponse struct {
+	Sums     []bucketSum
+	End      shard.Key
+	RowCount int64
 }
 
-// blobRange holds the keys above those of the previous range, up to and including Last.
-type blobRange struct {
-	Last blobKey
-	Sum  uint64
+type bucketSum struct {
+	Bucket uint32
+	Sum    uint64
 }
 
-// compareRequest covers the keys above After, which is inside the first of Ranges or at its start.
-type compareRequest struct {
-	Node   core.NodeID
-	After  blobKey
-	Ranges []blobRange
+// bucketsRequest asks for the rows of Buckets, which are in ascending order, from the query's key onward.
+type bucketsRequest struct {
+	Node    core.NodeID
+	Buckets []uint32
 }
 
-// compareResponse covers the keys of the request up to and including Last.
-type compareResponse struct {
-	// IsEqual has an element for some prefix of the ranges. Listed has the rows of all but the equal ones.
-	IsEqual []bool
-	Listed  []blobKey
-	Last    blobKey
+// bucketsResponse covers the keys of the request below Next, or all if that is empty.
+type bucketsResponse struct {
+	Listed []blob.Key
+	Next   shard.Key
 }
 
-// BlobPage holds all blobs of a node above After, up to the last of Blobs or, with IsLast, without an upper bound.
-type BlobPage struct {
-	After  blob.Key
-	Blobs  []blob.Info
-	IsLast bool
+// Catalog is the part of a blob.Store that an Inventory reads.
+type Catalog interface {
+	SumKeys(first, end blob.Bucket) (blob.KeySums, error)
+	ListBucket(blob.Bucket) ([]blob.Info, error)
 }
 
-func (p *BlobPage) computeRanges() (ranges []blobRange) {
-	for infos := range slices.Chunk(p.Blobs, rangeBlobCount) {
-		summed := blobRange{Last: blobKey(infos[len(infos)-1].Key)}
-		for position := range infos {
-			summed.Sum += blobKey(infos[position].Key).computeHash()
-		}
-		ranges = append(ranges, summed)
+// Inventory compares the Catalog of Node with the blobs that entries list there.
+type Inventory struct {
+	Router  *shard.Router
+	Node    core.NodeID
+	Catalog Catalog
+	// IsScrub makes the index recompute its sums from its rows.
+	IsScrub bool
+	// Pause separates the calls to the index.
+	Pause time.Duration
+	// RowCount counts the rows of blobs that Compare has read on both sides.
+	RowCount int64
+}
+
+// Compare passes the listed blobs that the catalog lacks, and its blobs that no entry lists, to visit in batches.
+// Both are only candidates, because saves and deletes continue.
+func (v *Inventory) Compare(ctx context.Context, visit func(absent []blob.Key, unlisted []blob.Info) error) error {
+	buckets, err := v.findDifferingBuckets(ctx)
+	for start := shard.Key(""); len(buckets) > 0 && err == nil; core.Sleep(ctx, v.Pause) {
+		requested := buckets[:min(len(buckets), maxRequestedBuckets)]
+		start, err = v.compareBuckets(ctx, requested, max(start, EncodeKey(buckets[0].GetStart())), visit)
+		doneCount, _ := slices.BinarySearch(requested, findEndBucket(start))
+		buckets = buckets[doneCount:]
 	}
-	if p.IsLast {
-		ranges = append(ranges, blobRange{Last: maxBlobKey})
-	}
-	return ranges
+	return err
 }
 
-// CompareBlobs passes the blobs that entries list on node, and that page lacks, to visitAbsent in batches. It
-// returns the blobs of page that no entry lists there. Both are only candidates, because saves and deletes
-// continue. pause separates the calls to the index.
-func (c *Client) CompareBlobs(
-	ctx context.Context, node core.NodeID, page *BlobPage, pause time.Duration, visitAbsent func([]blob.Key) error,
-) (unlisted []blob.Info, _ error) {
-	ranges, isListed := page.computeRanges(), make([]bool, len(page.Blobs))
-	isEqual := make([]bool, len(ranges))
-	for first, after := 0, blobKey(page.After); first < len(ranges); core.Sleep(ctx, pause) {
-		request := &compareRequest{Node: node, After: after, Ranges: ranges[first:]}
-		response, err := compareQuery.Call(ctx, c.router, shard.Header{Key: EncodeKey(after.Fingerprint)}, request)
+// findEndBucket returns the first bucket that is not entirely below end. The empty key is no bound.
+func findEndBucket(end shard.Key) blob.Bucket {
+	if end == "" {
+		return blob.BucketCount
+	}
+	return blob.FindBucket(DecodeKey(end))
+}
+
+// findDifferingBuckets reads the local sums right after those of each shard, so that few blobs change in between.
+// The sum of a bucket that spans shards is that of its parts. A merge can repeat sums, which only adds differences.
+func (v *Inventory) findDifferingBuckets(ctx context.Context) ([]blob.Bucket, error) {
+	differences, request := blob.KeySums{}, &sumsRequest{Node: v.Node, IsScrub: v.IsScrub}
+	for start := shard.Key(""); ; core.Sleep(ctx, v.Pause) {
+		listed, err := sumsQuery.Call(ctx, v.Router, shard.Header{Key: start}, request)
 		if err != nil {
 			return nil, err
 		}
-		// A range can span several responses. If one has all its local blobs, the others have only absent ones.
-		for offset, hasAllBlobs := range response.IsEqual {
-			isEqual[first+offset] = isEqual[first+offset] || hasAllBlobs
-		}
-		if err := visitAbsent(page.markListed(response.Listed, isListed)); err != nil {
+		local, err := v.Catalog.SumKeys(blob.FindBucket(DecodeKey(start)), findEndBucket(listed.End))
+		if err != nil {
 			return nil, err
 		}
-		for after = response.Last; first < len(ranges) && !ranges[first].Last.isAfter(after); {
-			first++
+		v.RowCount += listed.RowCount
+		differences.AddSums(local, -1)
+		for _, sum := range listed.Sums {
+			differences.AddSum(blob.Bucket(sum.Bucket), sum.Sum)
+		}
+		if start = listed.End; start == "" {
+			return slices.Sorted(maps.Keys(differences)), nil
 		}
 	}
-	for position := range page.Blobs {
-		if !isListed[position] && !isEqual[position/rangeBlobCount] {
-			unlisted = append(unlisted, page.Blobs[position])
-		}
-	}
-	return unlisted, nil
 }
 
-// markListed sets isListed for those of listed that the page has, and returns the others.
-func (p *BlobPage) markListed(listed []blobKey, isListed []bool) (absent []blob.Key) {
-	compareKey := func(info blob.Info, key blob.Key) int { return info.Key.Compare(key) }
-	for _, key := range listed {
-		if position, isFound := slices.BinarySearchFunc(p.Blobs, blob.Key(key), compareKey); isFound {
-			isListed[position] = true
-		} else {
-			absent = append(absent, blob.Key(key))
-		}
+// compareBuckets makes one call for buckets from start onward, and returns its bucketsResponse.Next.
+func (v *Inventory) compareBuckets(
+	ctx context.Context, buckets []blob.Bucket, start shard.Key, visit func([]blob.Key, []blob.Info) error,
+) (shard.Key, error) {
+	request := &bucketsRequest{Node: v.Node}
+	for _, bucket := range buckets {
+		request.Buckets = append(request.Buckets, uint32(bucket))
 	}
-	return absent
-}
-
-func serveCompare(
-	_ context.Context, reader *shard.Reader, start shard.Key, request *compareRequest,
-) (compareResponse, error) {
-	response := compareResponse{Last: maxBlobKey}
-	if end := reader.Descriptor().End; end != "" {
-		response.Last = blobKey{Fingerprint: DecodeKey(end)} // no blob has the ID zero
+	response, err := bucketsQuery.Call(ctx, v.Router, shard.Header{Key: start}, request)
+	if err != nil {
+		return "", err
 	}
-	remaining, sum, rangeStart := request.Ranges, uint64(0), 0
-	finishRange := func() {
-		isEqual := sum == remaining[0].Sum
-		if isEqual {
-			response.Listed = response.Listed[:rangeStart]
-		}
-		response.IsEqual = append(response.IsEqual, isEqual)
-		remaining, sum, rangeStart = remaining[1:], 0, len(response.Listed)
-	}
-	for row := range scanNodeRowsFrom(reader, request.Node, start) {
-		key := blobKey{DecodeKey(row.Key), row.ID}
-		if !key.isAfter(request.After) {
-			continue
-		}
-		for len(remaining) > 0 && key.isAfter(remaining[0].Last) {
-			finishRange()
-		}
-		if len(remaining) == 0 {
-			return response, nil
-		}
-		response.Listed, sum = append(response.Listed, key), sum+key.computeHash()
-		if len(response.Listed) == maxDifferingRows {
-			response.Last = key
+	v.RowCount += int64(len(response.Listed))
+	covered := shard.Descriptor{Start: start, End: response.Next}
+	isLocal := map[blob.Key]bool{}
+	var unlisted []blob.Info
+	for _, bucket := range buckets {
+		if bucket > findEndBucket(covered.End) {
 			break
 		}
+		infos, err := v.Catalog.ListBucket(bucket)
+		if err != nil {
+			return "", err
+		}
+		v.RowCount += int64(len(infos))
+		for _, info := range infos {
+			if _, isListed := slices.BinarySearchFunc(response.Listed, info.Key, blob.Key.Compare); isListed {
+				isLocal[info.Key] = true
+			} else if covered.Contains(EncodeKey(info.Key.Fingerprint)) {
+				unlisted = append(unlisted, info)
+			}
+		}
 	}
-	if len(remaining) > 0 {
-		finishRange()
+	absent := slices.DeleteFunc(response.Listed, func(key blob.Key) bool { return isLocal[key] })
+	return response.Next, visit(absent, unlisted)
+}
+
+func decodeBlobKey(row shard.Row) blob.Key {
+	return blob.Key{Fingerprint: DecodeKey(row.Key), ID: row.ID}
+}
+
+func serveBuckets(
+	_ context.Context, reader *shard.Reader, start shard.Key, request *bucketsRequest,
+) (bucketsResponse, error) {
+	response, previous := bucketsResponse{Next: reader.Descriptor().End}, start
+	for _, number := range request.Buckets {
+		bucket := blob.Bucket(number)
+		if bucket > findEndBucket(response.Next) {
+			break
+		}
+		for row := range scanNodeRowsFrom(reader, request.Node, max(start, EncodeKey(bucket.GetStart()))) {
+			key := decodeBlobKey(row)
+			if blob.FindBucket(key.Fingerprint) != bucket {
+				break
+			}
+			if len(response.Listed) >= maxListedRows && row.Key != previous {
+				response.Next = row.Key
+				return response, nil
+			}
+			response.Listed, previous = append(response.Listed, key), row.Key
+		}
 	}
 	return response, nil
 }

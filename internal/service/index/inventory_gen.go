@@ -4,92 +4,21 @@ package index
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *blobKey) MarshalMsg(b []byte) (o []byte, err error) {
+func (z bucketSum) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Fingerprint.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *blobKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Fingerprint.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fingerprint")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.ID.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *blobKey) Msgsize() (s int) {
-	s = 1 + z.Fingerprint.Msgsize() + z.ID.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *blobRange) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Last.Fingerprint.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Fingerprint")
-		return
-	}
-	o, err = z.Last.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "ID")
-		return
-	}
+	o = msgp.AppendUint32(o, z.Bucket)
 	o = msgp.AppendUint64(o, z.Sum)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *blobRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *bucketSum) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -97,36 +26,10 @@ func (z *blobRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Bucket, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Last")
+			err = msgp.WrapError(err, "Bucket")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Last.Fingerprint.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "Fingerprint")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Last.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -152,46 +55,30 @@ func (z *blobRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *blobRange) Msgsize() (s int) {
-	s = 1 + 1 + z.Last.Fingerprint.Msgsize() + z.Last.ID.Msgsize() + msgp.Uint64Size
+func (z bucketSum) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *compareRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *bucketsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.After.Fingerprint.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After", "Fingerprint")
-		return
-	}
-	o, err = z.After.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After", "ID")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
-	for za0001 := range z.Ranges {
-		o, err = z.Ranges[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Ranges", za0001)
-			return
-		}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o = msgp.AppendUint32(o, z.Buckets[za0001])
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *compareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *bucketsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -210,52 +97,18 @@ func (z *compareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "After")
+			err = msgp.WrapError(err, "Buckets")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.After.Fingerprint.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After", "Fingerprint")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.After.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ranges")
-			return
-		}
-		if cap(z.Ranges) >= int(zb0003) {
-			z.Ranges = (z.Ranges)[:zb0003]
+		if cap(z.Buckets) >= int(zb0002) {
+			z.Buckets = (z.Buckets)[:zb0002]
 		} else {
-			z.Ranges = make([]blobRange, zb0003)
+			z.Buckets = make([]uint32, zb0002)
 		}
-		for za0001 := range z.Ranges {
-			bts, err = z.Ranges[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Buckets {
+			z.Buckets[za0001], bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ranges", za0001)
+				err = msgp.WrapError(err, "Buckets", za0001)
 				return
 			}
 		}
@@ -275,55 +128,34 @@ func (z *compareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *compareRequest) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + 1 + z.After.Fingerprint.Msgsize() + z.After.ID.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Ranges {
-		s += z.Ranges[za0001].Msgsize()
-	}
+func (z *bucketsRequest) Msgsize() (s int) {
+	s = 1 + z.Node.Msgsize() + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint32Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *compareResponse) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *bucketsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IsEqual)))
-	for za0001 := range z.IsEqual {
-		o = msgp.AppendBool(o, z.IsEqual[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Listed)))
-	for za0002 := range z.Listed {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Listed[za0002].Fingerprint.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Listed", za0002, "Fingerprint")
-			return
-		}
-		o, err = z.Listed[za0002].ID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Listed", za0002, "ID")
-			return
-		}
-	}
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Last.Fingerprint.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Fingerprint")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Listed)))
+	for za0001 := range z.Listed {
+		o, err = z.Listed[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed", za0001)
+			return
+		}
 	}
-	o, err = z.Last.ID.MarshalMsg(o)
+	o, err = z.Next.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Last", "ID")
+		err = msgp.WrapError(err, "Next")
 		return
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *compareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *bucketsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -334,60 +166,177 @@ func (z *compareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsEqual")
+			err = msgp.WrapError(err, "Listed")
 			return
 		}
-		if cap(z.IsEqual) >= int(zb0002) {
-			z.IsEqual = (z.IsEqual)[:zb0002]
+		if cap(z.Listed) >= int(zb0002) {
+			z.Listed = (z.Listed)[:zb0002]
 		} else {
-			z.IsEqual = make([]bool, zb0002)
+			z.Listed = make([]blob.Key, zb0002)
 		}
-		for za0001 := range z.IsEqual {
-			z.IsEqual[za0001], bts, err = msgp.ReadBoolBytes(bts)
+		for za0001 := range z.Listed {
+			bts, err = z.Listed[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "IsEqual", za0001)
+				err = msgp.WrapError(err, "Listed", za0001)
 				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Next.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Listed")
+			err = msgp.WrapError(err, "Next")
 			return
 		}
-		if cap(z.Listed) >= int(zb0003) {
-			z.Listed = (z.Listed)[:zb0003]
-		} else {
-			z.Listed = make([]blobKey, zb0003)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		for za0002 := range z.Listed {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Listed", za0002)
+				err = msgp.WrapError(err)
 				return
 			}
-			for zb0004 > 0 {
-				bts, err = z.Listed[za0002].Fingerprint.UnmarshalMsg(bts)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bucketsResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Listed {
+		s += z.Listed[za0001].Msgsize()
+	}
+	s += z.Next.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sumsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsScrub)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sumsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsScrub, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsScrub")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sumsRequest) Msgsize() (s int) {
+	s = 1 + z.Node.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sumsResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
+	for za0001 := range z.Sums {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Sums[za0001].Bucket)
+		o = msgp.AppendUint64(o, z.Sums[za0001].Sum)
+	}
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	o = msgp.AppendInt64(o, z.RowCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sumsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sums")
+			return
+		}
+		if cap(z.Sums) >= int(zb0002) {
+			z.Sums = (z.Sums)[:zb0002]
+		} else {
+			z.Sums = make([]bucketSum, zb0002)
+		}
+		for za0001 := range z.Sums {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sums", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Sums[za0001].Bucket, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Listed", za0002, "Fingerprint")
+					err = msgp.WrapError(err, "Sums", za0001, "Bucket")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				bts, err = z.Listed[za0002].ID.UnmarshalMsg(bts)
+				z.Sums[za0001].Sum, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Listed", za0002, "ID")
+					err = msgp.WrapError(err, "Sums", za0001, "Sum")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -399,36 +348,18 @@ func (z *compareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.End.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Last")
+			err = msgp.WrapError(err, "End")
 			return
 		}
-		for zb0005 > 0 {
-			bts, err = z.Last.Fingerprint.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "Fingerprint")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			bts, err = z.Last.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "ID")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowCount")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -446,11 +377,7 @@ func (z *compareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *compareResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IsEqual) * (msgp.BoolSize)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Listed {
-		s += 1 + z.Listed[za0002].Fingerprint.Msgsize() + z.Listed[za0002].ID.Msgsize()
-	}
-	s += 1 + z.Last.Fingerprint.Msgsize() + z.Last.ID.Msgsize()
+func (z *sumsResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Sums) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + z.End.Msgsize() + msgp.Int64Size
 	return
 }

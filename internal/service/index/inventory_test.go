@@ -3,6 +3,7 @@ package index_test
 import (
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"testing/synctest"
 
@@ -16,12 +17,12 @@ import (
 
 const inventoryNode core.NodeID = 77
 
-// generateKeys returns sorted keys with blobsPerContent for each fingerprint. Most are in the first shard.
+// generateKeys returns sorted keys with blobsPerContent for each fingerprint. Most are in the first bucket.
 func generateKeys(random *rand.ChaCha8, contentCount, blobsPerContent int) (keys []blob.Key) {
 	for number := range contentCount {
 		var key blob.Key
 		if _, _ = random.Read(key.Fingerprint[:]); number%4 > 0 {
-			key.Fingerprint[0] %= 64
+			clear(key.Fingerprint[:3])
 		}
 		for range blobsPerContent {
 			_, _ = random.Read(key.ID[:])
@@ -43,34 +44,50 @@ func commitKeys(t *testing.T, client *index.Client, epoch core.Epoch, keys []blo
 	require.Equal(t, index.Listed, outcome)
 }
 
-// compareKeys compares local, which is sorted, in pages of pageSize.
-func compareKeys(t *testing.T, client *index.Client, local []blob.Key, pageSize int) (absent, unlisted []blob.Key) {
-	for page := (index.BlobPage{}); !page.IsLast; {
-		page.Blobs, page.IsLast = nil, len(local) < pageSize
-		for ; len(local) > 0 && len(page.Blobs) < pageSize; local = local[1:] {
-			page.Blobs = append(page.Blobs, blob.Info{Key: local[0]})
-		}
-		infos, err := client.CompareBlobs(t.Context(), inventoryNode, &page, 0, func(keys []blob.Key) error {
-			absent = append(absent, keys...)
-			return nil
-		})
-		require.NoError(t, err)
+// sortedCatalog is an index.Catalog of sorted keys.
+type sortedCatalog []blob.Key
+
+func (c sortedCatalog) selectBuckets(first, end blob.Bucket) []blob.Key {
+	findIndex := func(bucket blob.Bucket) int {
+		return sort.Search(len(c), func(position int) bool { return blob.FindBucket(c[position].Fingerprint) >= bucket })
+	}
+	return c[findIndex(first):findIndex(end)]
+}
+
+func (c sortedCatalog) SumKeys(first, end blob.Bucket) (blob.KeySums, error) {
+	sums := blob.KeySums{}
+	for _, key := range c.selectBuckets(first, end) {
+		sums.AddKey(key, 1)
+	}
+	return sums, nil
+}
+
+func (c sortedCatalog) ListBucket(bucket blob.Bucket) (infos []blob.Info, _ error) {
+	for _, key := range c.selectBuckets(bucket, bucket+1) {
+		infos = append(infos, blob.Info{Key: key})
+	}
+	return infos, nil
+}
+
+func compareKeys(t *testing.T, inventory *index.Inventory, local []blob.Key) (absent, unlisted []blob.Key) {
+	inventory.Node, inventory.RowCount = inventoryNode, 0
+	inventory.Catalog = sortedCatalog(slices.SortedFunc(slices.Values(local), blob.Key.Compare))
+	require.NoError(t, inventory.Compare(t.Context(), func(keys []blob.Key, infos []blob.Info) error {
+		absent = append(absent, keys...)
 		for _, info := range infos {
 			unlisted = append(unlisted, info.Key)
 		}
-		if !page.IsLast {
-			page.After = page.Blobs[pageSize-1].Key
-		}
-	}
+		return nil
+	}))
 	return absent, unlisted
 }
 
-func TestCompareBlobsFindsExactlyTheDifferences(t *testing.T) {
+func TestInventoryFindsExactlyTheDifferences(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blobsPerContent = 50
 		member, source := nodetest.Start(t, 2).Nodes[0], rand.NewChaCha8([32]byte{1})
 		client, random := index.NewClient(member.Router), rand.New(source)
-		listed := generateKeys(source, 120, blobsPerContent) // more than one response in the first shard
+		listed := generateKeys(source, 460, blobsPerContent) // more than one response in the first bucket
 		for keys := range slices.Chunk(listed, blobsPerContent) {
 			commitKeys(t, client, member.Endpoint.Epochs().Now(), keys)
 		}
@@ -86,8 +103,7 @@ func TestCompareBlobsFindsExactlyTheDifferences(t *testing.T) {
 						local = append(local, key)
 					}
 				}
-				slices.SortFunc(local, blob.Key.Compare)
-				absent, unlisted := compareKeys(t, client, local, []int{100, 1000, 10000}[random.IntN(3)])
+				absent, unlisted := compareKeys(t, &index.Inventory{Router: member.Router}, local)
 				require.Equal(t, expectedAbsent, absent)
 				require.Equal(t, expectedUnlisted, unlisted)
 			}

@@ -28,8 +28,9 @@ type MachineConfig struct {
 
 // NewMachine returns the index state machine.
 func NewMachine(config MachineConfig) *shard.Machine {
+	sums := &sumCaches{}
 	machine := &shard.Machine{
-		Kind: shard.Index, PrimaryTable: entryTable, Tasks: config.Tasks,
+		Kind: shard.Index, PrimaryTable: entryTable, Tasks: append(config.Tasks, sums.holdCache),
 		GetFloorLimit: config.Watermark.RaiseToDueEpoch,
 		Measure: func(reader *shard.Reader, _ shard.Key, value []byte) shard.Counters {
 			var entry Entry
@@ -38,18 +39,19 @@ func NewMachine(config MachineConfig) *shard.Machine {
 		},
 	}
 	claims := &claimTable{silence: config.Silence, claims: map[shard.Key]*claim{}}
-	commitCommand.Handle(machine, claims.applyCommit)
+	lister := blobLister{sums, claims}
+	commitCommand.Handle(machine, lister.applyCommit)
 	commitCommand.FindResult(machine, findCommitResult)
 	acquireCommand.Handle(machine, applyAcquire)
 	acquireCommand.FindResult(machine, findAcquireResult)
 	acquireCommand.ImplySuccess(machine)
 	restoreRefCommand.Handle(machine, applyRestoreRef)
 	renewEntryCommand.Handle(machine, applyRenewEntry)
-	addRefCommand.Handle(machine, applyAddRef)
+	addRefCommand.Handle(machine, lister.applyAddRef)
 	confirmRefCommand.Handle(machine, applyConfirmRef)
 	releaseRefCommand.Handle(machine, applyReleaseRef)
-	reclaimCommand.Handle(machine, applyReclaim)
-	relistCommand.Handle(machine, applyRelist)
+	reclaimCommand.Handle(machine, lister.applyReclaim)
+	relistCommand.Handle(machine, lister.applyRelist)
 	classifyCommand.Handle(machine, applyClassify)
 	markClassifiedCommand.Handle(machine, applyMarkClassified)
 	retireCommand.Handle(machine, applyRetire)
@@ -57,7 +59,8 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	finishRepairCommand.Handle(machine, applyFinishRepair)
 	recordMD5Command.Handle(machine, applyRecordMD5)
 	fenceCommand.Handle(machine, applyFence)
-	compareQuery.Handle(machine, serveCompare)
+	sumsQuery.Handle(machine, sums.serveSums)
+	bucketsQuery.Handle(machine, serveBuckets)
 	floorQuery.Handle(machine, serveFloor)
 	lookupQuery.Handle(machine, serveLookup)
 	refQuery.Handle(machine, serveRef)

@@ -15,14 +15,14 @@ func makePendingRow(key shard.Key, id core.RefID, epoch core.Epoch) shard.Row {
 	return shard.Row{Table: pendingTable, Partition: uint64(epoch), Key: key, ID: id}
 }
 
-func applyAddRef(tx *shard.Transaction, key shard.Key, request *addRefRequest) (codec.Empty, error) {
+func (l blobLister) applyAddRef(tx *shard.Transaction, key shard.Key, request *addRefRequest) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	if !exists {
 		if len(request.Replicas) == 0 {
 			return codec.Empty{}, newMissingError(key)
 		}
 		entry = Entry{Size: request.Size, Replicas: request.Replicas, IsNew: true}
-		relistBlobs(tx, key, nil, entry.Replicas)
+		l.relistBlobs(tx, key, nil, entry.Replicas)
 		tx.Counters().Add(entry.measureCounters())
 	}
 	tx.Set(makePendingRow(key, request.Ref, tx.Epoch()), &refValue{Path: request.Path, Epoch: tx.Epoch()})

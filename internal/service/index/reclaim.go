@@ -44,7 +44,7 @@ func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entr
 
 // applyReclaim fences the command's epoch, and removes the entry if no link can name it anymore. It
 // checks that now, because a ref may have come, and even gone, since the command was proposed.
-func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
+func (l blobLister) applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	if !exists || entry.RefCount > 0 {
 		return codec.Empty{}, nil
@@ -56,7 +56,7 @@ func applyReclaim(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (codec.E
 		}
 	}
 	coverage.Mark("entry reclaimed")
-	relistBlobs(tx, key, entry.ListLocations(), nil)
+	l.relistBlobs(tx, key, entry.ListLocations(), nil)
 	moveClassRow(tx, key, &entry, 0)
 	tx.Delete(shard.Row{Table: entryTable, Key: key})
 	tx.Delete(makeUnreferencedRow(key, &entry))

@@ -46,9 +46,15 @@ func (c *Client) RelistAll(ctx context.Context, changes []Relisting) []error {
 	return shard.ListErrors(calls)
 }
 
+// blobLister applies the commands that list and unlist blobs.
+type blobLister struct {
+	sums   *sumCaches
+	claims *claimTable
+}
+
 // applyRelist implements safety rule 9: the blobs that the caller verified are all still listed, so no
 // other command has queued their deletion.
-func applyRelist(tx *shard.Transaction, key shard.Key, request *relistRequest) (codec.Empty, error) {
+func (l blobLister) applyRelist(tx *shard.Transaction, key shard.Key, request *relistRequest) (codec.Empty, error) {
 	entry, exists := getEntry(&tx.Reader, key)
 	current := entry.ToContent(DecodeKey(key))
 	expected := core.Content{Replicas: request.ExpectedReplicas, Encoding: request.ExpectedEncoding}
@@ -64,7 +70,7 @@ func applyRelist(tx *shard.Transaction, key shard.Key, request *relistRequest) (
 	if len(omitRetiredNodes(&tx.Reader, added)) < len(added) {
 		return codec.Empty{}, fmt.Errorf("%w: the removal of the node of a new blob has begun", core.ErrFenced)
 	}
-	relistBlobs(tx, key, before, after)
+	l.relistBlobs(tx, key, before, after)
 	setEntry(tx, key, &entry)
 	if !request.IsFinal {
 		newest := slices.Concat(after, added)
@@ -74,15 +80,17 @@ func applyRelist(tx *shard.Transaction, key shard.Key, request *relistRequest) (
 }
 
 // relistBlobs updates nodeTable and queues the deletion of the blobs that are no longer listed.
-func relistBlobs(tx *shard.Transaction, key shard.Key, before, after []core.Location) {
+func (l blobLister) relistBlobs(tx *shard.Transaction, key shard.Key, before, after []core.Location) {
 	makeRow := func(location core.Location) shard.Row {
 		return shard.Row{Table: nodeTable, Partition: uint64(location.Node), Key: key, ID: location.Blob}
 	}
 	for _, location := range core.SubtractLocations(before, after) {
 		tx.Delete(makeRow(location))
+		l.sums.recordChange(tx, key, location, -1)
 		Deletions.Enqueue(tx, key, location.Blob, &location.Node)
 	}
 	for _, location := range core.SubtractLocations(after, before) {
 		tx.Set(makeRow(location), &codec.Empty{})
+		l.sums.recordChange(tx, key, location, 1)
 	}
 }

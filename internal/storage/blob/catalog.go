@@ -24,6 +24,8 @@ type catalog struct {
 	failure *failureLatch
 	// catalogLock is held for a transaction. No other ioLock is acquired under it.
 	catalogLock ioLock
+	// keySums has the rows of tableKeySums, and requires catalogLock.
+	keySums KeySums
 
 	// These fields are written under catalogLock and mu.
 	mu         sync.Mutex
@@ -47,13 +49,14 @@ func loadCatalog(config *Config) (*catalog, error) {
 	case err != nil:
 		return nil, err
 	case !exists:
-		c.state.HasFileRows = true
+		c.state.HasFileRows, c.state.HasKeySums = true, true
 	case c.state.Version > catalogVersion:
 		return nil, fmt.Errorf("blob catalog version %d is not supported: expected 1 to %d", c.state.Version, catalogVersion)
 	case c.state.BlockSize != config.BlockSize:
 		return nil, fmt.Errorf("BlockSize is %d, but the store was written with %d", config.BlockSize, c.state.BlockSize)
 	}
-	if err := errors.Join(c.loadExtents(), c.loadDiskTotals()); err != nil {
+	c.keySums, err = readKeySums(config.DB, 0, BucketCount)
+	if err := errors.Join(err, c.loadExtents(), c.loadDiskTotals()); err != nil {
 		return nil, err
 	}
 	return c, c.upgradeVersion()

@@ -213,8 +213,8 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *catalogState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendInt(o, z.BlockSize)
 	o = msgp.AppendUint64(o, z.TailSegment)
@@ -240,6 +240,7 @@ func (z *catalogState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.MaxGeneration)
 	o = msgp.AppendBool(o, z.NeedsRescan)
 	o = msgp.AppendBool(o, z.HasFileRows)
+	o = msgp.AppendBool(o, z.HasKeySums)
 	return
 }
 
@@ -358,6 +359,14 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasKeySums, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasKeySums")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -372,7 +381,7 @@ func (z *catalogState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *catalogState) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Totals.Msgsize() + 1 + z.Unused.Fingerprint.Msgsize() + z.Unused.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + z.Totals.Msgsize() + 1 + z.Unused.Fingerprint.Msgsize() + z.Unused.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

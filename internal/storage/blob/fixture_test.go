@@ -230,6 +230,9 @@ func (f *fixture) requireConsistent() (keys []Key) {
 	}
 	usage := f.GetUsage()
 	require.Equal(f.t, []int64{int64(len(infos)), int64(len(pending)), contentBytes}, []int64{usage.BlobCount, usage.PendingCount, usage.ContentBytes})
+	if f.HasKeySums() {
+		f.requireKeySums(keys)
+	}
 	return keys
 }
 

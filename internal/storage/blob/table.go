@@ -23,6 +23,7 @@ const (
 	tableFiles    table = "bf" // disk, Key → record, for the blobs that have their own file and may move
 	tableResident table = "bg" // Key → record, for those that may not
 	tableScrub    table = "br" // disk → scrubCursor
+	tableKeySums  table = "bk" // Bucket → the sum of the hashed keys of its confirmed blobs
 	tableUnlink   table = "bu" // Key → nothing, in version 1 only
 
 	// diskExtentMarker precedes the disk of an extent in a key. No segment's number starts with it.

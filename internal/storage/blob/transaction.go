@@ -20,13 +20,15 @@ type transaction struct {
 	// extents and disks hold the changed rows. A zero value removes its row.
 	extents map[extentID]extentUsage
 	disks   map[disk.ID]diskTotals
+	// keySumDeltas is added to tableKeySums.
+	keySumDeltas KeySums
 }
 
 // updateCatalog commits the changes of update, without a sync.
 func (c *catalog) updateCatalog(update func(*transaction) error) error {
 	c.catalogLock.acquire()
 	defer c.catalogLock.release()
-	t := &transaction{catalog: c, batch: c.config.DB.NewBatch(), state: c.state}
+	t := &transaction{catalog: c, batch: c.config.DB.NewBatch(), state: c.state, keySumDeltas: KeySums{}}
 	t.extents, t.disks = map[extentID]extentUsage{}, map[disk.ID]diskTotals{}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
@@ -39,9 +41,11 @@ func (c *catalog) updateCatalog(update func(*transaction) error) error {
 	for id, totals := range t.disks {
 		t.updateRow([]byte(tableDisks.appendDisk(id)), codec.Encode(&totals), totals != diskTotals{})
 	}
+	t.writeKeySums()
 	if err := c.failure.checkSync(t.batch.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
+	c.keySums.AddSums(t.keySumDeltas, 1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state = t.state
@@ -112,10 +116,12 @@ func (t *transaction) replaceRecord(key Key, previous, next *record) {
 	if previous != nil {
 		before = *previous
 		t.addToTotals(before, -1)
+		t.keySumDeltas.addConfirmedKey(key, previous, -1)
 	}
 	if next != nil {
 		after, value = *next, codec.Encode(next)
 		t.addToTotals(after, 1)
+		t.keySumDeltas.addConfirmedKey(key, next, 1)
 	}
 	t.updateRow(encodeRowKey(tableBlobs, key), value, next != nil)
 	if before.Pending || after.Pending {

@@ -231,4 +231,6 @@ type catalogState struct {
 	NeedsRescan bool
 	// HasFileRows means that tableFiles and tableResident are complete, which they were not up to version 2.
 	HasFileRows bool
+	// HasKeySums is the same for tableKeySums.
+	HasKeySums bool
 }

@@ -134,5 +134,6 @@ func drawTunables() (c node.Config) {
 	c.Content.CacheBytes, c.Content.DefersCompression = choose[int64](0, 8<<10), drawBool(0.25)
 	c.Maintenance.ReclaimDelay = choose(0, 0, time.Second)
 	c.Maintenance.AuditInterval = choose(4*time.Second, 24*time.Hour, 24*time.Hour)
+	c.Maintenance.AuditsPerScrub = 8
 	return c
 }
