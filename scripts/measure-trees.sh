@@ -5,6 +5,7 @@
 #
 #   TREE         the directory to save (default: src of the Go toolchain)
 #   NODES        default 12
+#   LOAD_CPUS    the cores of the clients, such as 24-31; start the script under taskset with the others
 #   BASE_PORT    default 11800
 #   TMPDIR       holds the cluster and the downloads
 #   SERVE_FLAGS  further flags of the nodes
@@ -40,7 +41,7 @@ wait_until_idle() {
 
 # run_clients COUNT ARGUMENT... runs COUNT commands at once. "{}" in an argument is the number of the command.
 run_clients() {
-  seq "$1" | xargs --max-procs "$1" -I{} "$dedupvol" "${@:2}"
+  seq "$1" | ${LOAD_CPUS:+taskset --cpu-list "$LOAD_CPUS"} xargs --max-procs "$1" -I{} "$dedupvol" "${@:2}"
 }
 
 # measure_row LABEL COUNT ARGUMENT...
