@@ -102,7 +102,9 @@ func (f *fixture) raiseRefCount() error {
 
 func TestLeaderRecordsAWrongRefCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, func(config *node.Config) { config.Maintenance.AuditInterval = 10 * time.Second })
+		f := newFixture(t, func(config *node.Config) {
+			config.Maintenance.AuditInterval, config.Maintenance.AuditsPerScrub = 3*time.Second, 3
+		})
 		require.Empty(t, f.Nodes[0].Mirror.ListDamage(shard.Index))
 		require.NoError(t, f.raiseRefCount())
 		time.Sleep(20 * time.Second)

@@ -3,6 +3,7 @@ package fsck
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -13,7 +14,27 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// compareRefs audits the links and the refs of all shards. Their sums only select the rows to check.
+// imbalanceDelay separates the measurements of an imbalance, which a late delivery or a split may have caused.
+const imbalanceDelay = time.Second
+
+// auditRefs reads rows only in a scrub, or if the imbalance of links and refs has changed since it last read them.
+func (t *task) auditRefs(ctx context.Context, isScrub bool) {
+	var imbalance uint64
+	for readCount := 0; readCount < confirmationCount && ctx.Err() == nil; {
+		var err error
+		if imbalance, err = refsum.MeasureImbalance(ctx, t.config.Router); err != nil {
+			t.waitForRetry(ctx, err)
+		} else if readCount++; imbalance == t.auditedImbalance || !core.Sleep(ctx, imbalanceDelay) {
+			break
+		}
+	}
+	if isScrub || imbalance != t.auditedImbalance {
+		t.compareRefs(ctx)
+		t.auditedImbalance = imbalance
+	}
+}
+
+// compareRefs reads the links and the refs of all shards. Their sums only select the rows to check.
 func (t *task) compareRefs(ctx context.Context) {
 	router := t.config.Router
 	mayRetry := func(err error) bool { return t.waitForRetry(ctx, err) }
@@ -34,9 +55,9 @@ func (t *task) compareRefs(ctx context.Context) {
 		return t.recordDanglingLinks(ctx, convertRefs(candidates), isRecorded)
 	})
 	index.RefScanner.VisitSelection(ctx, router, selection, mayRetry, func(candidates []refsum.Ref) error {
-		t.maintenance.ResolveRefs(ctx, convertRefs(candidates))
+		_, err := t.maintenance.ResolveRefs(ctx, convertRefs(candidates))
 		core.Sleep(ctx, pageDelay)
-		return nil
+		return err
 	})
 }
 

@@ -2,6 +2,7 @@ package fsck_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/background/fsck"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -30,6 +32,7 @@ const (
 func newLinkedFixture(t *testing.T) (f *fixture, refs []index.Ref) {
 	f = newFixture(t, func(config *node.Config) {
 		config.Maintenance.AuditInterval, config.Balance.SplitRows = auditInterval, 2*linkCount/3
+		config.Maintenance.AuditsPerScrub = 1 << 30
 	})
 	member := f.Nodes[0]
 	trash := core.Policy{Prefix: "copy/", TrashAge: time.Hour}
@@ -63,6 +66,13 @@ func TestSumsOfIntactMetadataSelectNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, refs := newLinkedFixture(t)
 		router := f.Nodes[0].Router
+		futureEpoch := router.Endpoint().Epochs().Now() + 100
+		linkSum, linkErr := router.CollectSum(t.Context(), shard.Namespace, futureEpoch)
+		refSum, refErr := router.CollectSum(t.Context(), shard.Index, futureEpoch)
+		require.NoError(t, errors.Join(linkErr, refErr))
+		scannedSum := namespace.RefScanner.ComputeSums(t.Context(), router, 1, f.failOnError)[0]
+		require.Equal(t, []uint64{scannedSum, scannedSum}, []uint64{linkSum, refSum})
+
 		linkSums := namespace.RefScanner.ComputeSums(t.Context(), router, 8, f.failOnError)
 		require.Nil(t, linkSums.SelectDifferences(index.RefScanner.ComputeSums(t.Context(), router, 8, f.failOnError)))
 
@@ -100,5 +110,22 @@ func TestAuditReleasesOnlyOrphansAndRecordsEachDamagedShard(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, slices.Concat(lost, orphans), missing)
 		require.ElementsMatch(t, []shard.Key{"copy/000", "copy/599"}, f.Nodes[0].Mirror.ListDamage(shard.Namespace))
+	})
+}
+
+func TestUndeliveredChangesCauseNoImbalance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(config *node.Config) { config.EpochInterval = time.Second })
+		member := f.Nodes[0]
+		link := volume.LinkRequest{Target: volume.Target{Path: "copy"}, Fingerprint: f.ref.Fingerprint, Size: f.entry.Size}
+		for range 40 {
+			_, err := member.Volume.Link(t.Context(), link) // queues an acquisition, and the release of the last link
+			require.NoError(t, err)
+			imbalance, err := refsum.MeasureImbalance(t.Context(), member.Router)
+			require.NoError(t, err)
+			require.Zero(t, imbalance)
+			require.Contains(t, f.listProblems(), fsck.OutboxRows)
+			time.Sleep(time.Second)
+		}
 	})
 }

@@ -42,13 +42,13 @@ func (c *Checker) NewTask(mirror *control.Mirror, service *control.Service, upke
 		if t.kind == shard.Namespace && leader.GetStatus().Descriptor.Start != "" {
 			return // The leader of the first shard compares all links.
 		}
-		for range upkeep.ScheduleAudits(ctx) {
+		for isScrub := range upkeep.ScheduleAudits(ctx) {
 			if t.kind == shard.Namespace {
-				t.compareRefs(ctx)
-				continue
-			}
-			for err := t.auditShard(ctx); err != nil && t.waitForRetry(ctx, err); {
-				err = t.auditShard(ctx)
+				t.auditRefs(ctx, isScrub)
+			} else if isScrub { // One command writes a count and its refs, so only a damaged row separates them.
+				for err := t.auditShard(ctx); err != nil && t.waitForRetry(ctx, err); {
+					err = t.auditShard(ctx)
+				}
 			}
 		}
 	}
@@ -62,6 +62,8 @@ type task struct {
 	maintenance *maintenance.Service
 	leader      *shard.Leader
 	kind        shard.Kind
+	// auditedImbalance is the refsum.MeasureImbalance from before the last compareRefs.
+	auditedImbalance uint64
 }
 
 // waitForRetry logs err, and returns false if ctx ends first.

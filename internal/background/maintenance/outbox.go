@@ -26,10 +26,10 @@ func (s *Service) DeliverAcquisitions(ctx context.Context, rows []shard.Record[n
 }
 
 // DeliverReleases is the shard.Delivery of namespace.Releases.
-func (s *Service) DeliverReleases(ctx context.Context, rows []shard.Record[core.Fingerprint]) []bool {
+func (s *Service) DeliverReleases(ctx context.Context, rows []shard.Record[namespace.Release]) []bool {
 	refs := make([]index.Ref, len(rows))
 	for position, row := range rows {
-		refs[position] = index.Ref{Fingerprint: row.Value, ID: row.ID}
+		refs[position] = index.Ref{Fingerprint: row.Value.Fingerprint, ID: row.ID, Epoch: row.Value.Epoch}
 	}
 	return deliverToIndex(ctx, s, refs, s.index.ReleaseRefs)
 }

@@ -13,12 +13,21 @@ import (
 )
 
 // ResolveRefs releases the refs that no link names or can come to name, and returns the linked ones.
-func (s *Service) ResolveRefs(ctx context.Context, refs []index.Ref) []index.Ref {
+// An error means that further refs are undecided or not released.
+func (s *Service) ResolveRefs(ctx context.Context, refs []index.Ref) (linked []index.Ref, _ error) {
 	outcomes := namespace.RefResolver.Resolve(ctx, s.config.Router, index.ListRefItems(refs))
-	if !s.config.IsReclaimSuspended() {
-		s.index.ReleaseRefs(ctx, fence.Select(refs, outcomes, fence.Absent))
+	if linked = fence.Select(refs, outcomes, fence.Present); s.config.IsReclaimSuspended() {
+		return linked, errSuspended
 	}
-	return fence.Select(refs, outcomes, fence.Present)
+	return linked, s.releaseAbsentRefs(ctx, refs, outcomes)
+}
+
+func (s *Service) releaseAbsentRefs(ctx context.Context, refs []index.Ref, outcomes []fence.Outcome) error {
+	isReleased := s.index.ReleaseRefs(ctx, fence.Select(refs, outcomes, fence.Absent))
+	if slices.Contains(outcomes, fence.Unknown) || slices.Contains(isReleased, false) {
+		return fmt.Errorf("%w: a shard did not answer for some refs", core.ErrUnavailable)
+	}
+	return nil
 }
 
 // ReconcileRefs gives the index the ref of every link, and no other. A forced recovery can lose links and refs,
@@ -60,9 +69,8 @@ func (s *Service) releaseOrphanedRefs(ctx context.Context) error {
 			return err
 		}
 		outcomes := namespace.RefResolver.Resolve(ctx, s.config.Router, index.ListRefItems(refs))
-		isReleased := s.index.ReleaseRefs(ctx, fence.Select(refs, outcomes, fence.Absent))
-		if slices.Contains(outcomes, fence.Unknown) || slices.Contains(isReleased, false) {
-			return fmt.Errorf("%w: a shard did not answer for some refs", core.ErrUnavailable)
+		if err := s.releaseAbsentRefs(ctx, refs, outcomes); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -82,7 +82,7 @@ func (c *Client) RestoreRefs(ctx context.Context, refs []Ref) error {
 }
 
 // ReleaseRefs removes refs that no link names or can come to name, and reports which are gone. It
-// uses only their Fingerprint and ID.
+// ignores their Path, and their Epoch dates the release for package refsum.
 func (c *Client) ReleaseRefs(ctx context.Context, refs []Ref) (isReleased []bool) {
 	calls := listRefCalls[codec.Empty](refs)
 	releaseRefCommand.CallBatch(ctx, c.router, calls)

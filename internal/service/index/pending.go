@@ -38,10 +38,11 @@ func applyConfirmRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 
 // NewPendingRefTask returns a task that passes the pending refs to resolve, which releases those
 // without a link and returns those with one.
-func NewPendingRefTask(resolve func(context.Context, []Ref) (linked []Ref)) shard.Task {
+func NewPendingRefTask(resolve func(context.Context, []Ref) (linked []Ref, _ error)) shard.Task {
 	return func(ctx context.Context, leader *shard.Leader) {
 		queue := shard.Queue[Ref]{Table: pendingTable, Decode: decodeRef, Process: func(ctx context.Context, refs []Ref) {
-			confirmRefCommand.CallBatch(ctx, leader.Router(), listRefCalls[codec.Empty](resolve(ctx, refs)))
+			linked, _ := resolve(ctx, refs) // An unresolved ref stays queued.
+			confirmRefCommand.CallBatch(ctx, leader.Router(), listRefCalls[codec.Empty](linked))
 		}}
 		queue.Run(ctx, leader)
 	}

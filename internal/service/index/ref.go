@@ -8,6 +8,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
+	"github.com/wutong-build/dedupvol/internal/service/refsum"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -82,6 +83,7 @@ func insertRef(tx *shard.Transaction, key shard.Key, entry *Entry, id core.RefID
 		}
 	}
 	tx.Insert(shard.Row{Table: refTable, Key: key, ID: id}, &refValue{Path: path, Epoch: tx.Epoch()})
+	refsum.Ref{Fingerprint: DecodeKey(key), ID: id, Path: path, Epoch: tx.Epoch()}.RecordInsertion(tx)
 	tx.Counters().Rows++
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount+1)
 	entry.RefCount++
@@ -101,6 +103,7 @@ func applyReleaseRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 	if pending := makePendingRow(key, *id, value.Epoch); tx.MayHaveRows(pendingTable) && tx.Has(pending) {
 		tx.Delete(pending)
 	}
+	refsum.Ref{Fingerprint: DecodeKey(key), ID: *id, Path: value.Path, Epoch: tx.Epoch()}.RecordRemoval(tx)
 	tx.Counters().Rows--
 	entry, _ := getEntry(&tx.Reader, key)
 	updateShareClass(tx, key, entry.RefCount, entry.RefCount-1)

@@ -76,8 +76,7 @@ func scanRefs(reader *shard.Reader, first refsum.Position) iter.Seq2[refsum.Posi
 			links, key = ReadLinks(reader, key, pageSize)
 			for index := range links {
 				path, file := links[index].Key, &links[index].Value
-				ref := refsum.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: core.Path(path)}
-				if file.Size > 0 && !yield(refsum.Position{Key: path}, ref) {
+				if file.Size > 0 && !yield(refsum.Position{Key: path}, newSummedRef(file, 0)) {
 					return
 				}
 			}

@@ -32,7 +32,7 @@ func BenchmarkApply(b *testing.B) {
 		var links []shard.Call[linkRequest, linkResult]
 		var unlinks []UnlinkCall
 		var acquisitions []shard.Record[Acquisition]
-		var releases []shard.Record[core.Fingerprint]
+		var releases []shard.Record[Release]
 		for number := first; number < min(first+buildLength, b.N); number++ {
 			file := generateArtifact(number)
 			header := shard.Header{Key: shard.Key(file.Path), ID: core.NewID[core.CommandID](), Epoch: 1, Expires: 1}
@@ -45,7 +45,7 @@ func BenchmarkApply(b *testing.B) {
 			unlinks = append(unlinks, UnlinkCall{Header: header})
 			row := shard.Row{Key: header.Key, ID: file.Ref}
 			acquisitions = append(acquisitions, shard.Record[Acquisition]{Row: row})
-			releases = append(releases, shard.Record[core.Fingerprint]{Row: row})
+			releases = append(releases, shard.Record[Release]{Row: row})
 		}
 		saveEntries = append(saveEntries, linkCommand.EncodeEntry(follower.Standalone, links),
 			Acquisitions.EncodeAcknowledgements(follower.Standalone, acquisitions))

@@ -44,7 +44,7 @@ var (
 	// Acquisitions holds the refs of new links, by path and ref ID, until the index has them.
 	Acquisitions = shard.NewOutbox[Acquisition](shard.Namespace, acquisitionTable)
 	// Releases holds the refs of removed links, by path and ref ID, until the index has released them.
-	Releases = shard.NewOutbox[core.Fingerprint](shard.Namespace, shard.OutboxTable)
+	Releases = shard.NewOutbox[Release](shard.Namespace, shard.OutboxTable)
 
 	// RefResolver decides whether the link at a path names a ref.
 	RefResolver = fence.NewResolver(shard.Namespace, 5, 6)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/service/refsum"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -82,6 +83,7 @@ func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *li
 	if file.Size > 0 && !tx.IsFormat1() { // format 1 added the ref before the link
 		content := core.Content{Fingerprint: file.Fingerprint, Size: file.Size, Replicas: request.Blobs, MD5: file.MD5}
 		Acquisitions.Enqueue(tx, key, file.Ref, &Acquisition{Content: content, Epoch: tx.Epoch()})
+		newSummedRef(file, tx.Epoch()).RecordInsertion(tx)
 	}
 	tx.Counters().Add(measureLink(file))
 	w.usage.recordChange(tx, file, summarizeLink)
@@ -104,6 +106,11 @@ func (w linkWriter) retireLink(tx *shard.Transaction, file *core.File, trashAge 
 
 func releaseRef(tx *shard.Transaction, file *core.File) {
 	if file.Size > 0 {
-		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, &file.Fingerprint)
+		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, &Release{file.Fingerprint, tx.LoggedEpoch()})
+		newSummedRef(file, tx.LoggedEpoch()).RecordRemoval(tx)
 	}
+}
+
+func newSummedRef(file *core.File, epoch core.Epoch) refsum.Ref {
+	return refsum.Ref{Fingerprint: file.Fingerprint, ID: file.Ref, Path: file.Path, Epoch: epoch}
 }

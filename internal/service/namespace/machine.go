@@ -14,7 +14,7 @@ type MachineConfig struct {
 	Members             core.Membership
 	GetPolicies         PolicySource
 	DeliverAcquisitions shard.Delivery[Acquisition]
-	DeliverReleases     shard.Delivery[core.Fingerprint]
+	DeliverReleases     shard.Delivery[Release]
 }
 
 // NewMachine returns the namespace state machine.

@@ -1,12 +1,16 @@
 // Package refsum finds the refs on which the namespace and the index may disagree, with sequential reads only.
 //
-// The two order their rows differently, so no key range of one matches a key range of the other. Both therefore
+// Each command that adds or removes a link or a ref records that in the sum of its kind of shard. While the two sums
+// agree, no row has to be read.
+//
+// Otherwise the rows are compared. No key range of one side matches a key range of the other. Both therefore
 // send a hash of each ref, and the caller sums them in buckets. A second pass selects the refs of the buckets whose
 // sums differ. These are only candidates: most share a bucket with a save or a delete that ran during the first pass.
 package refsum
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +30,8 @@ const (
 	// A full shard has about 128 refs for each bucket, until the cluster reaches maxBucketCount.
 	bucketsPerShard = 8 << 10
 	maxBucketCount  = 1 << 20
+	// deliveryEpochs exceeds the age of the epoch with which nearly every acquisition and release reaches the index.
+	deliveryEpochs = 8
 )
 
 // Ref has the fields of index.Ref. A link has no Epoch.
@@ -36,13 +42,29 @@ type Ref struct {
 	Epoch       core.Epoch
 }
 
-func (r *Ref) computeHash() uint64 {
+func (r Ref) computeHash() uint64 {
 	var digest xxhash.Digest
 	digest.Reset()
 	_, _ = digest.Write(r.Fingerprint[:]) // A Digest never fails.
 	_, _ = digest.Write(r.ID[:])
 	_, _ = digest.WriteString(string(r.Path))
 	return digest.Sum64()
+}
+
+// RecordInsertion adds r to the sum of the shard's kind. The other kind must use the same Epoch.
+func (r Ref) RecordInsertion(tx *shard.Transaction) { tx.AddToSum(r.Epoch, r.computeHash()) }
+
+// RecordRemoval undoes RecordInsertion. Here Epoch dates the removal.
+func (r Ref) RecordRemoval(tx *shard.Transaction) { tx.AddToSum(r.Epoch, -r.computeHash()) }
+
+// MeasureImbalance returns the sum of the links less that of the refs, with one call for each shard. A link or a ref
+// without its counterpart changes the result, as does an outbox row that is older than deliveryEpochs. It is zero
+// unless an upgrade or a forced recovery has offset it.
+func MeasureImbalance(ctx context.Context, router *shard.Router) (uint64, error) {
+	epoch := max(router.Endpoint().Epochs().Now(), deliveryEpochs) - deliveryEpochs
+	linkSum, linkErr := router.CollectSum(ctx, shard.Namespace, epoch)
+	refSum, refErr := router.CollectSum(ctx, shard.Index, epoch)
+	return linkSum - refSum, errors.Join(linkErr, refErr)
 }
 
 // Position is a point at which a scan can continue. Several refs can have the same one.

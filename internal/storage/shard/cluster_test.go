@@ -49,6 +49,7 @@ func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 			tx.Counters().Rows++
 		}
 		value++
+		tx.AddToSum(tx.Epoch(), 1)
 		tx.Set(row, &value)
 		return value, nil
 	})

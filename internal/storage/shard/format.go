@@ -9,7 +9,7 @@ import (
 
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
 //msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
-//msgp:vartuple termReport
+//msgp:vartuple termReport datedSum sumReport
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
 // Kind names a key space and the state machine that runs on it.
@@ -92,6 +92,21 @@ type state struct {
 	LoggedEpoch core.Epoch
 	// LostAtSplit is set if a split created this replica after its quorum was declared lost. See findOwner.
 	LostAtSplit []core.NodeID
+	Sum         datedSum
+}
+
+// datedSum is a shard's part of the sum of its kind (change_sum.go).
+type datedSum struct {
+	// Settled has the addends of the periods below FirstPeriod, and Recent those of each period from there.
+	Settled     uint64
+	FirstPeriod uint64
+	Recent      [4]uint64
+}
+
+type sumReport struct {
+	Start Key
+	End   Key
+	Sum   uint64
 }
 
 type hardState struct {
@@ -113,6 +128,8 @@ type proposal struct {
 	Operations []operation
 	// Epoch is the leader's, or a higher one of Operations. It is zero in format 1.
 	Epoch core.Epoch
+	// IsSummed is false in formats 1 and 2.
+	IsSummed bool
 }
 
 type operation struct {

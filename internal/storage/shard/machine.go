@@ -45,7 +45,8 @@ type handler struct {
 
 // The codes of the operations that every shard has. A machine's own codes are lower.
 const (
-	codePrune uint8 = 200 + iota
+	codeSum uint8 = 199 + iota
+	codePrune
 	codeAcknowledge
 	codeFreeze
 	codeDescribe
@@ -79,6 +80,7 @@ func (m *Machine) registerBuiltins() {
 	newAcknowledgeCommand(m.Kind).Handle(m, applyAcknowledge)
 	newFreezeCommand(m.Kind).Handle(m, applyFreeze)
 	newScanQuery(m.Kind).Handle(m, serveScan)
+	newSumQuery(m.Kind).Handle(m, serveSum)
 	newDescribeQuery(m.Kind).Handle(m, func(_ context.Context, reader *Reader, _ Key, _ *codec.Empty) (Descriptor, error) {
 		return *reader.descriptor, nil
 	})

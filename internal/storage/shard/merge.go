@@ -144,5 +144,6 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	left.ExpiryFloor = max(left.ExpiryFloor, right.ExpiryFloor)
 	coverage.Mark("shards merged")
 	left.Counters.Add(right.Counters)
+	left.Sum.addSum(&right.Sum)
 	return merged, nil
 }

@@ -134,7 +134,7 @@ func (c caller[Request, Response]) encodeCall(header Header, request *Request) *
 // Command is a typed write, ordered by the shard's log.
 type Command[Request, Response any] struct{ caller[Request, Response] }
 
-// NewCommand declares a command. The code is part of the disk format, and below 200.
+// NewCommand declares a command. The code is part of the disk format, and below 199.
 func NewCommand[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](kind Kind, code uint8) Command[Request, Response] {
 	return Command[Request, Response]{caller[Request, Response]{kind: kind, code: code, isCommand: true}}
 }

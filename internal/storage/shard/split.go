@@ -94,6 +94,7 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	right.Applied, right.Truncated, right.Descriptor.Origin = initialPosition, initialPosition, Position{}
 	left.Descriptor.End, left.Next = key, split.Right
 	left.Counters.Subtract(right.Counters)
+	right.Sum = datedSum{}
 	store := a.replica.store
 	right.LostAtSplit = slices.Concat(store.config.UnrecordedLosses, store.listLostNodes())
 	if right.Descriptor.HasQuorumWithout(right.LostAtSplit) {

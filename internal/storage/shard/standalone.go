@@ -89,7 +89,7 @@ func (o Outbox[Payload]) EncodeAcknowledgements(s *Standalone, rows []Record[Pay
 }
 
 func (s *Standalone) encodeEntry(commands []operation) []byte {
-	proposed := proposal{Operations: commands, Epoch: s.LeaderEpoch}
+	proposed := proposal{Operations: commands, Epoch: s.LeaderEpoch, IsSummed: s.LeaderEpoch != 0}
 	for index := 0; index < len(commands) && s.LeaderEpoch != 0; index++ {
 		proposed.Epoch = max(proposed.Epoch, commands[index].Epoch)
 	}

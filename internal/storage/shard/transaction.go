@@ -16,6 +16,7 @@ type Transaction struct {
 	application *application
 	time        core.Timestamp
 	epoch       core.Epoch
+	isSummed    bool
 	afterCommit []func()
 	// outboxDelta is the number of outbox rows added, minus those acknowledged.
 	outboxDelta int64

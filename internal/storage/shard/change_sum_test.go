@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+func TestSumFollowsSplitAndMerge(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		firstEpoch := c.newHeader("").Epoch
+		addOne := func(key Key, period core.Epoch) {
+			header := Header{Key: key, Epoch: firstEpoch + period*sumPeriodEpochs}
+			_, err := incrementCommand.Call(c.Context(), c.router, header, &codec.Empty{})
+			require.NoError(c, err)
+		}
+		requireSums := func(firstPeriod core.Epoch, expected ...uint64) {
+			for offset, expectedSum := range expected {
+				epoch := firstEpoch + (firstPeriod+core.Epoch(offset))*sumPeriodEpochs
+				sum, err := c.router.CollectSum(c.Context(), Namespace, epoch)
+				require.NoError(c, err)
+				require.Equal(c, expectedSum, sum, "offset %d", offset)
+			}
+		}
+		addOne("a", 0)
+		addOne("z", 1)
+		requireSums(0, 0, 1, 2, 2)
+
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		c.waitForShardCount(2)
+		addOne("a", 3)
+		addOne("z", 5)
+		addOne("z", 0) // arrives late
+		requireSums(2, 3, 3, 4, 4, 5)
+
+		require.NoError(c, c.findLeader("m").MergeLeft(c.Context()))
+		c.waitForShardCount(1)
+		requireSums(2, 3, 3, 4, 4, 5)
+		_, err := c.router.CollectSum(c.Context(), Namespace, firstEpoch+sumPeriodEpochs)
+		require.ErrorIs(c, err, core.ErrFenced)
+	})
+}
