@@ -130,7 +130,9 @@ func (c *Checker) serveAudit(ctx context.Context, request *auditRequest) (*Repor
 		report.recordProblem(problem, count, "node %s: %s", self, strings.Join(files.Examples, "; "))
 	}
 	report.recordProblem(UnmovedBlobs, files.UnmovedBlobs, "node %s: %d blobs", self, files.UnmovedBlobs)
+	report.recordProblem(GarbageBytes, files.UnerasedBytes, "node %s: %s", self, strings.Join(files.Examples, "; "))
 	usage := c.config.Blobs.GetUsage()
+	usage.GarbageBytes -= files.UnerasedBytes // includes them, unless they were compacted already
 	report.recordProblem(PendingBlobs, usage.PendingCount+usage.UploadCount, "node %s: %d sealed, %d unsealed",
 		self, usage.PendingCount, usage.UploadCount)
 	report.recordProblem(UncompressedBlobs, usage.CountUncompressed(), "node %s: %d blobs",

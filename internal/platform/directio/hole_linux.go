@@ -32,3 +32,18 @@ func FindData(file vfs.File, offset int64) (int64, error) {
 	}
 	return found, err
 }
+
+// CountHoleBytes returns the size of the holes in the first size bytes of file. It fails for a file in memory.
+func CountHoleBytes(file vfs.File, size int64) (holeBytes int64, _ error) {
+	for offset := int64(0); offset < size; {
+		start, err := unix.Seek(int(file.Fd()), offset, unix.SEEK_HOLE)
+		if err != nil {
+			return 0, err
+		}
+		if offset, err = FindData(file, start); err != nil {
+			return 0, err
+		}
+		holeBytes += min(offset, size) - min(start, size)
+	}
+	return holeBytes, nil
+}

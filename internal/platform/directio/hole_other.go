@@ -19,3 +19,6 @@ func Extend(file vfs.File, size int64) error {
 
 // FindData fails, because a node runs only on Linux.
 func FindData(vfs.File, int64) (int64, error) { return 0, errors.ErrUnsupported }
+
+// CountHoleBytes fails for the same reason.
+func CountHoleBytes(vfs.File, int64) (int64, error) { return 0, errors.ErrUnsupported }

@@ -87,6 +87,9 @@ func (a *auditor) auditMount(ctx context.Context, m *mount, verify bool) error {
 	} else {
 		err = m.visitFiles(&scrubCursor{}, auditCopy)
 	}
+	if err == nil && verify {
+		err = a.auditHoles(ctx, m)
+	}
 	for _, directory := range m.listDirectories() {
 		if err == nil {
 			err = a.auditDirectory(ctx, m, directory)

@@ -81,6 +81,8 @@ type AuditReport struct {
 	OrphanedFiles int64
 	// UnmovedBlobs have yet to move to a disk, into an extent, or off a draining disk, and are not hot.
 	UnmovedBlobs int64
+	// UnerasedBytes were erased and still held disk blocks.
+	UnerasedBytes int64
 	// Examples describes the first few differences.
 	Examples []string
 }
