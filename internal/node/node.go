@@ -159,6 +159,7 @@ func (n *Node) openServices() (err error) {
 		n.Control.IsReclaimSuspended
 	c.Maintenance.Repairer, c.Maintenance.Watermark = n.Repairer, n.watermark
 	c.Maintenance.RefreshMembers, c.Maintenance.GetSuspensionVersion = n.Mirror.Refresh, n.Mirror.GetSuspensionVersion
+	c.Maintenance.DB, c.Maintenance.CountDomainChanges = n.db, n.Mirror.CountDomainChanges
 	n.Maintenance = maintenance.New(c.Maintenance)
 
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")

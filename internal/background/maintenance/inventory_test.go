@@ -78,7 +78,7 @@ func (r *callRecorder) Call(ctx context.Context, address string, request []byte)
 
 func TestRestartAsksTheIndexAboutRangesAndNotBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 3)
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Zone = config.Host })
 		fingerprints := putFilesInFirstShard(t, cluster.Nodes[1], 60)
 		time.Sleep(time.Minute)
 		cluster.StopNode(1)
@@ -99,5 +99,31 @@ func TestRestartAsksTheIndexAboutRangesAndNotBlobs(t *testing.T) {
 			}
 		}
 		require.Zero(t, namedCount)
+	})
+}
+
+func TestOldDiskDoesNotHideAChangeOfZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Zone = config.Host })
+		putFile(t, cluster.Nodes[1], 1)
+		time.Sleep(time.Minute)
+		cluster.StopNode(1)
+		image := cluster.CopyDisk(1)
+		for _, zone := range []string{"other", "host-1"} {
+			require.NoError(t, cluster.StartNode(1, func(config *node.Config) { config.Zone = zone }))
+			time.Sleep(10 * time.Second)
+			cluster.StopNode(1)
+		}
+		cluster.Disks[1] = image
+		recorder := &callRecorder{}
+		require.NoError(t, cluster.StartNode(1, func(config *node.Config) {
+			recorder.Transport, config.Transport = config.Transport, recorder
+		}))
+		time.Sleep(10 * time.Second)
+
+		recorder.mu.Lock()
+		defer recorder.mu.Unlock()
+		fingerprint := computeFingerprint(1)
+		require.True(t, bytes.Contains(recorder.frames, fingerprint[:]), "the node looks up the entry of its blob")
 	})
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // Each node checks that its own blobs lie apart from the other blobs of their content: a new blob
-// before it is confirmed, and all of them after every start, since only a start changes a host or a
-// zone. The cost therefore follows the node's data, and no index leader needs to witness the change.
+// before it is confirmed, and all of them after a change of its host or zone. No index leader therefore needs to
+// witness the change.
 
 // placementAudit is the state of those checks.
 type placementAudit struct {
@@ -34,16 +34,24 @@ type placementAudit struct {
 	hasNewDestinations atomic.Bool
 	// isReassessing holds during the audit that follows such a change.
 	isReassessing atomic.Bool
+
+	// markerLock is held to write confinedUnder, hasNewDestinations or markedDomain, which is zero during an audit.
+	markerLock    chan struct{}
+	markedDomain  failureDomain
+	initialMarker core.Fingerprint
 }
 
-func (p *placementAudit) recordConfinement(topology *redundancy.Topology) {
-	previous := p.confinedUnder.Swap(topology)
-	if previous != nil && topology.HasSeveralZones() && !topology.HasSameDestinations(previous) {
-		p.hasNewDestinations.Store(true)
-	}
-	if previous != topology {
-		core.Notify(p.confinements)
-	}
+func (s *Service) recordConfinement(topology *redundancy.Topology) {
+	s.updatePlacement(func(p *placementAudit) bool {
+		previous := p.confinedUnder.Swap(topology)
+		if previous != nil && topology.HasSeveralZones() && !topology.HasSameDestinations(previous) {
+			p.hasNewDestinations.Store(true)
+		}
+		if previous != topology {
+			core.Notify(p.confinements)
+		}
+		return previous != topology
+	})
 }
 
 // mayMoveConfined reports whether content that was confined to its zones may have a destination in current.
@@ -53,12 +61,15 @@ func (p *placementAudit) mayMoveConfined(current *redundancy.Topology) bool {
 	return hasChanged || p.hasNewDestinations.Load()
 }
 
-type failureDomain struct{ host, zone string }
+type failureDomain struct {
+	host, zone  string
+	changeCount uint64
+}
 
 // getFailureDomain returns the zero value until the node has joined.
 func (s *Service) getFailureDomain() failureDomain {
 	member, _ := s.config.Members.GetMember(s.self)
-	return failureDomain{host: member.Host, zone: member.Zone}
+	return failureDomain{host: member.Host, zone: member.Zone, changeCount: s.config.CountDomainChanges(s.self)}
 }
 
 // HasMisplacedContent reports whether local blobs may share a host or a zone with other blobs of their
@@ -71,26 +82,32 @@ func (s *Service) HasMisplacedContent() bool {
 	return awaitsAudit || s.placement.hasFindings.Load() || s.placement.hasPendingFindings.Load()
 }
 
-// watchPlacement audits the placement at its start, when the node's recorded host or zone changes,
+// watchPlacement audits the placement when the node's recorded host or zone changes,
 // and when content that depends on one zone may have got a destination in another.
 func (s *Service) watchPlacement(ctx context.Context) {
-	for audited := (failureDomain{}); ctx.Err() == nil; {
+	for audited := s.restorePlacementAudit(ctx); ctx.Err() == nil; {
 		_, membersChanged := s.config.Members.ListMembers()
 		current := s.getFailureDomain()
 		topology := s.config.Repairer.GetTopology()
 		if !topology.HasSeveralZones() {
 			// A trim can now leave confirmed replicas in one zone, and no new blob would show that.
-			s.placement.recordConfinement(topology)
+			s.recordConfinement(topology)
 		}
 		mayMoveConfined := s.placement.mayMoveConfined(topology)
 		if current != audited || mayMoveConfined {
 			s.placement.isReassessing.Store(mayMoveConfined)
-			s.placement.confinedUnder.Store(nil)
-			s.placement.hasNewDestinations.Store(false)
-			s.retryAuditStep(ctx, s.auditPlacement)
+			s.updatePlacement(func(p *placementAudit) bool {
+				p.confinedUnder.Store(nil)
+				p.hasNewDestinations.Store(false)
+				p.markedDomain = failureDomain{}
+				return true
+			})
+			if s.retryAuditStep(ctx, s.auditPlacement); ctx.Err() != nil {
+				return
+			}
 			s.placement.isReassessing.Store(false)
 			audited = current
-			s.placement.auditedDomain.Store(&current)
+			s.finishPlacementAudit(current)
 		}
 		select {
 		case <-membersChanged:
@@ -103,7 +120,8 @@ func (s *Service) watchPlacement(ctx context.Context) {
 // auditPlacement returns nil once no local blob belongs to a misplaced entry. It requests all repairs
 // before it waits for any, so that the index leaders work in parallel.
 func (s *Service) auditPlacement(ctx context.Context) error {
-	if !s.canHaveMisplacedBlobs() {
+	if topology := s.config.Repairer.GetTopology(); !s.canHaveMisplacedBlobs(topology) {
+		s.recordConfinement(topology)
 		s.placement.hasFindings.Store(false)
 		return nil
 	}
@@ -119,13 +137,17 @@ func (s *Service) auditPlacement(ctx context.Context) error {
 }
 
 // canHaveMisplacedBlobs is false in one zone, unless another member has this node's host.
-func (s *Service) canHaveMisplacedBlobs() bool {
+func (s *Service) canHaveMisplacedBlobs(topology *redundancy.Topology) bool {
+	return topology.HasSeveralZones() || s.isHostShared()
+}
+
+func (s *Service) isHostShared() bool {
 	members, _ := s.config.Members.ListMembers()
 	host := s.getFailureDomain().host
 	sharesHost := func(member core.Member) bool {
 		return member.Host == host && member.ID != s.self && member.Role != core.Removed
 	}
-	return s.config.Repairer.GetTopology().HasSeveralZones() || slices.ContainsFunc(members, sharesHost)
+	return slices.ContainsFunc(members, sharesHost)
 }
 
 // inspectAllBlobs repeats each batch until the index has answered and, with waitsForRepairs, until
@@ -168,7 +190,7 @@ func (s *Service) inspectBlobs(
 			case redundancy.Misplaced:
 				misplaced = append(misplaced, key.Fingerprint)
 			case redundancy.Confined:
-				s.placement.recordConfinement(topology)
+				s.recordConfinement(topology)
 			}
 		}
 	}

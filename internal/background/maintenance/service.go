@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content"
@@ -35,6 +37,7 @@ const (
 
 // Config configures a Service.
 type Config struct {
+	DB        *pebble.DB
 	Router    *shard.Router
 	Blobs     *blob.Store
 	Content   *content.Service
@@ -50,6 +53,8 @@ type Config struct {
 	AuditsPerScrub int
 	// RefreshMembers returns once Members has every change that preceded the call.
 	RefreshMembers func(context.Context) error
+	// CountDomainChanges returns how often a member has changed its host or zone.
+	CountDomainChanges func(core.NodeID) uint64
 	// IsReclaimSuspended stops the removal of refs, entries and blobs while it returns true.
 	IsReclaimSuspended func() bool
 	// GetSuspensionVersion reveals a suspension that has begun and ended since an earlier call.
@@ -88,6 +93,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
 	s.foundMissingBlobs = make(chan struct{}, 1)
 	s.placement.confinements = make(chan struct{}, 1)
+	s.placement.markerLock, s.placement.initialMarker = make(chan struct{}, 1), readPlacementMarker(config.DB)
 	_, isRestart := config.Members.GetMember(s.self)
 	s.mayLackBlobs.Store(isRestart)
 	s.placement.auditedDomain.Store(new(s.getFailureDomain()))

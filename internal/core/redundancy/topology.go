@@ -1,6 +1,7 @@
 package redundancy
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -112,6 +113,9 @@ func (t *Topology) HasSeveralZones() bool { return len(t.destinations) > 1 }
 func (t *Topology) HasSameDestinations(other *Topology) bool {
 	return t == other || maps.EqualFunc(t.destinations, other.destinations, slices.Equal)
 }
+
+// FormatDestinations returns the same text for topologies that have the same destinations.
+func (t *Topology) FormatDestinations() string { return fmt.Sprintf("%#v", t.destinations) }
 
 // spansZones reports whether the blobs of scheme are spread to survive the loss of a zone.
 func (t *Topology) spansZones(scheme core.Scheme) bool {

@@ -40,6 +40,8 @@ type record struct {
 	Policy    *core.Policy
 	// IsSet is the value of a boolean setting.
 	IsSet bool
+	// DomainChangeCount belongs to Member.
+	DomainChangeCount uint64
 }
 
 // DirectoryEntry is what the leader of a shard has published about it.

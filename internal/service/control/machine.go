@@ -103,7 +103,7 @@ func putMember(tx *shard.Transaction, member *core.Member, displace func(record)
 	for _, predecessor := range predecessors {
 		displace(*predecessor)
 	}
-	putRecord(tx, record{Name: existing.Name, Member: member})
+	putRecord(tx, record{Name: existing.Name, Member: member, DomainChangeCount: existing.countDomainChanges(member)})
 	return nil
 }
 
