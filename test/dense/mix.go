@@ -78,7 +78,9 @@ func (t *testbed) runMixPhase(ctx context.Context, session *bench.Session, rate 
 			saveCount = float64(row.Count)
 			continue
 		}
-		failureCount += row.FailureCount
+		if failureCount += row.FailureCount; row.FailureCount > 0 {
+			fmt.Printf("first failure of %s: %s\n", row.Class, row.FirstFailure)
+		}
 		latencies += fmt.Sprintf(" %s %s,", row.Class, row.P99)
 	}
 	diskCount, seconds := float64(len(t.disks)), total[elapsedSeconds]
@@ -114,13 +116,9 @@ func (t *testbed) measureRepair(ctx context.Context, session *bench.Session, rat
 		loadResult <- err
 	}()
 	lostBytes, err := cluster.killLastNode(ctx)
-	var total counters
+	var samples []counters
 	if err == nil {
-		total, err = t.measurePhase(func() error {
-			return cluster.waitForStatus(ctx, "repair", func(s *status) bool {
-				return !s.hasProblem("content_degraded")
-			})
-		})
+		samples, err = cluster.sampleRepair(ctx)
 	}
 	stopLoad()
 	if loadErr := <-loadResult; !errors.Is(loadErr, context.Canceled) {
@@ -129,9 +127,28 @@ func (t *testbed) measureRepair(ctx context.Context, session *bench.Session, rat
 	if err != nil {
 		return err
 	}
-	seconds, hostCount := total[elapsedSeconds], float64(*nodeCount-1)
-	fmt.Printf("repair: %.0f MB in %.1f s; with the workload each host read %.0f MB/s; disks %.0f%% busy; %.1f cores\n",
-		float64(lostBytes)/1e6, seconds, total[readBytes]/1e6/seconds/hostCount,
-		100*total.computeDiskSeconds()/seconds/hostCount/float64(*disksPerNode), total[cpuSeconds]/seconds)
+	first, last := samples[0], samples[len(samples)-1]
+	fmt.Printf("repair of %.0f MB: %s\n", float64(lostBytes)/1e6, formatRepair(last.subtractScaled(first, 1)))
+	// The middle half omits the start, the last large files and the delay of the status, as a long repair would.
+	first, last = samples[len(samples)/4], samples[len(samples)*3/4]
+	fmt.Printf("its middle half: %s\n", formatRepair(last.subtractScaled(first, 1)))
 	return nil
+}
+
+// sampleRepair returns the counters at each poll of the status, until no content is degraded.
+func (d *dedupvol) sampleRepair(ctx context.Context) (samples []counters, _ error) {
+	var sampleErr error
+	err := d.waitForStatus(ctx, "repair", func(s *status) bool {
+		sample, err := d.readCounters()
+		samples, sampleErr = append(samples, sample), errors.Join(sampleErr, err)
+		return !s.hasProblem("content_degraded")
+	})
+	return samples, errors.Join(err, sampleErr)
+}
+
+func formatRepair(total counters) string {
+	seconds, hostCount := total[elapsedSeconds], float64(*nodeCount-1)
+	return fmt.Sprintf("%.1f s; with the workload each host read %.0f MB/s; disks %.0f%% busy; %.1f cores",
+		seconds, total[readBytes]/1e6/seconds/hostCount,
+		100*total.computeDiskSeconds()/seconds/hostCount/float64(*disksPerNode), total[cpuSeconds]/seconds)
 }
