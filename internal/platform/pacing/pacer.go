@@ -25,8 +25,9 @@ type Policy struct {
 // No congestion keeps a lasting repair below these rates, on which the loss model of docs/sizing.md relies. A repair
 // of hard disks takes days, so it starts at its floor. See journal/repair-floor.md.
 const (
-	RepairFloor     = 125e6
-	DiskRepairFloor = 250e6
+	RepairFloor = 125e6
+	// A pacer gives no credit for idle time, so it must allow more than the 250 MB/s that a repair should sustain.
+	DiskRepairFloor = 300e6
 )
 
 var (
