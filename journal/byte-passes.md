@@ -78,3 +78,29 @@ runs had 304, 827 and 332 MB/s. On a 2-core VM, `dd` gained nothing from writes 
 The eight clients are bound by latency, at 160 ms for a file. By the samples, about 40 ms of that are the direct writes and their
 queue, and the client hashes for about as long before it sends. [Hashing during the upload](overlapped-hash.md) from 32 MiB would
 hide that, but would cost a marker for each such content, and upload more duplicates. We did not try it.
+
+## Evicting what nothing reads again
+
+A profile of `dense -megabytes 40 -rates 3.5 cost` on 220c1d6 put 29% of the time into three passes that fill fresh pages of the cache.
+We had kept the cache for recent reads, but only one of the three serves those. Since the [hot tier](hot-tier.md), a blob moves to a
+disk only when few clients read, and a replica is deleted right after the encoder has read it. One `fadvise` after each window or block
+lets the next reuse its pages. Direct I/O would also save the copy, but needs aligned buffers of 8 MiB and a second descriptor.
+
+These are ms for one file of 40 MB: the shares of the samples, times the measured CPU time. Each build ran once under `perf`, on one 8-core VM.
+
+| Work | Bytes per byte | Before | With eviction |
+|---|---|---|---|
+| SHA-256 | 4.5 | 181 | 186 |
+| TLS, with its copies | 2.2 at each end | 124 | 124 |
+| Sockets between nodes | 2.2 at each end | 143 | 118 |
+| Reads of the replica and of the sealed fragments | 2.25 | 302 | 170 |
+| The append to the extent | 1.25 | 193 | 32 |
+| Faults of the heap | | 193 | 46 |
+| The Go scheduler of 24 mostly idle processes | | 176 | 146 |
+| The rest: parity, checksums, files, Raft, handshakes, HTTP | | 412 | 336 |
+| All | | 1,724 | 1,158 |
+
+The eviction accounts for about 290 ms. The faults fell because the second run found memory that the VM had touched before. The cold read
+that followed rose from 289 to 376 ms, all of it in the fill of the cache: it had been reusing the pages that the save left.
+
+A quarter of 704c5f7's time is 425 ms. The first three rows alone are 428, so that goal needs fewer hashes or no TLS.

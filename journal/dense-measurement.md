@@ -29,7 +29,9 @@ but charges a sequential request as much as a random one. The goals count seeks,
 - **12.8 read seeks in a save of 40 MB** looked like a regression, since a shorter run had 1.1. They are file system metadata, and 704c5f7
   has as many. They are 37 for each disk of 64 GiB, and 15 with `-disk-gib 16`, so one for each flex group of 2 GiB. We take them for
   the block bitmaps that the allocator loads after the drop of the caches, but did not trace that. What a 20 TB disk does when memory
-  pressure evicts its bitmaps is not known.
+  pressure evicts its bitmaps is not known. **That guess was wrong.** The reads are those of the one audit that follows a start by 18
+  epochs: it lists 18 directories on each disk, with an inode and a block for each. Three minutes after the start, the second size was being
+  saved. With 40 MB as the first size, a save has 0.3 read seeks, so each size now gets its own cluster.
 
 ## One file
 

@@ -57,4 +57,11 @@ read everything again every 3 s. That skipped the first two batches, and the tes
 outlives the pass. And with the slow start above and the page cache dropped every 5 s, batches of 5 MB files gained nothing (1.11
 against 1.14 MB for each seek), probably because their pages were dropped before their use.
 
-The repair of one failed disk comes from the index's queue of requests, in the order of fingerprints. It has no batches.
+## One failed disk
+
+Its repair comes from the index's queue of requests, in the order of fingerprints, and at first had no batches: the test took 256 seeks
+for 256 fragments. A page of 256 requests is a random sample of a shard, and would have no neighbors. The leader now reads a whole pass
+over the queue before it orders it, and the test takes 56 seeks for 300 fragments.
+
+A request does not say which fragment is lost. Loading k + 1 sources would cover any case, but would read k times the disk for nothing
+if the disk has returned. One probe for each batch answers both questions.
