@@ -167,6 +167,11 @@ func serveBuckets(
 	_ context.Context, reader *shard.Reader, start shard.Key, request *bucketsRequest,
 ) (bucketsResponse, error) {
 	response, previous := bucketsResponse{Next: reader.Descriptor().End}, start
+	// The caller may have further buckets in this shard.
+	end := blob.Bucket(slices.Max(request.Buckets) + 1)
+	if end <= findEndBucket(response.Next) && end < blob.BucketCount {
+		response.Next = EncodeKey(end.GetStart())
+	}
 	for _, number := range request.Buckets {
 		bucket := blob.Bucket(number)
 		if bucket > findEndBucket(response.Next) {

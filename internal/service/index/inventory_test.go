@@ -110,3 +110,15 @@ func TestInventoryFindsExactlyTheDifferences(t *testing.T) {
 		}
 	})
 }
+
+// An old disk differs in most buckets of every shard, which takes several requests to each.
+func TestInventoryComparesAllDifferingBucketsOfAShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var local []blob.Key
+		for bucket := blob.Bucket(0); bucket < blob.BucketCount; bucket += 25 {
+			local = append(local, blob.Key{Fingerprint: bucket.GetStart(), ID: core.BlobID{1}})
+		}
+		_, unlisted := compareKeys(t, &index.Inventory{Router: nodetest.Start(t, 2).Nodes[0].Router}, local)
+		require.True(t, slices.Equal(local, unlisted), "found %d of %d blobs", len(unlisted), len(local))
+	})
+}
