@@ -155,7 +155,7 @@ func TestFileThatWaitsForAClaimDelaysNoOther(t *testing.T) {
 		_, err := index.NewClient(c.Nodes[1].Router).FindOrClaim(c.Context(), claim)
 		require.NoError(c, err)
 		outcomes := make(chan []volume.SaveOutcome)
-		go func() { outcomes <- c.getVolume(0).PutAll(c.Context(), puts) }()
+		go func() { outcomes <- c.getVolume(0).PutAll(c.Context(), slices.Clone(puts)) }()
 		time.Sleep(100 * time.Millisecond)
 		c.requireTree(2, puts[1:], false)
 		_, err = c.getVolume(2).Stat(c.Context(), paths[0])
