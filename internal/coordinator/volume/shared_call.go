@@ -51,7 +51,7 @@ func newJobQueue[Lane comparable, Item jobItem](process func(context.Context, La
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithCancel(context.Background())
 			defer cancel()
-			defer cancelAfterJobs(jobs, cancel)()
+			defer cancelAfterJobs(ctx, jobs, cancel)()
 		}
 		ctx, _ = tracing.StartTrace(ctx, batchPeerCount)
 		process(ctx, lane, items)
@@ -102,14 +102,15 @@ func dropAbandonedWrites[Item jobItem](writes []Item, fail func(Item, error)) []
 	return awaited
 }
 
-// cancelAfterJobs calls cancel once the requests of all jobs have ended. It watches one of them at a time.
-func cancelAfterJobs(jobs []*job, cancel context.CancelFunc) (stop func() bool) {
+// cancelAfterJobs cancels shared once the requests of all jobs have ended. It watches one of them at a time.
+func cancelAfterJobs(shared context.Context, jobs []*job, cancel context.CancelFunc) (stop func() bool) {
 	return context.AfterFunc(jobs[0].ctx, func() {
 		if len(jobs) == 1 {
 			cancel()
-		} else {
-			cancelAfterJobs(jobs[1:], cancel)
+			return
 		}
+		stopNext := cancelAfterJobs(shared, jobs[1:], cancel)
+		context.AfterFunc(shared, func() { stopNext() }) // The context of a background task would retain jobs.
 	})
 }
 
