@@ -31,4 +31,4 @@ The table still covers an `open` that has resolved the name and not returned.
 The file is unlinked first and kept open, so a crash leaves no name to clean up. After 30 s, with over 256 such files, or on a file
 system without leases, it is closed and freed at once, as before.
 
-Segments of 32 MiB are still removed in one call, since a compaction is rare and most of such a segment is holes by then.
+Segments of 32 MiB are still removed in one call, which by the same rate stalls for about 4 ms.
