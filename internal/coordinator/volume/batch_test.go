@@ -150,6 +150,7 @@ func TestRegroupedRetryAppliesEachFileOnce(t *testing.T) {
 
 func TestFileThatWaitsForAClaimDelaysNoOther(t *testing.T) {
 	runCluster(t, func(c testCluster) {
+		time.Sleep(time.Minute) // The initial handovers of leadership would discard the claim.
 		puts, paths := generateTree("a", 20)
 		claim := index.Claim{Fingerprint: sha256.Sum256(puts[0].Data), Claimant: "other", HasBody: true, IsStaged: true}
 		_, err := index.NewClient(c.Nodes[1].Router).FindOrClaim(c.Context(), claim)
