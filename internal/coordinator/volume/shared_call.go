@@ -17,6 +17,8 @@ import (
 const (
 	// maxRunningBatches lets a second batch of a lane start while the first waits for its fsync.
 	maxRunningBatches = 2
+	// minRunningItems lets the requests of a moderate burst start at once. See journal/batched-saves.md.
+	minRunningItems = 16
 	// maxBatchLength keeps a call far below rpc.MaxFrameSize, and a log entry at a few milliseconds of work.
 	maxBatchLength = 512
 	// stallTimeout is the longest that items wait for the running batches of their lane.
@@ -57,8 +59,8 @@ func newJobQueue[Lane comparable, Item jobItem](process func(context.Context, La
 		process(ctx, lane, items)
 	}
 	return &batching.Queue[Lane, Item]{
-		Process: processBatch, MaxRunningCount: maxRunningBatches, MaxLength: maxBatchLength,
-		GetStallTimeout: func(Lane) time.Duration { return stallTimeout },
+		Process: processBatch, MaxRunningCount: maxRunningBatches, MinRunningItems: minRunningItems,
+		MaxLength: maxBatchLength, GetStallTimeout: func(Lane) time.Duration { return stallTimeout },
 	}
 }
 

@@ -16,12 +16,14 @@ type startedBatch struct {
 }
 
 // runQueue lets each batch take as many milliseconds as its first item says.
-func runQueue(t *testing.T, addItems func(add func(key string, items ...int))) (batches []startedBatch) {
+func runQueue(
+	t *testing.T, minRunningItems int, addItems func(add func(key string, items ...int)),
+) (batches []startedBatch) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		start := time.Now()
 		queue := &Queue[string, int]{
-			MaxRunningCount: 1, MaxLength: 3,
+			MaxRunningCount: 1, MinRunningItems: minRunningItems, MaxLength: 3,
 			GetStallTimeout: func(string) time.Duration { return 50 * time.Millisecond },
 			Process: func(_ string, items []int) {
 				mu.Lock()
@@ -43,7 +45,7 @@ func runQueue(t *testing.T, addItems func(add func(key string, items ...int))) (
 }
 
 func TestItemsThatArriveDuringABatchShareTheNext(t *testing.T) {
-	batches := runQueue(t, func(add func(string, ...int)) {
+	batches := runQueue(t, 0, func(add func(string, ...int)) {
 		for _, item := range []int{10, 20, 1, 2, 3} {
 			add("a", item)
 		}
@@ -54,8 +56,20 @@ func TestItemsThatArriveDuringABatchShareTheNext(t *testing.T) {
 	}, batches)
 }
 
+func TestItemsWaitOnlyWhileMinRunningItemsRun(t *testing.T) {
+	batches := runQueue(t, 2, func(add func(string, ...int)) {
+		for _, item := range []int{10, 15, 20, 1, 2, 3} {
+			add("a", item)
+		}
+	})
+	// At 15 ms three items are running, so the second worker exits instead of taking the last item.
+	require.Equal(t, []startedBatch{
+		{0, []int{10}}, {0, []int{15}}, {10 * time.Millisecond, []int{20, 1, 2}}, {30 * time.Millisecond, []int{3}},
+	}, batches)
+}
+
 func TestStalledBatchDelaysItsKeyOnlyOnce(t *testing.T) {
-	batches := runQueue(t, func(add func(string, ...int)) {
+	batches := runQueue(t, 0, func(add func(string, ...int)) {
 		add("a", 10_000)
 		add("a", 1)
 		time.Sleep(time.Second)

@@ -15,6 +15,9 @@ type Queue[Key comparable, Item any] struct {
 	// MaxRunningCount is the number of concurrent batches of one key. A higher one gives shorter waits, and
 	// smaller batches.
 	MaxRunningCount int
+	// MinRunningItems is the number of running items of one key below which MaxRunningCount does not apply. So few
+	// items would save little by sharing a batch, and each would wait for a part of a round trip.
+	MinRunningItems int
 	// MaxLength is the number of items at which a batch ends.
 	MaxLength int
 	// GetStallTimeout returns the age at which the running batches of a key stop counting toward
@@ -30,6 +33,8 @@ type lane[Item any] struct {
 	queued []Item
 	// runningCount is the number of the lane's workers, and idleCount that of those that have not taken a batch yet.
 	runningCount, idleCount int
+	// runningItemCount is the sum of the lengths of the running batches.
+	runningItemCount int
 	// lastStart is the time at which the youngest batch began.
 	lastStart time.Time
 	// stallTimer runs while queued items wait for a worker.
@@ -56,10 +61,16 @@ func (q *Queue[Key, Item]) addItems(key Key, items []Item) {
 	q.startWorkers(key, current)
 }
 
+// isFull reports whether current must not get another worker. It requires mu.
+func (q *Queue[Key, Item]) isFull(current *lane[Item]) bool {
+	return current.runningCount >= q.MaxRunningCount &&
+		current.runningItemCount+current.idleCount*q.MaxLength >= q.MinRunningItems
+}
+
 // startWorkers ensures that a worker or the stall timer is responsible for each queued item. It requires mu.
 func (q *Queue[Key, Item]) startWorkers(key Key, current *lane[Item]) {
 	for len(current.queued) > current.idleCount*q.MaxLength {
-		if current.runningCount == q.MaxRunningCount {
+		if q.isFull(current) {
 			q.startStallTimer(key, current)
 			return
 		}
@@ -87,31 +98,33 @@ func (q *Queue[Key, Item]) startStallTimer(key Key, current *lane[Item]) {
 }
 
 func (q *Queue[Key, Item]) runWorker(key Key, current *lane[Item]) {
-	for batch := q.takeBatch(key, current, true); len(batch) > 0; batch = q.takeBatch(key, current, false) {
+	for batch := q.takeBatch(key, current, 0); len(batch) > 0; batch = q.takeBatch(key, current, len(batch)) {
 		q.Process(key, batch)
 	}
 }
 
-// takeBatch returns nothing if the worker must exit.
-func (q *Queue[Key, Item]) takeBatch(key Key, current *lane[Item], isFirst bool) []Item {
+// takeBatch returns nothing if the worker must exit. finishedLength is that of its last batch, or zero at its start.
+func (q *Queue[Key, Item]) takeBatch(key Key, current *lane[Item], finishedLength int) []Item {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if isFirst {
+	if finishedLength == 0 {
 		current.idleCount--
 	}
+	current.runningCount--
+	current.runningItemCount -= finishedLength
 	if current.stallTimer != nil {
 		current.stallTimer.Stop()
 		current.stallTimer = nil
 	}
-	if len(current.queued) == 0 {
-		if current.runningCount--; current.runningCount == 0 && q.lanes[key] == current {
-			delete(q.lanes, key)
-		}
-		return nil
+	var batch []Item
+	if length := min(len(current.queued), q.MaxLength); length > 0 && !q.isFull(current) {
+		batch = slices.Clip(current.queued[:length])
+		current.queued, current.lastStart = current.queued[length:], time.Now()
+		current.runningCount++
+		current.runningItemCount += length
 	}
-	length := min(len(current.queued), q.MaxLength)
-	batch := slices.Clip(current.queued[:length])
-	current.queued, current.lastStart = current.queued[length:], time.Now()
-	q.startWorkers(key, current)
+	if q.startWorkers(key, current); current.runningCount == 0 && q.lanes[key] == current {
+		delete(q.lanes, key)
+	}
 	return batch
 }
