@@ -11,36 +11,44 @@ import (
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
 
-// BenchmarkCodedMoves measures small saves while one of 8 hosts gives up half of its fragments, first because
-// it is fuller than the others, and then another because it is drained.
+// BenchmarkCodedMoves measures small saves while one of 8 hosts gives up its fragments.
 func BenchmarkCodedMoves(b *testing.B) {
-	const fileMiB = 32
-	cluster := testcluster.Start(b, testcluster.Config{
-		NodeCount: 8, HasDefaultIntervals: true, Faults: &faultinject.Config{},
+	b.Run("rebalancing", func(b *testing.B) {
+		measureMoves(b, func(_ *testcluster.Cluster, source *testcluster.Node) {
+			source.SetFaults(faultinject.Settings{ReportedFreePercent: 30})
+		})
 	})
-	for _, node := range cluster.Nodes {
-		node.SetFaults(faultinject.Settings{DiskCapacity: 1 << 40})
-	}
+	b.Run("drain", func(b *testing.B) {
+		measureMoves(b, func(cluster *testcluster.Cluster, source *testcluster.Node) {
+			cluster.RetryCommand("node", "drain", source.Host)
+		})
+	})
+}
+
+func measureMoves(b *testing.B, startMoves func(cluster *testcluster.Cluster, source *testcluster.Node)) {
+	const fileMiB, progressInterval = 32, 3 * time.Second
+	cluster := testcluster.Start(b, testcluster.Config{
+		NodeCount: 8, HasDefaultIntervals: true,
+		Faults: &faultinject.Config{Settings: faultinject.Settings{ReportedFreePercent: 90}},
+	})
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
 		path := fmt.Sprint(index)
 		return cluster.GetNode(index).PutFile(b.Context(), path, testcluster.GenerateContent(path, fileMiB<<20))
 	}))
-	measureMove := func(name string, source *testcluster.Node, startMove func()) {
-		cluster.WaitForConvergence()
-		b.ReportMetric(measureSaveP99(b, cluster, func() { time.Sleep(10 * time.Second) }), "p99-before-"+name+"-ms")
-		initialBytes := source.GetReport().Usage.ContentBytes
-		waitForContentBytes := func(limit int64) {
-			source.WaitForReport(func(report faultinject.Report) bool { return report.Usage.ContentBytes < limit })
+	cluster.WaitForConvergence()
+	b.ReportMetric(measureSaveP99(b, cluster, func() { time.Sleep(5 * time.Second) }), "p99-before-ms")
+
+	source := cluster.Nodes[0]
+	initialBytes := source.GetReport().Usage.ContentBytes
+	startMoves(cluster, source)
+	hasBegun := func(report faultinject.Report) bool { return report.Usage.ContentBytes < initialBytes }
+	remainingBytes, start := source.WaitForReport(hasBegun).Usage.ContentBytes, time.Now()
+	b.ReportMetric(measureSaveP99(b, cluster, func() {
+		// A pass of the rebalancer may end before half of the bytes have moved.
+		for previousBytes := initialBytes; remainingBytes < previousBytes && remainingBytes > initialBytes/2; {
+			time.Sleep(progressInterval)
+			previousBytes, remainingBytes = remainingBytes, source.GetReport().Usage.ContentBytes
 		}
-		startMove()
-		waitForContentBytes(initialBytes - fileMiB<<20/8)
-		start := time.Now()
-		b.ReportMetric(measureSaveP99(b, cluster, func() { waitForContentBytes(initialBytes / 2) }), "p99-"+name+"-ms")
-		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
-	}
-	full, drained := cluster.Nodes[0], cluster.Nodes[1]
-	measureMove("rebalancing", full, func() {
-		full.SetFaults(faultinject.Settings{DiskCapacity: faultinject.SumFileSizes(full.DataDirectory) * 5 / 4})
-	})
-	measureMove("drain", drained, func() { cluster.RetryCommand("node", "drain", drained.Host) })
+	}), "p99-during-ms")
+	b.ReportMetric(float64(initialBytes-remainingBytes)/1e6/time.Since(start).Seconds(), "moved-MB/s")
 }

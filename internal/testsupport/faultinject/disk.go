@@ -34,6 +34,9 @@ func SumFileSizes(directory string) (total int64) {
 }
 
 func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if percent := f.injector.settings.Load().ReportedFreePercent; percent != 0 {
+		return vfs.DiskUsage{TotalBytes: 100 << 30, UsedBytes: (100 - percent) << 30, AvailBytes: percent << 30}, nil
+	}
 	capacity := f.injector.settings.Load().DiskCapacity
 	if capacity == 0 {
 		return f.FS.GetDiskUsage(path)
