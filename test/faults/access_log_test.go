@@ -41,7 +41,8 @@ func TestSlowSavesNameTheStepAndThePausedPeer(t *testing.T) {
 		})
 		time.Sleep(2 * time.Second)
 		isSameTerm := slices.ContainsFunc(coordinator.GetReport().Shards, func(status shard.Status) bool {
-			return status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains("slow/") && status.Term == term
+			return status.Descriptor.Kind == shard.Namespace && status.Descriptor.Contains("slow/") &&
+				status.Term == term
 		})
 		leader.Resume()
 		others[1].Resume()

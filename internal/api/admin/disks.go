@@ -77,7 +77,8 @@ func (b *statusBuilder) diagnoseDisks(node *schema.Node) {
 		b.diagnoseDisk(&described)
 	}
 	if len(node.Disks) > 0 && b.dataFreePercents[node.ID] < lowSpacePercent {
-		b.addProblem("low_space", fmt.Sprintf("the data directory of node %s on host %s is almost full", node.ID, node.Host),
+		b.addProblem("low_space", fmt.Sprintf("the data directory of node %s on host %s is almost full",
+			node.ID, node.Host),
 			"small files and metadata cannot use the disks; add hosts, delete files or enlarge that file system")
 	}
 }
@@ -86,7 +87,8 @@ func (b *statusBuilder) diagnoseDisk(d *schema.Disk) {
 	name := fmt.Sprintf("disk %s at %q on host %s", d.ID, d.Directory, d.Host)
 	switch {
 	case d.ID == "":
-		b.addProblem("disk_unusable", fmt.Sprintf("directory %q on host %s is not used: %s", d.Directory, d.Host, d.Reason),
+		b.addProblem("disk_unusable", fmt.Sprintf("directory %q on host %s is not used: %s",
+			d.Directory, d.Host, d.Reason),
 			"mount an empty disk there or one of this node, or remove the directory from `--disk`")
 	case d.State != disk.Online.String():
 		code := "disk_failed"

@@ -41,7 +41,8 @@ func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *fixture)
 // sendRequest takes a method, a target and an optional body, separated by spaces.
 func (f *fixture) sendRequest(line string) *httptest.ResponseRecorder {
 	parts := append(strings.SplitN(line, " ", 3), "")
-	request, response := httptest.NewRequestWithContext(f.t.Context(), parts[0], parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(f.t.Context(), parts[0], parts[1], strings.NewReader(parts[2]))
+	response := httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+f.bearer)
 	f.newHandler(f.Nodes[0]).ServeHTTP(response, request)
 	return response
@@ -68,7 +69,9 @@ func fetchJSON[T any](f *fixture, line string) (value T) {
 }
 
 func (f *fixture) saveFile(path, content string) {
-	request := volume.PutRequest{Target: volume.Target{Path: core.Path(path)}, Body: strings.NewReader(content), Size: int64(len(content))}
+	request := volume.PutRequest{
+		Target: volume.Target{Path: core.Path(path)}, Body: strings.NewReader(content), Size: int64(len(content)),
+	}
 	_, err := f.Nodes[1].Volume.Put(f.t.Context(), request)
 	require.NoError(f.t, err)
 }
@@ -89,7 +92,9 @@ func TestStatusSeesEveryAcknowledgedWrite(t *testing.T) {
 			f.saveFile(fmt.Sprint(count), "12345")
 			status := fetchJSON[schema.Status](f, "GET /v1/status")
 			require.Empty(t, status.Problems)
-			require.Equal(t, []int64{count, 5 * count, 5, 10}, []int64{status.FileCount, status.LogicalBytes, status.DistinctBytes, status.PhysicalBytes})
+			require.Equal(t, []int64{count, 5 * count, 5, 10}, []int64{
+				status.FileCount, status.LogicalBytes, status.DistinctBytes, status.PhysicalBytes,
+			})
 			time.Sleep(30 * time.Millisecond)
 		}
 		require.NoError(t, f.Nodes[2].Volume.Delete(t.Context(), volume.DeleteRequest{Path: "1"}))
@@ -116,9 +121,13 @@ func TestChangesAreLoggedWithTheirToken(t *testing.T) {
 		revoked := f.CreateToken(auth.Read)
 		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=builds/&max_age=1d")
 		f.requireCode(http.StatusNoContent, "DELETE /v1/tokens/"+revoked.ID)
-		require.Regexp(t, "token="+f.RootToken.ID+` .* route="PUT /v1/retention" target=builds/\n.* target=`+revoked.ID, f.log.String())
-		for _, prefix := range []string{"DELETE /v1/tokens/", "DELETE /v1/tokens/" + revoked.ID + ".", "GET /v1/tokens/"} {
-			require.NotContains(t, f.requireCode(http.StatusNotFound, prefix+revoked.Secret), revoked.Secret, "the gateway logs this error")
+		require.Regexp(t, "token="+f.RootToken.ID+` .* route="PUT /v1/retention" target=builds/\n.* target=`+revoked.ID,
+			f.log.String())
+		for _, prefix := range []string{
+			"DELETE /v1/tokens/", "DELETE /v1/tokens/" + revoked.ID + ".", "GET /v1/tokens/",
+		} {
+			require.NotContains(t, f.requireCode(http.StatusNotFound, prefix+revoked.Secret), revoked.Secret,
+				"the gateway logs this error")
 		}
 		require.NotContains(t, f.log.String(), revoked.Secret)
 	})
@@ -162,8 +171,10 @@ func TestOnlyEndpointsNeedNoAdminGrant(t *testing.T) {
 
 		f.bearer = new(f.CreateToken(auth.AllGrants &^ auth.Admin)).FormatBearer()
 		for _, line := range []string{
-			"GET /v1/status", "GET /v1/fsck", "GET /v1/nodes", "PUT " + drain, "DELETE /v1/nodes/1", "POST /v1/recovery", "POST /v1/reclamation/resume",
-			"GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/1", "PUT /v1/retention", "GET /v1/retention/preview", "GET /v1/debug/pprof/heap",
+			"GET /v1/status", "GET /v1/fsck", "GET /v1/nodes", "PUT " + drain, "DELETE /v1/nodes/1",
+			"POST /v1/recovery", "POST /v1/reclamation/resume",
+			"GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/1", "PUT /v1/retention",
+			"GET /v1/retention/preview", "GET /v1/debug/pprof/heap",
 		} {
 			f.requireCode(http.StatusForbidden, line)
 		}
@@ -176,7 +187,8 @@ func TestOnlyEndpointsNeedNoAdminGrant(t *testing.T) {
 
 func TestTokenRoutes(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, f *fixture) {
-		created := fetchJSON[schema.Token](f, `POST /v1/tokens {"name": "ci", "grants": ["Read", "write"], "prefixes": ["ci/"], "expires_in": "30d"}`)
+		created := fetchJSON[schema.Token](f,
+			`POST /v1/tokens {"name": "ci", "grants": ["Read", "write"], "prefixes": ["ci/"], "expires_in": "30d"}`)
 		token, err := auth.Authenticate(t.Context(), f.Nodes[1].Mirror, created.ID, created.Secret)
 		require.NoError(t, err)
 		require.Equal(t, auth.Read|auth.Write, token.Grants)
@@ -200,7 +212,8 @@ func TestRetentionPreviewMatchesTheRule(t *testing.T) {
 		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=ci/keep/&max_age=30d")
 		preview := fetchJSON[schema.RulePreview](f, "GET /v1/retention/preview?prefix=ci/&max_age=1m")
 		require.Equal(t, schema.RulePreview{FileCount: 1, LogicalBytes: 3, Examples: []string{"ci/old"}}, preview)
-		require.Equal(t, []schema.Rule{{Prefix: "ci/keep/", MaxAge: "30d"}}, fetchJSON[schema.RuleList](f, "GET /v1/retention").Rules)
+		require.Equal(t, []schema.Rule{{Prefix: "ci/keep/", MaxAge: "30d"}},
+			fetchJSON[schema.RuleList](f, "GET /v1/retention").Rules)
 		f.requireCode(http.StatusNoContent, "PUT /v1/retention?prefix=ci/&max_age=1m")
 		time.Sleep(20 * time.Second)
 		require.EqualValues(t, 3, fetchJSON[schema.Status](f, "GET /v1/status").FileCount)

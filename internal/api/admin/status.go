@@ -175,7 +175,9 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 		return
 	}
 	node.PhysicalBytes, node.CapacityBytes, node.FreeBytes = usage.ContentBytes, usage.CapacityBytes, usage.FreeBytes
-	node.BlobCount, node.PendingBlobCount, node.CorruptBlobCount = usage.BlobCount, usage.PendingCount, usage.CorruptCount
+	node.BlobCount = usage.BlobCount
+	node.PendingBlobCount = usage.PendingCount
+	node.CorruptBlobCount = usage.CorruptCount
 	node.Version, node.SecretIDs = usage.BinaryVersion, usage.SecretIDs
 	node.Disks, b.dataFreePercents[node.ID] = describeDisks(node, usage.Disks), usage.DataFreePercent
 	if node.Liveness != core.Dead.String() {
@@ -229,7 +231,9 @@ func (b *statusBuilder) addDamage() {
 }
 
 func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) {
-	described := schema.Shard{ID: descriptor.ID.String(), Kind: descriptor.Kind.String(), Start: string(descriptor.Start)}
+	described := schema.Shard{
+		ID: descriptor.ID.String(), Kind: descriptor.Kind.String(), Start: string(descriptor.Start),
+	}
 	var newest control.ReplicaReport
 	var silentVoters, awaited []core.NodeID
 	isDegraded := false

@@ -21,7 +21,9 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 	}
 	survey := h.config.Control.CollectSurvey(r.Context())
 	status := h.buildStatus(survey)
-	check := schema.StopCheck{UnavailableShards: []string{}, UnreadableContent: []string{}, ImpairedHosts: []schema.ImpairedHost{}}
+	check := schema.StopCheck{
+		UnavailableShards: []string{}, UnreadableContent: []string{}, ImpairedHosts: []schema.ImpairedHost{},
+	}
 	reports := map[core.NodeID]*control.Report{}
 	for position := range survey.Reports {
 		reports[survey.Reports[position].Node] = &survey.Reports[position]

@@ -74,12 +74,14 @@ func (p *resizePlanner) planResize(m measurement) resize {
 	leftCount, _ := slices.BinarySearch(keys, previous)
 	start := m.descriptor.Start
 	switch {
-	case p.candidate != "" && m.hasSpareHost && isValidBoundary(&m.descriptor, previous) && 4*min(leftCount, len(keys)-leftCount) >= len(keys):
+	case p.candidate != "" && m.hasSpareHost && isValidBoundary(&m.descriptor, previous) &&
+		4*min(leftCount, len(keys)-leftCount) >= len(keys):
 		p.candidate = ""
 		return resize{splitKey: previous}
 	case m.rowCount > p.SplitRows:
 		return resize{splitsAtMedian: true}
-	case p.quietCheckCount >= quietChecksToMerge && start != "" && !slices.Contains(ListInitialSplitKeys()[m.descriptor.Kind], start):
+	case p.quietCheckCount >= quietChecksToMerge && start != "" &&
+		!slices.Contains(ListInitialSplitKeys()[m.descriptor.Kind], start):
 		return resize{mergesLeft: true}
 	}
 	return resize{}

@@ -143,12 +143,15 @@ func (t *task) buildPlanInput(ctx context.Context, summary *mirrorSummary) (*pla
 	if descriptor.Generation != t.generation {
 		t.generation, t.changedAt = descriptor.Generation, time.Now()
 	}
-	isPublished := t.publishEntry(control.DirectoryEntry{Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy})
+	isPublished := t.publishEntry(control.DirectoryEntry{
+		Descriptor: descriptor, Term: status.Term, Leader: status.Leader, IsBusy: t.resizer.isBusy,
+	})
 	observed := &planInput{
 		descriptor: descriptor, leader: status.Leader, largeClusterHosts: t.LargeClusterHosts,
 		members: summary.members, rings: summary.rings, isCurrent: map[core.NodeID]bool{},
-		mayRebalance:   isPublished && !status.IsFrozen,
-		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) && time.Since(t.changedAt) > t.LearnerTimeout,
+		mayRebalance: isPublished && !status.IsFrozen,
+		isLearnerStuck: descriptor.CountVoters() < len(descriptor.Replicas) &&
+			time.Since(t.changedAt) > t.LearnerTimeout,
 	}
 	if time.Now().Before(t.avoidedUntil) {
 		observed.avoided = t.avoided

@@ -42,7 +42,8 @@ func newFixture(t *testing.T, options ...nodetest.Option) *fixture {
 	f.index = index.NewClient(f.Nodes[0].Router)
 	for _, data := range [][]byte{make([]byte, 2<<20), smallData} {
 		saved, err := f.Nodes[0].Volume.Put(t.Context(), volume.PutRequest{
-			Target: volume.Target{Path: core.Path(fmt.Sprint(len(data)))}, Body: bytes.NewReader(data), Size: int64(len(data)),
+			Target: volume.Target{Path: core.Path(fmt.Sprint(len(data)))}, Body: bytes.NewReader(data),
+			Size: int64(len(data)),
 		})
 		require.NoError(t, err)
 		f.ref = index.Ref{Fingerprint: saved.File.Fingerprint, ID: saved.File.Ref, Path: saved.File.Path}
@@ -90,9 +91,12 @@ func (f *fixture) raiseRefCount() error {
 	for position := range f.Nodes {
 		const entryTable = 1
 		f.StopNode(position)
-		db, err := database.Open(database.Config{FS: f.Disks[position], Directory: "/data/metadata", Logger: slog.New(slog.DiscardHandler)})
+		db, err := database.Open(database.Config{
+			FS: f.Disks[position], Directory: "/data/metadata", Logger: slog.New(slog.DiscardHandler),
+		})
 		require.NoError(f, err)
-		require.NoError(f, db.Set(append([]byte{byte(shard.Index), entryTable}, f.ref.Fingerprint[:]...), codec.Encode(&f.entry), nil))
+		require.NoError(f, db.Set(append([]byte{byte(shard.Index), entryTable}, f.ref.Fingerprint[:]...),
+			codec.Encode(&f.entry), nil))
 		require.NoError(f, db.Close())
 		require.NoError(f, f.StartNode(position))
 	}
@@ -141,7 +145,9 @@ func TestFindsPlantedDamage(t *testing.T) {
 		}, []fsck.Problem{fsck.OrphanedRefs}},
 
 		"undelivered acquisition": {func(f *fixture) error {
-			link := volume.LinkRequest{Target: volume.Target{Path: "copy"}, Fingerprint: f.ref.Fingerprint, Size: f.entry.Size}
+			link := volume.LinkRequest{
+				Target: volume.Target{Path: "copy"}, Fingerprint: f.ref.Fingerprint, Size: f.entry.Size,
+			}
 			_, err := f.Nodes[0].Volume.Link(f.Context(), link)
 			return err
 		}, []fsck.Problem{fsck.OutboxRows}},
@@ -153,21 +159,26 @@ func TestFindsPlantedDamage(t *testing.T) {
 		"wrong ref count": {(*fixture).raiseRefCount, []fsck.Problem{fsck.WrongRefCounts}},
 
 		"blob without entry": {func(f *fixture) error {
-			_, err := f.Nodes[1].Blobs.PutBlock(blob.Key{Fingerprint: sha256.Sum256([]byte("x"))}, blob.CompressBlock([]byte("x"), nil))
+			_, err := f.Nodes[1].Blobs.PutBlock(blob.Key{Fingerprint: sha256.Sum256([]byte("x"))},
+				blob.CompressBlock([]byte("x"), nil))
 			return err
 		}, []fsck.Problem{fsck.OrphanedBlobs, fsck.PendingBlobs}},
 
 		"third replica": {func(f *fixture) error {
 			replicas := f.entry.Replicas
 			for _, n := range f.Nodes {
-				if !slices.ContainsFunc(replicas, func(location core.Location) bool { return location.Node == n.ID() }) {
-					_, err := n.Blobs.PutBlock(blob.Key{Fingerprint: f.ref.Fingerprint}, blob.CompressBlock(smallData, nil))
+				if !slices.ContainsFunc(replicas, func(location core.Location) bool {
+					return location.Node == n.ID()
+				}) {
+					_, err := n.Blobs.PutBlock(blob.Key{Fingerprint: f.ref.Fingerprint},
+						blob.CompressBlock(smallData, nil))
 					require.NoError(f, err)
 					replicas = append(replicas, core.Location{Node: n.ID()})
 				}
 			}
 			return f.index.Relist(f.Context(), index.Relisting{
-				Expected: f.entry.ToContent(f.ref.Fingerprint), Content: core.Content{Replicas: replicas}, Epoch: f.ref.Epoch,
+				Expected: f.entry.ToContent(f.ref.Fingerprint), Content: core.Content{Replicas: replicas},
+				Epoch: f.ref.Epoch,
 			})
 		}, []fsck.Problem{fsck.SurplusReplicas, fsck.PendingBlobs}},
 

@@ -117,7 +117,9 @@ func TestUndeliveredChangesCauseNoImbalance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, func(config *node.Config) { config.EpochInterval = time.Second })
 		member := f.Nodes[0]
-		link := volume.LinkRequest{Target: volume.Target{Path: "copy"}, Fingerprint: f.ref.Fingerprint, Size: f.entry.Size}
+		link := volume.LinkRequest{
+			Target: volume.Target{Path: "copy"}, Fingerprint: f.ref.Fingerprint, Size: f.entry.Size,
+		}
 		for range 40 {
 			_, err := member.Volume.Link(t.Context(), link) // queues an acquisition, and the release of the last link
 			require.NoError(t, err)

@@ -19,7 +19,9 @@ const deliveryTimeout = 3 * time.Second
 func (s *Service) DeliverAcquisitions(ctx context.Context, rows []shard.Record[namespace.Acquisition]) []bool {
 	acquisitions := make([]index.Acquisition, len(rows))
 	for position, row := range rows {
-		ref := index.Ref{Fingerprint: row.Value.Content.Fingerprint, ID: row.ID, Path: core.Path(row.Key), Epoch: row.Value.Epoch}
+		ref := index.Ref{
+			Fingerprint: row.Value.Content.Fingerprint, ID: row.ID, Path: core.Path(row.Key), Epoch: row.Value.Epoch,
+		}
 		acquisitions[position] = index.Acquisition{Ref: ref, Sealed: row.Value.Content}
 	}
 	return deliverToIndex(ctx, s, acquisitions, s.index.AcquireRefs)

@@ -90,7 +90,9 @@ func New(config Config) *Service {
 	config.AuditInterval = cmp.Or(config.AuditInterval, 24*time.Hour)
 	config.AuditsPerScrub = cmp.Or(config.AuditsPerScrub, 30)
 	endpoint := config.Router.Endpoint()
-	s := &Service{config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router)}
+	s := &Service{
+		config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router),
+	}
 	s.foundMissingBlobs = make(chan struct{}, 1)
 	s.placement.confinements = make(chan struct{}, 1)
 	s.placement.markerLock, s.placement.initialMarker = make(chan struct{}, 1), readPlacementMarker(config.DB)

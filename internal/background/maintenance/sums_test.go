@@ -54,7 +54,9 @@ func TestAuditsOfAConvergedClusterReadNoRows(t *testing.T) {
 		require.Zero(t, countAuditedRows(cluster))
 
 		for fileIndex := range 3 {
-			require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: core.Path(fmt.Sprint(fileIndex))}))
+			require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{
+				Path: core.Path(fmt.Sprint(fileIndex)),
+			}))
 		}
 		putFile(t, first, fileCount)
 		waitForBlobCount(t, cluster, 2*(fileCount-2))

@@ -29,7 +29,8 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		accept := func(s *save, current index.Answer) step { return s.acceptEntry(current.Entry, current.Err) }
 		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), accept)
 	case stepRenew:
-		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRenewal)
+		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)),
+			(*save).acceptRenewal)
 	case stepProbe:
 		v.probeSaves(ctx, saves)
 	case stepRecheck:

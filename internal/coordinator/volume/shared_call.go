@@ -45,7 +45,9 @@ func (j *job) getJob() *job { return j }
 
 // newJobQueue returns a queue whose batches run in a context that ends with the last of their requests. It has
 // a trace of its own, which process must pass on with recordStep.
-func newJobQueue[Lane comparable, Item jobItem](process func(context.Context, Lane, []Item)) *batching.Queue[Lane, Item] {
+func newJobQueue[Lane comparable, Item jobItem](
+	process func(context.Context, Lane, []Item),
+) *batching.Queue[Lane, Item] {
 	processBatch := func(lane Lane, items []Item) {
 		jobs := slices.Compact(batching.Map(items, Item.getJob))
 		ctx := jobs[0].ctx

@@ -94,7 +94,8 @@ func (v *Volume) validateTarget(target *Target) error {
 		size += len(name) + len(value)
 	}
 	if size > core.MaxAttributesSize {
-		return fmt.Errorf("%w: content type and metadata have %d bytes, the limit is %d", core.ErrInvalid, size, core.MaxAttributesSize)
+		return fmt.Errorf("%w: content type and metadata have %d bytes, the limit is %d",
+			core.ErrInvalid, size, core.MaxAttributesSize)
 	}
 	return cmp.Or(target.Path.Validate(), v.validateIdempotency(target.Idempotency))
 }
@@ -106,7 +107,8 @@ func (v *Volume) validateIdempotency(idempotency Idempotency) error {
 	}
 	now, expires := v.config.Clock(), idempotency.Expires.Time()
 	if lifetime := expires.Sub(now); lifetime <= 0 || lifetime > MaxKeyLifetime {
-		return fmt.Errorf("%w: expiry %s is not within %s after the node's time %s", core.ErrKeyExpired, expires, MaxKeyLifetime, now.UTC())
+		return fmt.Errorf("%w: expiry %s is not within %s after the node's time %s",
+			core.ErrKeyExpired, expires, MaxKeyLifetime, now.UTC())
 	}
 	return nil
 }

@@ -69,7 +69,9 @@ func (c *Client) RestoreRefs(ctx context.Context, refs []Ref) error {
 	calls := make([]shard.Call[acquireRequest, codec.Empty], len(refs))
 	epoch := c.router.Endpoint().Epochs().Now()
 	for index, ref := range refs {
-		calls[index].Header = shard.Header{Key: EncodeKey(ref.Fingerprint), ID: core.NewID[core.CommandID](), Epoch: epoch}
+		calls[index].Header = shard.Header{
+			Key: EncodeKey(ref.Fingerprint), ID: core.NewID[core.CommandID](), Epoch: epoch,
+		}
 		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path}
 	}
 	restoreRefCommand.CallBatch(ctx, c.router, calls)
@@ -110,7 +112,8 @@ func (c *Client) FindMissingRefs(ctx context.Context, refs []Ref) (missing []Ref
 func listRefCalls[Response any](refs []Ref) []shard.Call[core.RefID, Response] {
 	calls := make([]shard.Call[core.RefID, Response], len(refs))
 	for index, ref := range refs {
-		calls[index].Header, calls[index].Request = shard.Header{Key: EncodeKey(ref.Fingerprint), Epoch: ref.Epoch}, ref.ID
+		calls[index].Header = shard.Header{Key: EncodeKey(ref.Fingerprint), Epoch: ref.Epoch}
+		calls[index].Request = ref.ID
 	}
 	return calls
 }

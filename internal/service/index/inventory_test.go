@@ -49,7 +49,9 @@ type sortedCatalog []blob.Key
 
 func (c sortedCatalog) selectBuckets(first, end blob.Bucket) []blob.Key {
 	findIndex := func(bucket blob.Bucket) int {
-		return sort.Search(len(c), func(position int) bool { return blob.FindBucket(c[position].Fingerprint) >= bucket })
+		return sort.Search(len(c), func(position int) bool {
+			return blob.FindBucket(c[position].Fingerprint) >= bucket
+		})
 	}
 	return c[findIndex(first):findIndex(end)]
 }

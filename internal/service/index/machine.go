@@ -67,16 +67,22 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	rankingQuery.Handle(machine, serveRanking)
 	claimQuery.Handle(machine, claims.serveClaim)
 	renewQuery.Handle(machine, claims.serveRenew)
-	repairQuery.Handle(machine, func(ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty) (core.Content, error) {
+	repairQuery.Handle(machine, func(
+		ctx context.Context, _ *shard.Reader, key shard.Key, _ *codec.Empty,
+	) (core.Content, error) {
 		return config.PollRepair(ctx, DecodeKey(key))
 	})
-	outageQuery.Handle(machine, func(_ context.Context, reader *shard.Reader, key shard.Key, outage *Outage) (outagePage, error) {
+	outageQuery.Handle(machine, func(
+		_ context.Context, reader *shard.Reader, key shard.Key, outage *Outage,
+	) (outagePage, error) {
 		return evaluateOutagePage(reader, config.GetTopology(), key, outage), nil
 	})
 	RefScanner.Handle(machine, scanRefs)
 	BlobResolver.Handle(machine, func(reader *shard.Reader, key shard.Key, id [16]byte) bool {
 		entry, _ := getEntry(reader, key)
-		return slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool { return location.Blob == id })
+		return slices.ContainsFunc(entry.ListLocations(), func(location core.Location) bool {
+			return location.Blob == id
+		})
 	})
 	return machine
 }

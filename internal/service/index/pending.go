@@ -40,10 +40,13 @@ func applyConfirmRef(tx *shard.Transaction, key shard.Key, id *core.RefID) (code
 // without a link and returns those with one.
 func NewPendingRefTask(resolve func(context.Context, []Ref) (linked []Ref, _ error)) shard.Task {
 	return func(ctx context.Context, leader *shard.Leader) {
-		queue := shard.Queue[Ref]{Table: pendingTable, Decode: decodeRef, Process: func(ctx context.Context, refs []Ref) {
-			linked, _ := resolve(ctx, refs) // An unresolved ref stays queued.
-			confirmRefCommand.CallBatch(ctx, leader.Router(), listRefCalls[codec.Empty](linked))
-		}}
+		queue := shard.Queue[Ref]{
+			Table: pendingTable, Decode: decodeRef,
+			Process: func(ctx context.Context, refs []Ref) {
+				linked, _ := resolve(ctx, refs) // An unresolved ref stays queued.
+				confirmRefCommand.CallBatch(ctx, leader.Router(), listRefCalls[codec.Empty](linked))
+			},
+		}
 		queue.Run(ctx, leader)
 	}
 }

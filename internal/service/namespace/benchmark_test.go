@@ -59,13 +59,16 @@ func BenchmarkApply(b *testing.B) {
 // BenchmarkUsage measures a shard of the size at which it splits.
 func BenchmarkUsage(b *testing.B) {
 	const linkCount = 1_000_000
-	db, err := database.Open(database.Config{FS: vfs.Default, Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	db, err := database.Open(database.Config{
+		FS: vfs.Default, Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	})
 	require.NoError(b, err)
 	defer db.Close()
 	full := shard.NewStandalone(db, NewMachine(MachineConfig{}))
 	for number := range linkCount {
 		file := generateArtifact(number)
-		_, err := linkCommand.CallStandalone(full, shard.Header{Key: shard.Key(file.Path)}, &linkRequest{File: core.File{Ref: file.Ref}})
+		_, err := linkCommand.CallStandalone(full, shard.Header{Key: shard.Key(file.Path)},
+			&linkRequest{File: core.File{Ref: file.Ref}})
 		require.NoError(b, err)
 	}
 	reader, usage, index := full.NewReader(), &usageIndexes{}, &usageIndex{}
@@ -91,13 +94,15 @@ func BenchmarkUsage(b *testing.B) {
 	})
 	benchmarkUpdate := func(b *testing.B, update func(*shard.Transaction, *core.File)) {
 		machine := &shard.Machine{Kind: shard.Namespace}
-		linkCommand.Handle(machine, func(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
-			defer update(tx, &request.File)
-			return linkWriter{&usageIndexes{}}.applyLink(tx, key, request)
-		})
+		linkCommand.Handle(machine,
+			func(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+				defer update(tx, &request.File)
+				return linkWriter{&usageIndexes{}}.applyLink(tx, key, request)
+			})
 		for updated := shard.NewStandalone(db, machine); b.Loop(); {
 			file := generateArtifact(rand.IntN(linkCount))
-			_, err := linkCommand.CallStandalone(updated, shard.Header{Key: shard.Key(file.Path)}, &linkRequest{File: file})
+			_, err := linkCommand.CallStandalone(updated, shard.Header{Key: shard.Key(file.Path)},
+				&linkRequest{File: file})
 			require.NoError(b, err)
 		}
 	}

@@ -51,7 +51,9 @@ func newLinkResult(file *core.File, isOverwrite bool) linkResult {
 	}
 }
 
-func (w linkWriter) applyUnlink(tx *shard.Transaction, key shard.Key, precondition *core.Precondition) (codec.Empty, error) {
+func (w linkWriter) applyUnlink(
+	tx *shard.Transaction, key shard.Key, precondition *core.Precondition,
+) (codec.Empty, error) {
 	current := getLink(&tx.Reader, key)
 	if err := precondition.Check(current); err != nil {
 		return codec.Empty{}, err

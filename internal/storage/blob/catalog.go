@@ -51,9 +51,11 @@ func loadCatalog(config *Config) (*catalog, error) {
 	case !exists:
 		c.state.HasFileRows, c.state.HasKeySums = true, true
 	case c.state.Version > catalogVersion:
-		return nil, fmt.Errorf("blob catalog version %d is not supported: expected 1 to %d", c.state.Version, catalogVersion)
+		return nil, fmt.Errorf("blob catalog version %d is not supported: expected 1 to %d",
+			c.state.Version, catalogVersion)
 	case c.state.BlockSize != config.BlockSize:
-		return nil, fmt.Errorf("BlockSize is %d, but the store was written with %d", config.BlockSize, c.state.BlockSize)
+		return nil, fmt.Errorf("BlockSize is %d, but the store was written with %d",
+			config.BlockSize, c.state.BlockSize)
 	}
 	c.keySums, err = readKeySums(config.DB, 0, BucketCount)
 	if err := errors.Join(err, c.loadExtents(), c.loadDiskTotals()); err != nil {

@@ -82,7 +82,8 @@ func openFixture(t *testing.T, memory *vfs.MemFS) *fixture {
 func (f *fixture) open() {
 	t, memory := f.t, cloneableFS{f.memory}
 	db, err := database.Open(database.Config{
-		FS: memory, Directory: "/db", MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Error(err) },
+		FS: memory, Directory: "/db", MemTableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler),
+		OnFatal: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
 	f.db = db
@@ -229,7 +230,8 @@ func (f *fixture) requireConsistent() (keys []Key) {
 		keys, contentBytes = append(keys, info.Key), contentBytes+info.StoredSize
 	}
 	usage := f.GetUsage()
-	require.Equal(f.t, []int64{int64(len(infos)), int64(len(pending)), contentBytes}, []int64{usage.BlobCount, usage.PendingCount, usage.ContentBytes})
+	require.Equal(f.t, []int64{int64(len(infos)), int64(len(pending)), contentBytes},
+		[]int64{usage.BlobCount, usage.PendingCount, usage.ContentBytes})
 	if f.HasKeySums() {
 		f.requireKeySums(keys)
 	}

@@ -34,7 +34,8 @@ func (r *Reader) prefetchBlock(ctx context.Context, index int64, load disk.Load)
 	config := r.mount.config
 	load.Offset, load.Size = 0, 1
 	// A blob of one window is loaded before its offset table is read, which would cost another seek.
-	if size := r.getSpan().Size; size > config.getWindowSize() || !load.IsSequential && size > config.getWindowSize()/2 {
+	size := r.getSpan().Size
+	if size > config.getWindowSize() || !load.IsSequential && size > config.getWindowSize()/2 {
 		offset, size, _ := r.locateBlock(index) // the read reports an error
 		load.Offset, load.Size = offset, int64(size)
 	} else if load.Span != (disk.Span{}) {

@@ -220,7 +220,9 @@ func (t *transaction) addToTotals(row record, sign int64) {
 	if !row.awaitsCompression() {
 		totals.FinalCount += sign
 		if row.Extent != 0 {
-			t.updateExtent(row.getExtentID(), func(usage *extentUsage) { usage.FinalBytes += sign * row.getSpan().Size })
+			t.updateExtent(row.getExtentID(), func(usage *extentUsage) {
+				usage.FinalBytes += sign * row.getSpan().Size
+			})
 		}
 	}
 	if row.Pending {

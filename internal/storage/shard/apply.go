@@ -105,7 +105,9 @@ func (a *application) runCommand(command *operation) result {
 	case apply != nil:
 		payload, err = apply(a.Transaction, command.Key, command.Payload)
 	case command.Code == codeSplit:
-		payload, err = runHandler(command.Payload, func(split *splitRequest) (codec.Empty, error) { return a.applySplit(command.Key, split) })
+		payload, err = runHandler(command.Payload, func(split *splitRequest) (codec.Empty, error) {
+			return a.applySplit(command.Key, split)
+		})
 	case command.Code == codeAbsorb:
 		payload, err = runHandler(command.Payload, a.applyAbsorb)
 	case command.Code == codeForce:

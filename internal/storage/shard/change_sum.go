@@ -46,7 +46,8 @@ func (r *Router) CollectSum(ctx context.Context, kind Kind, epoch core.Epoch) (s
 	for start, hasNext := Key(""), true; hasNext; hasNext = start != "" {
 		report, exists := reports[start]
 		if !exists {
-			return 0, fmt.Errorf("%w: the %s shard at key %q was merged during the read", core.ErrUnavailable, kind, start)
+			return 0, fmt.Errorf("%w: the %s shard at key %q was merged during the read",
+				core.ErrUnavailable, kind, start)
 		}
 		sum, start = sum+report.Sum, report.End
 	}

@@ -68,10 +68,11 @@ func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 		return codec.Empty{}, nil
 	})
 	enqueueCommand.WaitForOutbox(machine)
-	counterQuery.Handle(machine, func(_ context.Context, reader *Reader, key Key, _ *codec.Empty) (value counter, _ error) {
-		reader.Get(Row{Table: counterTable, Key: key}, &value)
-		return value, nil
-	})
+	counterQuery.Handle(machine,
+		func(_ context.Context, reader *Reader, key Key, _ *codec.Empty) (value counter, _ error) {
+			reader.Get(Row{Table: counterTable, Key: key}, &value)
+			return value, nil
+		})
 	return machine
 }
 
@@ -131,7 +132,8 @@ func runCluster(t *testing.T, nodeCount, voterCount core.NodeID, test func(c *te
 }
 
 func (c *testCluster) attachRouter(node core.NodeID) *Router {
-	endpoint := rpc.NewEndpoint(node, c.network.NewTransport(node.String()), staticMembers{}, core.NewEpochClock(time.Second))
+	endpoint := rpc.NewEndpoint(node, c.network.NewTransport(node.String()), staticMembers{},
+		core.NewEpochClock(time.Second))
 	c.network.Attach(node.String(), endpoint)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -143,13 +145,15 @@ func (c *testCluster) startNode(node core.NodeID) {
 	logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", uint64(node))
 	onFatal := func(err error) { panic(err) }
 	db, err := database.Open(database.Config{
-		FS: c.disks[node], Directory: "db", CacheBytes: 1 << 20, MemTableBytes: max(c.memTableBytes, 256<<10), Logger: logger, OnFatal: onFatal,
+		FS: c.disks[node], Directory: "db", CacheBytes: 1 << 20, MemTableBytes: max(c.memTableBytes, 256<<10),
+		Logger: logger, OnFatal: onFatal,
 	})
 	require.NoError(c, err)
 	c.stores[node], err = Open(Config{
 		HasCurrentMembers: func() bool { return true },
 		UnrecordedLosses:  c.unrecordedLosses,
-		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node), Members: staticMembers{},
+		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node),
+		Members:  staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
 		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
 		MaxBufferedBytes: c.maxBufferedBytes,
@@ -227,7 +231,8 @@ func (c *testCluster) findLeader(key Key) (leader *Leader) {
 	c.waitUntil("the shard has a leader", func() bool {
 		for _, store := range c.stores {
 			for _, r := range store.listReplicas() {
-				if r.view.Load().isLeader && r.runSubmission(c.Context(), &submission{}) && r.view.Load().state.servesKey(key) {
+				if r.view.Load().isLeader && r.runSubmission(c.Context(), &submission{}) &&
+					r.view.Load().state.servesKey(key) {
 					leader = &Leader{r}
 				}
 			}

@@ -104,7 +104,7 @@ func (r *replica) campaignEagerly() {
 	}
 }
 
-// repeatPreVote runs on every tick. A yielding replica skips one, so that its rival has a whole interval.
+// repeatPreVote runs on every tick. A yielding replica skips one, so that the other has a whole interval.
 func (r *replica) repeatPreVote() {
 	if r.isEagerPreCandidate() && !r.failover.isYielding {
 		r.startPreVote()
@@ -133,20 +133,20 @@ func (r *replica) arbitratePreVote(received *message) bool {
 		return !r.failover.isYielding
 	}
 	if r.isOutrankedBy(received) {
-		coverage.Mark("pre-candidate yielded to a rival")
+		coverage.Mark("pre-candidate yielded to another candidate")
 		r.failover.isYielding = true
 		return true
 	}
 	if !r.failover.isYielding {
-		r.startPreVote() // the rival ignored the last request if it still followed the leader
+		r.startPreVote() // the candidate ignored the last request if it still followed the leader
 	}
 	return false
 }
 
 // isOutrankedBy ranks candidates by their logs, and then by their IDs.
 func (r *replica) isOutrankedBy(voteRequest *message) bool {
-	rivalLast := Position{Term: voteRequest.LogTerm, Index: voteRequest.Index}
-	return cmp.Or(rivalLast.compare(r.last), cmp.Compare(voteRequest.From, r.state.Self)) > 0
+	candidateLast := Position{Term: voteRequest.LogTerm, Index: voteRequest.Index}
+	return cmp.Or(candidateLast.compare(r.last), cmp.Compare(voteRequest.From, r.state.Self)) > 0
 }
 
 // resolveSplitVote has the higher ranked of two candidates in one term campaign again after splitVoteTimeout,

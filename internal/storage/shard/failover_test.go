@@ -104,7 +104,8 @@ func TestSplitVoteIsRepeatedBeforeTheElectionTimeout(t *testing.T) {
 		c.crashNode(1)
 		for _, store := range c.stores {
 			r := store.listReplicas()[0]
-			r.postFunction(func() { r.stepAll([]*raftpb.Message{{Type: raftpb.MsgTimeoutNow.Enum()}}) }) // skips the pre-vote
+			// skips the pre-vote
+			r.postFunction(func() { r.stepAll([]*raftpb.Message{{Type: raftpb.MsgTimeoutNow.Enum()}}) })
 		}
 		require.Less(c, c.measureIncrement(), 200*time.Millisecond)
 		require.Equal(c, term+2, c.findLeader("a").GetStatus().Term)

@@ -80,7 +80,7 @@ type state struct {
 	// ResultFloor and ExpiryFloor are the lowest unpruned partitions of the two result tables.
 	ResultFloor uint64
 	ExpiryFloor uint64
-	// IsFrozen is set for good once the shard waits to be merged into its left neighbor.
+	// IsFrozen is set permanently once the shard waits to be merged into its left neighbor.
 	IsFrozen bool
 	Counters Counters
 

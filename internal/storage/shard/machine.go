@@ -81,9 +81,10 @@ func (m *Machine) registerBuiltins() {
 	newFreezeCommand(m.Kind).Handle(m, applyFreeze)
 	newScanQuery(m.Kind).Handle(m, serveScan)
 	newSumQuery(m.Kind).Handle(m, serveSum)
-	newDescribeQuery(m.Kind).Handle(m, func(_ context.Context, reader *Reader, _ Key, _ *codec.Empty) (Descriptor, error) {
-		return *reader.descriptor, nil
-	})
+	newDescribeQuery(m.Kind).Handle(m,
+		func(_ context.Context, reader *Reader, _ Key, _ *codec.Empty) (Descriptor, error) {
+			return *reader.descriptor, nil
+		})
 }
 
 func newDescribeQuery(kind Kind) Query[codec.Empty, Descriptor] {

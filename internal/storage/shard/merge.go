@@ -41,20 +41,23 @@ func (l *Leader) MergeLeft(ctx context.Context) error {
 		freeze.MaxIndex = current.Applied.Index + maxEntriesBeforeFreeze
 		for key, value := range reader.scanAll() {
 			if byteCount += len(key) + len(value); byteCount > maxMergeBytes {
-				reader.recordError(fmt.Errorf("%w: shard %s exceeds the merge limit of %d bytes", core.ErrPrecondition, r.id, maxMergeBytes))
+				reader.recordError(fmt.Errorf("%w: shard %s exceeds the merge limit of %d bytes",
+					core.ErrPrecondition, r.id, maxMergeBytes))
 				return
 			}
 		}
 	})
 	if err == nil {
-		_, err = newFreezeCommand(r.machine.Kind).Call(ctx, r.store.config.Router, Header{Key: l.GetStatus().Descriptor.Start}, freeze)
+		_, err = newFreezeCommand(r.machine.Kind).Call(ctx, r.store.config.Router,
+			Header{Key: l.GetStatus().Descriptor.Start}, freeze)
 	}
 	return err
 }
 
 func applyFreeze(tx *Transaction, key Key, freeze *freezeRequest) (codec.Empty, error) {
 	if key == "" || freeze.Shard != tx.descriptor.ID || tx.state.Applied.Index > freeze.MaxIndex {
-		return codec.Empty{}, fmt.Errorf("%w: shard %s has changed or has no left neighbor", core.ErrPrecondition, freeze.Shard)
+		return codec.Empty{}, fmt.Errorf("%w: shard %s has changed or has no left neighbor",
+			core.ErrPrecondition, freeze.Shard)
 	}
 	tx.state.IsFrozen = true
 	return codec.Empty{}, nil
@@ -89,7 +92,8 @@ func (r *replica) sendAbsorb(ctx context.Context) error {
 		return err
 	}
 	header := Header{Key: findPredecessor(absorb.Right.Descriptor.Start)}
-	left, err := NewCommand[absorbRequest, Descriptor](r.machine.Kind, codeAbsorb).Call(ctx, r.store.config.Router, header, absorb)
+	left, err := NewCommand[absorbRequest, Descriptor](r.machine.Kind, codeAbsorb).Call(ctx,
+		r.store.config.Router, header, absorb)
 	if err == nil {
 		r.logger.Info("merged", "left", left.ID)
 		r.store.shards.Update(left)
@@ -119,7 +123,9 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	merged.End = right.Descriptor.End
 	merged.Generation = max(merged.Generation, right.Descriptor.Generation) + generationGap
 	overlapping := r.store.listOverlapping(&merged)
-	if slices.ContainsFunc(overlapping, func(other *replica) bool { return other.view.Load().state.Descriptor.Generation > merged.Generation }) {
+	if slices.ContainsFunc(overlapping, func(other *replica) bool {
+		return other.view.Load().state.Descriptor.Generation > merged.Generation
+	}) {
 		// This replica lags so far that the node already holds a shard split off after the merge,
 		// whose rows the merge would overwrite.
 		r.needsSnapshot = true

@@ -73,7 +73,9 @@ func (s *Store) serveMessage(from rpc.Process, received *message) {
 func (s *Store) requestSnapshot(node core.NodeID, received *message) {
 	// A candidate may need the vote of a replica that missed the split that would have created it.
 	if received.isFromLeader() || received.getType() == raftpb.MsgPreVote {
-		s.sendMessages(outboundMessage{node, &message{Shard: received.Shard, From: received.To, To: received.From, Signal: signalNeedSnapshot}})
+		s.sendMessages(outboundMessage{
+			node, &message{Shard: received.Shard, From: received.To, To: received.From, Signal: signalNeedSnapshot},
+		})
 	}
 }
 
@@ -147,7 +149,9 @@ func (r *replica) inspectResponse(received *message) {
 		// A heartbeat response carries the sender's durable, committed prefix, which matches the
 		// log of every later leader. This is how Raft learns the effect of a snapshot.
 		r.getPeer(received.From).hasSnapshot = received.Index < r.state.Truncated.Index
-		acknowledgement := message{Type: int32(raftpb.MsgAppResp), From: received.From, Term: received.Term, Index: received.Index}
+		acknowledgement := message{
+			Type: int32(raftpb.MsgAppResp), From: received.From, Term: received.Term, Index: received.Index,
+		}
 		r.stepAll([]*raftpb.Message{acknowledgement.toRaft()})
 	}
 }
@@ -172,7 +176,8 @@ func (r *replica) dispatchMessage(raftMessage *raftpb.Message, write *logWrite) 
 // Such appends and their responses are half of the messages of a lightly loaded shard.
 func (r *replica) trackAppend(raftMessage *raftpb.Message) (isNeeded bool) {
 	follower, entryCount := r.getPeer(ReplicaID(raftMessage.GetTo())), uint64(len(raftMessage.GetEntries()))
-	end, commit := Position{Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex() + entryCount}, raftMessage.GetCommit()
+	end := Position{Term: raftMessage.GetTerm(), Index: raftMessage.GetIndex() + entryCount}
+	commit := raftMessage.GetCommit()
 	isNeeded = entryCount > 0 || end != follower.appendEnd || commit == follower.appendCommit ||
 		r.leadership == nil || follower.appendCommit < max(r.leadership.changeIndex, r.leadership.resizeIndex)
 	follower.appendEnd, follower.appendCommit = end, commit
@@ -246,7 +251,9 @@ func (m *message) toRaft() *raftpb.Message {
 }
 
 func newEntry(source *raftpb.Entry) entry {
-	return entry{Term: source.GetTerm(), Index: source.GetIndex(), Type: int32(source.GetType()), Data: source.GetData()}
+	return entry{
+		Term: source.GetTerm(), Index: source.GetIndex(), Type: int32(source.GetType()), Data: source.GetData(),
+	}
 }
 
 func (e *entry) toRaft() *raftpb.Entry {

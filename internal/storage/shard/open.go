@@ -46,7 +46,9 @@ func (s *Store) loadReplica(loaded state, recovery recovery) (*replica, error) {
 			CheckQuorum:               true,
 			StepDownOnRemoval:         true,
 			DisableProposalForwarding: true,
-			Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug)},
+			Logger: &raft.DefaultLogger{
+				Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug),
+			},
 		})
 	}
 	if err != nil {
@@ -67,20 +69,21 @@ func (r *replica) loadLog() error {
 	if err != nil {
 		return err
 	}
-	err = database.Scan(db, makeLogKey(r.id, r.last.Index+1), makeLogKey(r.id, math.MaxUint64), func(_, value []byte) error {
-		loaded := new(entry)
-		if err := codec.Decode(bytes.Clone(value), loaded); err != nil { // loaded.Data aliases its encoding
-			return err
-		}
-		if loaded.Index != r.last.Index+1 {
-			return fmt.Errorf("log entry %d follows entry %d", loaded.Index, r.last.Index)
-		}
-		r.last = Position{Term: loaded.Term, Index: loaded.Index}
-		if loaded.Index <= r.state.Applied.Index {
-			r.appliedLogBytes += entryOverheadBytes + len(loaded.Data)
-		}
-		return r.storage.Append([]*raftpb.Entry{loaded.toRaft()})
-	})
+	err = database.Scan(db, makeLogKey(r.id, r.last.Index+1), makeLogKey(r.id, math.MaxUint64),
+		func(_, value []byte) error {
+			loaded := new(entry)
+			if err := codec.Decode(bytes.Clone(value), loaded); err != nil { // loaded.Data aliases its encoding
+				return err
+			}
+			if loaded.Index != r.last.Index+1 {
+				return fmt.Errorf("log entry %d follows entry %d", loaded.Index, r.last.Index)
+			}
+			r.last = Position{Term: loaded.Term, Index: loaded.Index}
+			if loaded.Index <= r.state.Applied.Index {
+				r.appliedLogBytes += entryOverheadBytes + len(loaded.Data)
+			}
+			return r.storage.Append([]*raftpb.Entry{loaded.toRaft()})
+		})
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,9 @@ type caller[Request, Response any] struct {
 // Call runs the operation on the leader of the shard that covers header.Key, with retries. If no
 // leader answers in time, it returns core.ErrOutcomeUnknown for a command that may have been
 // received, and core.ErrUnavailable otherwise.
-func (c caller[Request, Response]) Call(ctx context.Context, router *Router, header Header, request *Request) (Response, error) {
+func (c caller[Request, Response]) Call(
+	ctx context.Context, router *Router, header Header, request *Request,
+) (Response, error) {
 	var response Response
 	routed := c.encodeCall(header, request)
 	router.executeCalls(ctx, c.kind, []*routedCall{routed})
@@ -135,16 +137,21 @@ func (c caller[Request, Response]) encodeCall(header Header, request *Request) *
 type Command[Request, Response any] struct{ caller[Request, Response] }
 
 // NewCommand declares a command. The code is part of the disk format, and below 199.
-func NewCommand[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](kind Kind, code uint8) Command[Request, Response] {
+func NewCommand[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
+	kind Kind, code uint8,
+) Command[Request, Response] {
 	return Command[Request, Response]{caller[Request, Response]{kind: kind, code: code, isCommand: true}}
 }
 
 // Handle registers apply, which must be deterministic. To reject the command, it returns an error
 // of a class in package core before it writes anything.
-func (c Command[Request, Response]) Handle(machine *Machine, apply func(*Transaction, Key, *Request) (Response, error)) {
-	machine.registerHandler(c.kind, c.code, handler{apply: func(tx *Transaction, key Key, payload []byte) ([]byte, error) {
-		return runHandler(payload, func(request *Request) (Response, error) { return apply(tx, key, request) })
-	}})
+func (c Command[Request, Response]) Handle(
+	machine *Machine, apply func(*Transaction, Key, *Request) (Response, error),
+) {
+	machine.registerHandler(c.kind, c.code,
+		handler{apply: func(tx *Transaction, key Key, payload []byte) ([]byte, error) {
+			return runHandler(payload, func(request *Request) (Response, error) { return apply(tx, key, request) })
+		}})
 }
 
 // CheckSuccess registers check, which runs only on the leader, after the command has succeeded. Its error
@@ -163,7 +170,9 @@ func (c Command[Request, Response]) CheckSuccess(machine *Machine, check func(*R
 type Query[Request, Response any] struct{ caller[Request, Response] }
 
 // NewQuery declares a linearizable query. Queries and commands share one set of codes.
-func NewQuery[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](kind Kind, code uint8) Query[Request, Response] {
+func NewQuery[Request, Response any, _ codec.Pointer[Request], _ codec.Pointer[Response]](
+	kind Kind, code uint8,
+) Query[Request, Response] {
 	return Query[Request, Response]{caller: caller[Request, Response]{kind: kind, code: code}}
 }
 
@@ -174,11 +183,15 @@ func (q Query[Request, Response]) AllowStale() Query[Request, Response] {
 }
 
 // Handle registers query, which runs concurrently with commands and may block for up to 2 s.
-func (q Query[Request, Response]) Handle(machine *Machine, query func(context.Context, *Reader, Key, *Request) (Response, error)) {
+func (q Query[Request, Response]) Handle(
+	machine *Machine, query func(context.Context, *Reader, Key, *Request) (Response, error),
+) {
 	machine.registerHandler(q.kind, q.code, handler{
 		isStale: q.isStale,
 		query: func(ctx context.Context, reader *Reader, key Key, payload []byte) ([]byte, error) {
-			return runHandler(payload, func(request *Request) (Response, error) { return query(ctx, reader, key, request) })
+			return runHandler(payload, func(request *Request) (Response, error) {
+				return query(ctx, reader, key, request)
+			})
 		},
 	})
 }

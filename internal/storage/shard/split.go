@@ -73,7 +73,8 @@ func (l *Leader) Split(ctx context.Context, key Key) error {
 		}
 	})
 	if err == nil {
-		_, err = NewCommand[splitRequest, codec.Empty](machine.Kind, codeSplit).Call(ctx, l.replica.store.config.Router, Header{Key: key}, split)
+		_, err = NewCommand[splitRequest, codec.Empty](machine.Kind, codeSplit).Call(ctx, l.replica.store.config.Router,
+			Header{Key: key}, split)
 	}
 	return err
 }
@@ -83,7 +84,8 @@ func (l *Leader) Split(ctx context.Context, key Key) error {
 func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, error) {
 	left := a.state
 	if key == left.Descriptor.Start || split.Generation != left.Descriptor.Generation {
-		return codec.Empty{}, fmt.Errorf("%w: cannot split shard %s at key %q and generation %d", core.ErrPrecondition, left.Descriptor.ID, key, split.Generation)
+		return codec.Empty{}, fmt.Errorf("%w: cannot split shard %s at key %q and generation %d",
+			core.ErrPrecondition, left.Descriptor.ID, key, split.Generation)
 	}
 	if err := a.acquireRangeLock(); err != nil {
 		return codec.Empty{}, err

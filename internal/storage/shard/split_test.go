@@ -61,7 +61,8 @@ func TestFencesFollowSplitAndMerge(t *testing.T) {
 		fenceCommand := func(epoch core.Epoch) Header {
 			delayed := c.newHeader("z")
 			delayed.Epoch = epoch
-			_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "z", Epoch: epoch}, new(core.NewID[core.RefID]()))
+			_, err := enqueueCommand.Call(c.Context(), c.router, Header{Key: "z", Epoch: epoch},
+				new(core.NewID[core.RefID]()))
 			require.NoError(c, err)
 			return delayed
 		}
@@ -88,7 +89,9 @@ func TestShardsOnDifferentNodesMerge(t *testing.T) {
 		c.removeVoter("m", 2)
 		require.NoError(c, c.findLeader("m").MergeLeft(c.Context()))
 		c.requireCounter("z", 3)
-		c.waitUntil("the right shard is gone", func() bool { return len(c.stores[3].ListStatuses())+len(c.stores[4].ListStatuses()) == 0 })
+		c.waitUntil("the right shard is gone", func() bool {
+			return len(c.stores[3].ListStatuses())+len(c.stores[4].ListStatuses()) == 0
+		})
 	})
 }
 
@@ -141,7 +144,9 @@ func TestCountersStayExactAcrossRandomRangeChanges(t *testing.T) {
 func TestMapKeepsNewestDescriptorForEachKey(t *testing.T) {
 	var shards Map
 	updateMap := func(id ID, start, end Key, generation uint64) {
-		shards.Update(Descriptor{ID: id, Kind: Index, Start: start, End: end, Generation: generation, Replicas: []Replica{{}}})
+		shards.Update(Descriptor{
+			ID: id, Kind: Index, Start: start, End: end, Generation: generation, Replicas: []Replica{{}},
+		})
 	}
 	requireOwners := func(expected ...ID) {
 		t.Helper()
@@ -176,7 +181,9 @@ func TestLateMergeKeepsRowsOfNewerShard(t *testing.T) {
 		require.NoError(c, c.findLeader("").Split(c.Context(), "t"))
 		c.waitForShardCount(2)
 		close(resume)
-		c.waitUntil("a snapshot replaces the lagging replica", func() bool { return c.stores[3].findReplica(lagging.id) != lagging })
+		c.waitUntil("a snapshot replaces the lagging replica", func() bool {
+			return c.stores[3].findReplica(lagging.id) != lagging
+		})
 		require.True(c, lagging.needsSnapshot)
 		c.moveLeader("z", 3)
 		c.requireCounter("z", 2)

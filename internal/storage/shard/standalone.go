@@ -85,7 +85,8 @@ func (c Command[Request, Response]) EncodeEntry(s *Standalone, calls []Call[Requ
 
 // EncodeAcknowledgements returns a log entry that removes rows, for ApplyEntry.
 func (o Outbox[Payload]) EncodeAcknowledgements(s *Standalone, rows []Record[Payload]) []byte {
-	return newAcknowledgeCommand(o.kind).EncodeEntry(s, o.listAcknowledgements(rows, slices.Repeat([]bool{true}, len(rows))))
+	return newAcknowledgeCommand(o.kind).EncodeEntry(s,
+		o.listAcknowledgements(rows, slices.Repeat([]bool{true}, len(rows))))
 }
 
 func (s *Standalone) encodeEntry(commands []operation) []byte {

@@ -188,14 +188,16 @@ func (r *replica) transferLeadership(minIndex uint64) {
 		return r.isResponsive(id) && member.Liveness == core.Alive
 	}
 	r.markActive()
-	if successor := cmp.Or(r.findSuccessor(minIndex, isAlive), r.findSuccessor(minIndex, r.isResponsive)); successor != 0 {
+	successor := cmp.Or(r.findSuccessor(minIndex, isAlive), r.findSuccessor(minIndex, r.isResponsive))
+	if successor != 0 {
 		r.raft.TransferLeader(successor)
 	}
 }
 
 func (r *replica) findSuccessor(minIndex uint64, isEligible func(ReplicaID) bool) (successor uint64) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if ReplicaID(id) != r.state.Self && !progress.IsLearner && isEligible(ReplicaID(id)) && progress.Match >= minIndex {
+		if ReplicaID(id) != r.state.Self && !progress.IsLearner && isEligible(ReplicaID(id)) &&
+			progress.Match >= minIndex {
 			successor, minIndex = id, progress.Match+1
 		}
 	})

@@ -37,7 +37,8 @@ func (t *Transaction) Set(row Row, value codec.Message) { t.stageRow(t.encodeKey
 // Insert is Set for a row that does not exist. If the row is deleted before the next checkpoint, Pebble never sees it.
 func (t *Transaction) Insert(row Row, value codec.Message) {
 	if t.verifiesInserts && t.Has(row) {
-		t.recordError(fmt.Errorf("insert into table %#x: the row of key %q and ID %x exists", row.Table, row.Key, row.ID))
+		t.recordError(fmt.Errorf("insert into table %#x: the row of key %q and ID %x exists",
+			row.Table, row.Key, row.ID))
 	}
 	t.stageRow(t.encodeKey(&row), value, true)
 }
