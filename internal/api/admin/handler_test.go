@@ -110,7 +110,7 @@ func TestRemovalOfADrainedNodeKeepsTheTolerance(t *testing.T) {
 		f.requireCode(http.StatusNoContent, "PUT "+route+"/drain")
 		time.Sleep(time.Minute)
 		f.requireCode(http.StatusNoContent, "DELETE "+route)
-		require.Equal(t, 1, fetchJSON[schema.Status](f, "GET /v1/status").Redundancy.ToleratedHostFailures)
+		require.Equal(t, 1, fetchJSON[schema.Status](f, "GET /v1/status").ToleratedHostFailures)
 	}, func(config *node.Config) { config.OnFatal = func(error) {} }) // the removed node stops itself
 }
 

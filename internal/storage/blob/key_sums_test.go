@@ -38,9 +38,9 @@ func TestRecomputeKeySumsCompletesAnUpgradedCatalog(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := f.addBlobs(12, smallSize)
 		require.NoError(t, f.Confirm(keys[:8]))
-		require.NoError(t, f.catalog.updateCatalog(func(tx *transaction) error {
+		require.NoError(t, f.updateCatalog(func(tx *transaction) error {
 			tx.state.HasKeySums = false
-			tx.keySumDeltas.AddSums(f.catalog.keySums, -1)
+			tx.keySumDeltas.AddSums(f.keySums, -1)
 			return nil
 		}))
 		f.restart(f.memory)
