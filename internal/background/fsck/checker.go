@@ -9,6 +9,7 @@ package fsck
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
@@ -28,6 +29,7 @@ type Config struct {
 	Blobs       *blob.Store
 	Members     core.Membership
 	GetTopology func() *redundancy.Topology
+	Logger      *slog.Logger
 }
 
 // Checker runs audits, and answers those that other nodes run.
