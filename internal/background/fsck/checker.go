@@ -9,7 +9,6 @@ package fsck
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
@@ -29,7 +28,6 @@ type Config struct {
 	Blobs       *blob.Store
 	Members     core.Membership
 	GetTopology func() *redundancy.Topology
-	Logger      *slog.Logger
 }
 
 // Checker runs audits, and answers those that other nodes run.

@@ -19,7 +19,6 @@ const imbalanceDelay = time.Second
 
 // auditRefs reads rows only in a scrub, or if the imbalance of links and refs has changed since it last read them.
 func (t *task) auditRefs(ctx context.Context, isScrub bool) {
-	start := time.Now()
 	var imbalance uint64
 	for readCount := 0; readCount < confirmationCount && ctx.Err() == nil; {
 		var err error
@@ -29,14 +28,9 @@ func (t *task) auditRefs(ctx context.Context, isScrub bool) {
 			break
 		}
 	}
-	readsRows := isScrub || imbalance != t.auditedImbalance
-	if readsRows {
+	if isScrub || imbalance != t.auditedImbalance {
 		t.compareRefs(ctx)
 		t.auditedImbalance = imbalance
-	}
-	if ctx.Err() == nil {
-		t.config.Logger.Info("compared the links with the refs",
-			"has_read_rows", readsRows, "is_scrub", isScrub, "duration", time.Since(start))
 	}
 }
 
