@@ -35,6 +35,8 @@ These were settled by reading, and have no new test.
 | A stall timer that fires late removes a newer lane of the same key. | It acts only if its own lane has queued items, which an abandoned lane never has. |
 | Two attempts of a batch copy a source before and after the batch overwrites it. | The second link finds the first one's result. |
 | The holder of a stored token computes a derived secret for wider terms. | Each node intersects the terms with the parent's. |
+| A worker that exits from a full lane leaves items without a worker. | It first starts a worker or the stall timer, under the same lock. |
+| A merge during the comparison of sums repeats a shard, and so cancels a difference. | A repeated sum is added twice and subtracted once, which only selects more buckets. |
 | A change of a member's liveness or role resets its count of zone changes. | Those commands rewrite the stored record. |
 
 ## Left as it is
@@ -53,9 +55,13 @@ These were settled by reading, and have no new test.
 | `TestContentSurvivesTwoPairsOfLostHosts` | It reads the status once again, after the goroutines of the current instant have blocked. The report that had failed 1 of 960 runs did not occur in 720 reads during handovers, with or without that wait, so the remedy is by inference. |
 | `TestGetLimitsConcurrentRequests` | New. It covers the default of 16 requests for batches and for large files, and `-j`. |
 | `TestSlowSavesNameTheStepAndThePausedPeer` | As strict. Its repeat depends on the term, and not on its assertions. |
+| `TestFileThatWaitsForAClaimDelaysNoOther` | The same assertions, after the initial handovers. |
+| `TestRepairReadsSeveralFragmentsForEachSeek`, `TestRestartAsksTheIndexAboutRangesAndNotBlobs`, the simulation's stalls and its excuse for damaged blobs | Stricter |
+| `TestLeaderRecordsAWrongRefCount` | The same assertions, with one scrub in three audits. The product is slower to find this damage: by default, one audit in 30 reads the rows. |
+| `TestHeapTargetFollowsCachesAndLoad`, `TestNewAndPopularBlobsStayOffTheDisksOnlyUnderReads` | They follow the larger heap target, and a backlog that omits hot blobs. |
 
 ## Repeated and unused code
 
 Without generated codecs and import lists, 38 pairs of places share six or more lines. Three of them, all in tests, are identical.
 The others have only the same shape, and are mostly declarations of fields, flags and metrics. A count of identifiers found no
-unused function or type. 1,209 lines exceeded 120 columns with a tab as four, and nearly all are now wrapped.
+unused function or type. 1,209 lines exceeded 120 columns with a tab as four, and six remain.
