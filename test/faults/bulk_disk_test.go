@@ -95,7 +95,10 @@ func (h *harness) replaceFailedDisk() {
 // hangDisk lets the disk return after its blob was repaired, which must then be deleted.
 func (h *harness) hangDisk() {
 	victim, hung, content := h.chooseUsedDisk()
-	blobCount := h.countLargeBlobs(content)
+	// countLargeBlobs would count a blob twice that another holder is still moving to its disk.
+	blobCount := len(slices.DeleteFunc(slices.Clone(h.Nodes), func(node *testcluster.Node) bool {
+		return len(node.ListLargeBlobs(content)) == 0
+	}))
 	victim.SetFaults(faultinject.Settings{HungDirectory: hung.Directory})
 	h.waitForDiskProblem("disk_failed", hung)
 	h.load.WaitForWrites(20)
