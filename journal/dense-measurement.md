@@ -129,3 +129,26 @@ Four phases of af3774c at 0.5 and 0.75 saturated 8 cores, with p99 of 65 to 699 
 `dense -ssd-in-memory -disks 4 -duration 5s -rates 46 -repair mix` on the 32-core VM rebuilt 864 MB in 5.6 s. Each host read 70 MB/s,
 with the workload's reads. The disks were 14% busy and the nodes took 24.5 cores, so the goal of 250 MB/s needs more machines to
 confirm or refute.
+
+## 24 nodes overload 32 cores
+
+We wanted a steady state in which fragments move, and ran `-ssd-in-memory -ssd-size 20G -pool 700 -rates 12,60,60,60 mix` once for each
+build on the 32-core VM. *No tier* is 9292a2e with `HotReadRate` raised to 10⁹. Commas separate the phases.
+
+| Build | % busy | Seeks per save | p99 of small new saves, ms | Of reads, s | Failed requests | Wait for the host, s |
+|---|---|---|---|---|---|---|
+| 704c5f7 | 20, 60, 57, 50 | 25.5, 18.8, 17.4, 15.4 | 22, 112, 154, 401 | 0.4, 1.2, 2.6, 5.6 | 97 | 139 |
+| 9292a2e | 8, 17, 14, 18 | 7.2, 5.3, 4.4, 5.9 | 41, 1,380, 3,042, 1,120 | 0.7, 5.5, 23, 25 | 36 | 955 |
+| No tier | 8, 24, 19, 16 | 8.1, 7.3, 5.7, 4.5 | 27, 131, 471, 1,766 | 0.5, 1.4, 14, 21 | 144 | 901 |
+| MinIO, `-duration 10s -rates 12,30` | 67, 89 | 122, 105 | 993, 11,905 | 0.7, 3.3 | 0 | 236 |
+
+All three builds fell behind. The nodes asked for 17 to 35 cores, and the VM's host withheld about five during the two later runs, so these runs do
+not rank the builds. Each had one phase in which over 1% of the deletes failed. The tool did not yet print their error, so the cause is not
+known; the shared SSD was nearly full. Eight nodes at 1.25 saves a second for each disk, with `-ssd-size 4G` on an 8-core VM, moved 6 to
+8 MB for each save through three phases without a failure.
+
+SeaweedFS ended with a read-only file system while it encoded this pool, probably because the disk images had filled their memory.
+
+The goals are rates for each disk and each host, so the [final runs](goals-dense-hosts.md) have fewer nodes, and narrower codes.
+With 8 nodes, `-pool 2000` and a pacer's floor of 250 MB/s, a whole repair of 20 s read 179 MB/s from each host, on 12.5 cores. A pacer
+gives no credit for idle time, so its floor became 300 MB/s. We did not confirm that the pacer was the limit in that run.
