@@ -21,7 +21,7 @@ func CheckLinearizability(operations []Operation) error {
 		operationsByPath[operation.Path] = append(operationsByPath[operation.Path], &operation)
 	}
 	for _, path := range slices.Sorted(maps.Keys(operationsByPath)) {
-		if !isLinearizable(operationsByPath[path]) {
+		if !isLinearizable(omitOverwrittenPuts(operationsByPath[path])) && !isLinearizable(operationsByPath[path]) {
 			var lines strings.Builder
 			for _, o := range operationsByPath[path] {
 				fmt.Fprintf(&lines, "\n  %d-%d %+v: %s %s", o.Start, o.End, o.Request, o.Outcome, o.Observed)
@@ -30,6 +30,20 @@ func CheckLinearizability(operations []Operation) error {
 		}
 	}
 	return nil
+}
+
+// omitOverwrittenPuts omits each unconditional put that nobody read, and whose interval contains that of another.
+// It can take effect just before that one, so operations are linearizable if the result is. The converse is false.
+func omitOverwrittenPuts(operations []*Operation) []*Operation {
+	isUnconditionalPut := func(o *Operation) bool {
+		return o.Kind == Put && o.Outcome == Succeeded && !o.IfAbsent && o.IfMatch == ""
+	}
+	return slices.DeleteFunc(slices.Clone(operations), func(put *Operation) bool {
+		isRead := func(o *Operation) bool { return o.Kind == Get && o.Observed == put.Value }
+		isNested := func(o *Operation) bool { return put.Start < o.Start && o.End < put.End && isUnconditionalPut(o) }
+		return isUnconditionalPut(put) && slices.ContainsFunc(operations, isNested) &&
+			!slices.ContainsFunc(operations, isRead)
+	})
 }
 
 func isLinearizable(operations []*Operation) bool {

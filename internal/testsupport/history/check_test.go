@@ -65,6 +65,20 @@ func TestManySlowWritesMayApplyLate(t *testing.T) {
 	require.NoError(t, CheckLinearizability(recorder.ListOperations()))
 }
 
+func TestManySlowWritesMayFollowAMiss(t *testing.T) {
+	var recorder Recorder
+	var finishers []func(Outcome, Value)
+	for index := range 40 {
+		finishers = append(finishers, recorder.BeginOperation(newPut(strconv.Itoa(index), Succeeded).Request))
+	}
+	recorder.BeginOperation(newGet("").Request)(NotFound, Value{})
+	recorder.BeginOperation(newPut("a", Succeeded).Request)(Succeeded, Value{})
+	for _, finish := range finishers {
+		finish(Succeeded, Value{})
+	}
+	require.NoError(t, CheckLinearizability(recorder.ListOperations()))
+}
+
 // An S3 delete succeeds for an absent path too, so it is recorded as a Put of the zero Value.
 func TestUnknownPutOfTheZeroValueMayRemoveThePathOnce(t *testing.T) {
 	create := newPut("b", Succeeded)
@@ -91,7 +105,7 @@ func TestPendingWritesAgreeWithEndlessOperations(t *testing.T) {
 		var endless []porcupine.Operation
 		for index := range int64(8) {
 			o := Operation{
-				Start: 2 * index, End: 2*(index+random.Int64N(2)) + 1,
+				Start: 2 * index, End: 2*(index+random.Int64N(4)) + 1,
 				Observed: values[random.IntN(4)], Outcome: Unknown,
 			}
 			if o.Kind = []Kind{Put, Put, Get, Delete}[random.IntN(4)]; o.Kind != Get {
