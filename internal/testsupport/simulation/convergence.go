@@ -53,6 +53,7 @@ func (s *simulation) operateUntil(condition string, check func() error) {
 		if time.Since(start) > operatorDelay {
 			s.followStatus()
 			s.maintainBulkDisks()
+			s.correctJoinAddresses()
 		}
 		return check()
 	})

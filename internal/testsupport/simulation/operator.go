@@ -67,6 +67,19 @@ func (s *simulation) followStatus() {
 	}
 }
 
+// correctJoinAddresses restarts each node that has no cluster yet, and no peer at any address of its --join. The
+// node's log advises that.
+func (s *simulation) correctJoinAddresses() {
+	for _, i := range s.instances {
+		isListed := func(peer *instance) bool {
+			return peer != i && slices.Contains(i.process.joinAddresses, peer.address)
+		}
+		if n := i.getNode(); n != nil && n.Endpoint.Cluster() == 0 && !slices.ContainsFunc(s.instances, isListed) {
+			restartGracefully(i)
+		}
+	}
+}
+
 // selectLostNodes returns the node IDs among arguments whose disks are permanently lost.
 func (s *simulation) selectLostNodes(arguments []string) (lost []core.NodeID) {
 	for _, argument := range arguments {

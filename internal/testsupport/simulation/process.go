@@ -33,6 +33,8 @@ type process struct {
 	scheduler.Process
 	instance  *instance
 	transport rpc.Transport
+	// joinAddresses are the addresses that all instances had at the start.
+	joinAddresses []string
 	// node is nil until it has opened.
 	node   *node.Node
 	killed chan struct{}
@@ -63,6 +65,7 @@ func (i *instance) startProcess() {
 	for _, peer := range i.instances {
 		config.JoinAddresses = append(config.JoinAddresses, peer.address)
 	}
+	p.joinAddresses = config.JoinAddresses
 	go p.runNode(config)
 }
 
