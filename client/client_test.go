@@ -108,7 +108,9 @@ func TestCluster(t *testing.T) {
 		require.NoError(t, err)
 		var lostCount atomic.Int64
 		lossy := startMock(t, func(_ http.ResponseWriter, r *http.Request) {
-			lostCount.Add(1)
+			if r.Method == http.MethodPut || r.Method == http.MethodDelete { // A slow request also causes a probe.
+				lostCount.Add(1)
+			}
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		})
