@@ -28,9 +28,11 @@ func BenchmarkCodedMoves(b *testing.B) {
 func measureMoves(b *testing.B, startMoves func(cluster *testcluster.Cluster, source *testcluster.Node)) {
 	const fileMiB, progressInterval = 32, 3 * time.Second
 	cluster := testcluster.Start(b, testcluster.Config{
-		NodeCount: 8, HasDefaultIntervals: true,
-		Faults: &faultinject.Config{Settings: faultinject.Settings{ReportedFreePercent: 90}},
+		NodeCount: 8, HasDefaultIntervals: true, Faults: &faultinject.Config{},
 	})
+	for _, node := range cluster.Nodes {
+		node.SetFaults(faultinject.Settings{ReportedFreePercent: 90})
+	}
 	require.NoError(b, testcluster.RunParallel(*repairMiB/fileMiB, 8, func(index int) error {
 		path := fmt.Sprint(index)
 		return cluster.GetNode(index).PutFile(b.Context(), path, testcluster.GenerateContent(path, fileMiB<<20))
