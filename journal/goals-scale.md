@@ -4,6 +4,26 @@ These figures stood in the manual until it was reduced to [those of one commit](
 commits, which each section names. They are kept with their goals, the comparisons with earlier builds and the causes of the
 misses. "Current" means the build of that time.
 
+## Final runs
+
+[Churn, false alarms and long waits](scale-findings.md) has the causes. Times are in ms, and results in **bold** miss their goal.
+The 8-core VM was noisy: without any fault, its longest save in the failover runs was 63 to 200 ms.
+
+| Measure | Goal | Result | Commit; cores |
+|---|---|---|---|
+| p99 of new saves on 100 quiet nodes with 288 shards, against 4 nodes | 1.25x | 22.8, 17.0 and 15.3 against 14.1, 14.2 and 15.3: 1.2x by the medians | a6f4f32; 32 |
+| Other duplicates in a 1 s storm, against before it | 2x | **25, 31 and 39** against 4.2 to 5.0. 704c5f7, alternately: 49, 36 and 65 against 3.8 to 4.6. | a6f4f32; 32 |
+| The same in a 60 s storm | 2x | **32 against 11**, 36 against 36, **15 against 6** | 42c6375; 8 |
+| Longest save at 125 saves/s, leader killed at a burst | 100 | **147, 246, 158** | 42c6375; 8 |
+| The same, paused | 300 | **396**, 287, 255 | 42c6375; 8 |
+| p99 with a slow disk; a slow network | 2x | 1.3, 0.7, 0.6; 1.1, 0.9, 1.5 | 42c6375; 8 |
+| p99 during a drain | 1.5x | **67 against 22**, in one run | 42c6375; 8 |
+| Convergence after 150 s of a twelfth of the design peak | 300 s | 134 s | a6f4f32; 8 |
+
+42c6375 differs from the commit of the manual's figures only in `fsck`. The runs on separate hosts were not repeated: 64 hosts
+against 8 (**75 and 82%**), the rebuild in three zones (**1.4 to 2.9x**), ten minutes of the whole design peak, and 400 nodes with
+7,390 shards (**1.6%** of a core, before the end of the churn).
+
 ## Scale
 
 The largest clusters measured had 64 hosts under full load, 100 nodes under a light one, and 400 nodes with 7,400 nearly
