@@ -72,9 +72,10 @@ func TestScrubFindsARowThatVanishedWithoutItsSum(t *testing.T) {
 			config.Maintenance.AuditInterval, config.Maintenance.AuditsPerScrub = auditInterval, 3
 		})
 		putFile(t, cluster.Nodes[0], 1)
-		waitForBlobCount(t, cluster, 2)
 		infos, err := cluster.Nodes[0].Blobs.Scan(blob.Key{}, 1)
 		require.NoError(t, err)
+		putFile(t, cluster.Nodes[0], 2) // A start would restore the row of the last record from the segments.
+		waitForBlobCount(t, cluster, 4)
 		cluster.StopNode(0)
 		db, err := database.Open(database.Config{
 			FS: cluster.Disks[0], Directory: "/data/metadata", Logger: slog.New(slog.DiscardHandler),
@@ -83,6 +84,6 @@ func TestScrubFindsARowThatVanishedWithoutItsSum(t *testing.T) {
 		require.NoError(t, db.Delete(slices.Concat([]byte("bb"), infos[0].Key.Fingerprint[:], infos[0].Key.ID[:]), nil))
 		require.NoError(t, db.Close())
 		require.NoError(t, cluster.StartNode(0))
-		waitForBlobCount(t, cluster, 2)
+		waitForBlobCount(t, cluster, 4)
 	})
 }

@@ -8,6 +8,7 @@
 //	b          the blob catalog (package blob)
 //	c          the cached copy of the control state (package control)
 //	d          the registry of the node's disks (package disk)
+//	m          the marker of the last placement audit (package maintenance)
 //	n          the node's identity and epoch (package node)
 package database
 

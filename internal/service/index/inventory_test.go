@@ -124,3 +124,26 @@ func TestInventoryComparesAllDifferingBucketsOfAShard(t *testing.T) {
 		require.True(t, slices.Equal(local, unlisted), "found %d of %d blobs", len(unlisted), len(local))
 	})
 }
+
+func TestCommandsUpdateTheSumsOfALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 2).Nodes[0]
+		client, epoch := index.NewClient(member.Router), member.Endpoint.Epochs().Now()
+		keys := generateKeys(rand.NewChaCha8([32]byte{1}), 2, 2)
+		local, inventory := keys[:2], &index.Inventory{Router: member.Router}
+		commitKeys(t, client, epoch, local)
+		absent, unlisted := compareKeys(t, inventory, local)
+		require.Empty(t, slices.Concat(absent, unlisted))
+
+		commitKeys(t, client, epoch, keys[2:])
+		entry, err := client.Lookup(t.Context(), local[0].Fingerprint)
+		require.NoError(t, err)
+		stored := entry.ToContent(local[0].Fingerprint)
+		change := index.Relisting{Expected: stored, Content: stored, IsFinal: true, Epoch: epoch}
+		change.Content.Replicas = stored.Replicas[:1]
+		require.NoError(t, client.Relist(t.Context(), change))
+		absent, unlisted = compareKeys(t, inventory, local)
+		require.Equal(t, keys[2:], absent)
+		require.Equal(t, local[1:], unlisted)
+	})
+}
