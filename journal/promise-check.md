@@ -4,7 +4,7 @@ The code's own tests could share its blind spots. This check was made apart from
 it lists what the design and the docs promise, asks whether each test can fail, and repeats the fault
 runs on commit `39b0ecd` with unused seeds. [power-cut-check.md](power-cut-check.md) says why it needs
 separate VMs. A [second](#second-check), a [third](#third-check), a [fourth](#fourth-check), a
-[fifth](#fifth-check), a [sixth](#sixth-check) and a [seventh check](#seventh-check) cover later commits.
+[fifth](#fifth-check), a [sixth](#sixth-check), a [seventh](#seventh-check) and an [eighth check](#eighth-check) cover later commits.
 
 ## Promises and evidence
 
@@ -581,3 +581,92 @@ Separate machines and real hard disks; a power cut of only some nodes; full, slo
 a second fault during the repair of a disk; the hot tier with default intervals; retention, trash and quotas; tokens other than
 the first, and so proofs of possession; and TLS. `--audit-interval` was at most a minute in seven runs, but no damage was planted for the audits.
 The scan exempts registry layers and contents of up to 96 bytes. It finds contents without a path, and leaves surplus copies to `fsck`.
+
+## Eighth check
+
+This check covers the final code, `4744cd3`. A model that had written none of the product extended the seventh check's load
+generator and checker, which are not in the repository. The [promises and their checks](#method-of-the-seventh-check) stay.
+Each cluster ran on one 4-core VM, and each node had two `--disk` directories on the file system of `--data`.
+
+### Gaps of the seventh checker
+
+| Gap | Now |
+|---|---|
+| A history whose check timed out, a node's panic and a failed `fsck --verify` did not fail a run. | They do; the last only for missing or damaged data in a run that damaged no extent. |
+| Any 412 passed. | It must be linearizable too. |
+| Pushes reused 40 layers, and so restored any lost one. | Further images have a unique layer, sent in two chunks through random nodes. A blob delete races with a third of those pushes, and half of the images are deleted. |
+| Only the CLI used idempotency keys. | Attempts overlap, and a duplicate arrives up to 5 s after the acknowledgement. |
+| It sent no JSON batches or S3 copies. | It sends both. The load has 87 clients. |
+| Only `fsck` counted surplus copies. | The scan of the disks allows three copies of an incompressible file of up to 1 MiB, and one set of data fragments of a larger one. |
+| Two hosts were lost only on an idle cluster. | A shard's leader and another of its voters are destroyed 4 s after the load resumes on a converged cluster. Only content that was saved in those 4 s may be unreadable, and saving it again must restore it. |
+
+| New faults | What happens |
+|---|---|
+| Flapping during moves | Two voters of a shard are drained. For 25 s, partitions of 0.1 to 2.2 s divide its voters, a quarter of them one-way. |
+| A leader without a quorum | All followers of a namespace shard pause for 13 s, which exceeds a save's timeout. |
+| Commands that must be refused | `node remove` and `declare-lost` of a running node, `disk remove` of an active disk, a second `init`, a second process on one directory, the disk of a lost node, and a downgrade |
+| Other operator mistakes | A drain of all hosts, repeated `disk drain --cancel`, disks swapped within and between hosts, a start without a disk, deleted extents, a twin, `declare-lost` of a paused node, and `rm -r` followed by `trash restore` |
+| Upgrades under load | Only four nodes are upgraded at first. All are then killed, and started on the new binary. The cluster of `ad0dd7d` gets its disks at that start. |
+
+### Can the eighth check fail?
+
+| Planted defect | Result |
+|---|---|
+| About 2,000 falsified records in each run | All were rejected. |
+| A duplicate acquires no ref. | 99 violations in the record, and `fsck` listed 723 dangling links. |
+| A command that timed out is reported as refused. | **Missed at first.** With the leader without a quorum, 15 histories were not linearizable. |
+| Idempotency keys are ignored. | **Missed at first.** With the late duplicates, 4 of 6 histories were not linearizable. |
+
+The leader without a quorum and the late duplicates were added because of those two misses.
+
+### Results of the eighth check
+
+No run violated P1 to P6, and no final read needed a second attempt. *Clean* is the time from the end of the load until `fsck` passed,
+and *empty* that from the last delete until no blob file remained. The third and the fifth run shared a VM.
+
+| Run | Load | Faults | Operations | Clean | Empty |
+|---|---|---|---|---|---|
+| 12 hosts, upgraded from `ad0dd7d`; processes, network and flapping | 8 min | 33 | 170,650 | 24 s | 6 s |
+| 12 hosts in three zones, upgraded from `704c5f7`; disks | 6 min | 25 | 157,676 | 25 s | 10 s |
+| 13 hosts, operator mistakes | 7 min | 34 | 121,847 | 3 s | 6 s |
+| 12 hosts, with 4 power cuts of all nodes | 8 min | 61 | 158,609 | 8 s | 6 s |
+| 12 hosts with default intervals; flapping | 3 min | 15 | 34,928 | 146 s | 176 s |
+
+The 10 faults of flapping had 128 partitions, during which shards gained 69 new voters. Isolated nodes received 259 saves, and acknowledged none while isolated.
+
+**The loss of two hosts can take much of a new tree.** It made 0, 1, 0, 45 and 0 files unreadable. P6 exempts them, and saving them
+again restored them. All 45 were at most 3.3 s old, and 44 came from one `put -r` of 150 files, so the files of a batch do not fail independently.
+
+**`fsck --verify` could have hidden a leak.** In the run with disk faults, it followed a clean `fsck` and found one blob that a fault had
+overwritten. It also counted 97 MB of erased bytes that held disk blocks, with examples on hosts whose disks had been replaced by older copies.
+It has such extents compacted, and the scan of the disks ran after it. The guess was that an older copy leaks deleted content. Two directed
+tests refuted that: deleted blobs in an older copy, and a record that the copy held only in part, were erased by the first look, after 20 to 32 s.
+
+### Fixes through real clients
+
+The fixes since `704c5f7` mostly had in-process tests. A script repeated their cases on 4 to 9 node processes of `4744cd3`, where all passed.
+The same script ran on `704c5f7`, to show that it reaches each fault.
+
+| Case | Client | On `704c5f7` |
+|---|---|---|
+| Compressed files of 0.3, 3 and 20 MiB, the weak ETag, `q` weights | aiohttp 3.13.2, httpx 0.28.1, curl | 7 of 9 checks fail. |
+| A PUT times out on a paused node, and its retry and a DELETE succeed. A signed attempt arrives after a DELETE. | boto3 | 2 of 8 objects return, and so does the late one. |
+| A duplicate whose hosts are paused and erased, and whose coordinator is killed | urllib | HEAD gets 200 and GET 503, in 2 of 2 runs. |
+| Restore: inherited protection, order of rules, attributes, a cut and a stalled S3 response. The cluster as its own backup target. | CLI | All fail. |
+| `--keep-last`; a changed mode, `rm --dry-run` and `cp -r` under an immutable prefix | CLI | All fail. |
+| A refused manifest, a backup under `--since-read`, signature tags, layers and parts beyond a quota, the trash's total | skopeo, boto3, CLI | All fail. |
+| A token that outlives its creator, its log line, and the `env` file | CLI | All fail. |
+| An unmounted `--disk`, also behind a symbolic link | CLI | It becomes a disk. |
+| Stalled reclamation, the gauge after a restart, an expired certificate | CLI, curl | All fail. |
+| The order of the trash with one clock, `disk drain --cancel`, refs after a forced recovery and a restart | CLI | **No fault appears,** so these do not confirm their fixes. |
+| Go's `src` tree on 12 nodes: 8 `put -r`, 4 `get -r` and 8 `rm -r` at once, three times on a 4-core VM | CLI | Not run |
+
+The first versions of the first three cases passed on `704c5f7` too. The file was not stored compressed, the PUTs had only one size, and
+the coordinator had saved too few new paths to speculate. Of 27 commands with bad input, 26 failed with a message that names the cause.
+`put -r` of a regular file saves that file, as it does in `704c5f7`.
+
+### Not covered by the eighth check
+
+Separate machines and real hard disks; a power cut of only some nodes; full, slow or hung disks; wrong clocks; the removal of expired
+tokens, which takes a day; and, under load, the recovery of a lost quorum, retention, quotas, proofs of possession and TLS. The flapping
+was not run on `704c5f7`, so it is not shown to find that release's two leaders. Few blobs returned to the hot tier, if any.
