@@ -631,16 +631,19 @@ and *empty* that from the last delete until no blob file remained. The third and
 | 13 hosts, operator mistakes | 7 min | 34 | 121,847 | 3 s | 6 s |
 | 12 hosts, with 4 power cuts of all nodes | 8 min | 61 | 158,609 | 8 s | 6 s |
 | 12 hosts with default intervals; flapping | 3 min | 15 | 34,928 | 146 s | 176 s |
+| 12 hosts, older copies of disks | 3 min | 14 | 109,536 | 17 s | 7 s |
 
 The 10 faults of flapping had 128 partitions, during which shards gained 69 new voters. Isolated nodes received 259 saves, and acknowledged none while isolated.
 
-**The loss of two hosts can take much of a new tree.** It made 0, 1, 0, 45 and 0 files unreadable. P6 exempts them, and saving them
+**The loss of two hosts can take much of a new tree.** It made 0, 1, 0, 45, 0 and 1 files unreadable. P6 exempts them, and saving them
 again restored them. All 45 were at most 3.3 s old, and 44 came from one `put -r` of 150 files, so the files of a batch do not fail independently.
 
-**`fsck --verify` could have hidden a leak.** In the run with disk faults, it followed a clean `fsck` and found one blob that a fault had
+**`fsck --verify` reported garbage that did not exist.** In the run with disk faults, it followed a clean `fsck` and found one blob that a fault had
 overwritten. It also counted 97 MB of erased bytes that held disk blocks, with examples on hosts whose disks had been replaced by older copies.
 It has such extents compacted, and the scan of the disks ran after it. The guess was that an older copy leaks deleted content. Two directed
 tests refuted that: deleted blobs in an older copy, and a record that the copy held only in part, were erased by the first look, after 20 to 32 s.
+The sixth run then scanned the disks first, and found no deleted content. `fsck --verify` counted 55 MB, the compaction freed 56 KiB, and it
+passed 6 s later. Presumably the rescan of an older extent counts its holes a second time.
 
 ### Fixes through real clients
 
