@@ -95,6 +95,16 @@ The second run is not clean: such small shards split 82 times during it, and com
 columns, and the connections also carry Raft's messages and the bytes. The acquisitions of a job still need one log write on each of
 their shards. A call for each host would also let one shard without a leader delay the lookups of its neighbors. We did not build it.
 
+A cleaner run of fe70f05 used `jobs --rate 10 --duration 10s` on two clusters of 12 nodes with 120,000 paths, alternately on one 8-core VM:
+
+| Index shards; namespace shards | CPU of a run in s | p50 of a job in ms | p99 | CPU in 5 s after the runs, in s |
+|---|---|---|---|---|
+| 8; 1 | 20; 24; 26 | 24; 26; 35 | 72; 120; 113 | 0.3 |
+| 246 to 261; 216 to 232 | 35; 49; 47 | 31; 31; 40 | 150; 207; 168 | 3.7 |
+
+A scattered job takes 1.2 times as long at the median, and 1.5 to 2.1 times at the p99. It costs up to twice the CPU, of which about half of the
+difference continues without jobs, partly because those shards were still splitting.
+
 ## Bursty traffic on few cores
 
 Four nodes on five cores of an 8-core VM, with the load generator on the other three. Three VMs ran all builds twice, each in another
@@ -118,3 +128,40 @@ Twelve more runs of each variant, on three other VMs, confirm the regression of 
 | d1ed69b; 2 | 30; 24; 31; 36; 71; 82; 32; 85; 41; 78; 40; 26 | 38 | 19 |
 | 8 | 32; 25; 41; 77; 57; 37; 19; 53; 66; 29; 30; 47 | 39 | 21 |
 | 64 | 81; 20; 37; 38; 75; 52; 88; 64; 74; 103; 45; 37 | 58 | 33 |
+
+### The lanes were the cause
+
+That conclusion was wrong: bursts that saturate the cores vary too much to compare builds. The following runs use `--rate 70`, whose
+bursts the same five cores just absorb.
+
+- **Not the speculation.** 704c5f7 with it disabled had a p99 of duplicates of 20 ms, against 19 with it, as geometric means of 13 bursts.
+  It does explain 0.5 ms of the p50.
+- **Not CPU time.** A request of `mixed` cost 4.8 ms in both builds.
+- **Not the prober's own queue.** With two running batches there, the slowest duplicates spent 8.2 ms in their probes instead of 8.5.
+- **The access log showed the wait.** The slowest 5% of duplicates spent 22.4 ms in the link step, and only 15.8 ms of that in its call.
+
+Twelve new clusters for each row, in rotating order, with two bursts each. p99s are geometric means, in ms.
+
+| Build | Duplicates: p99; its range | p50 | Reads: p99 | New files: p99 |
+|---|---|---|---|---|
+| 704c5f7, first series | 22.5; 9–65 | 5.5 | 13.1 | 34.9 |
+| Two running batches | 32.3; 17–62 | 6.6 | 15.1 | 41.8 |
+| Sixteen | 25.6; 16–55 | 6.0 | 13.6 | 40.1 |
+| 704c5f7, second series | 21.4; 13–48 | 5.5 | 12.8 | 36.1 |
+| ad0dd7d | 25.9; 20–32 | 7.9 | 16.0 | 37.8 |
+| **Two, once 16 items are running** (fe70f05) | 27.0; 12–72 | 6.8 | 15.0 | 38.2 |
+
+The regression of duplicates thus fell from 1.44x to between 1.14x and 1.26x. Each mean is uncertain by about an eighth, and the rest is unexplained.
+
+We had expected the limit on items to cost nothing under saturation. It does cost, presumably because a lane that has just drained sends
+its next 16 items one by one. `small-duplicate` on four nodes with six cores, three runs each:
+
+| Items that start at once | 512 clients: saves/s | CPU per save in ms | 128 clients: saves/s |
+|---|---|---|---|
+| 2, as before fe70f05 | 5,585; 6,298; 6,335 | 0.93; 0.88; 0.89 | 2,734; 3,511; 3,113 |
+| 8 | 4,462; 5,530; 5,578 | 1.09; 0.98; 1.03 | 3,155; 3,250; 3,453 |
+| **16** | 5,358; 5,299; 5,573 | 1.01; 1.03; 1.00 | 3,213; 3,337; 3,321 |
+
+That is 13% more CPU, and 200 simultaneous saves make about 80 calls instead of 21. On 12 nodes, single saves now have
+[the rate of 704c5f7](goals-small-saves.md#goals-at-4744cd3), where an earlier run had 1.25 times that. The change stays because the p99 of a
+small save ranks above the load of a machine, and a client with many files has batches. Setting `minRunningItems` to zero reverses it.

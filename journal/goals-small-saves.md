@@ -4,6 +4,74 @@ These figures stood in the manual until it was reduced to [those of one commit](
 commits, which each section names. They are kept with their goals, the comparisons with earlier builds and the causes of the
 misses. "Current" means the build of that time.
 
+## Goals at 4744cd3
+
+The commands are those of [Performance](../docs/performance.md#small-saves). Builds ran alternately on a 32-core VM, with 8 cores for the
+load. On 12 nodes each build had its own client. The time allowed two runs on 12 nodes and one on 4, instead of three. This VM was
+slower than that of the [earlier runs](#goals), for both builds. Misses are in bold.
+
+| Measure | Nodes | 704c5f7 | 4744cd3 | Goal |
+|---|---|---|---|---|
+| 8 `put -r`, duplicates; CPU per file in ms | 12 | 1.34; 1.15 | **0.26; 0.30** | 0.15 |
+| the same; files/s | 12 | 14,979; 18,133 | **57,570; 53,636** | 4x |
+| `put -r`, new; CPU per file in ms | 12 | 1.80; 1.66 | 0.68; 0.75 | 1 |
+| 4 `get -r`; CPU per file in ms | 12 | 1.75; 1.67 | **0.17; 0.54** | 0.15 |
+| Jobs/s with a p99 under 100 ms | 12 | 283; 238 | **183; 283** | 4x |
+| 512 clients; saves/s | 12 | 13,631; 12,350 | **12,756; 13,686** | 1.6x |
+| the same; CPU per save in ms | 12 | 1.47; 1.54 | 1.56; 1.47 | |
+| `cron`; p99 in ms | 12 | 632; 506 | 504; 460 | |
+| State writes for a save at 70% duplicates | 4 | 31 | 12.9 | 13 |
+
+| Four nodes | Baseline | ad0dd7d | 704c5f7 | 4744cd3 | Goal |
+|---|---|---|---|---|---|
+| 512 clients; saves/s | 16,576 | 18,395 | 22,666 | 20,315 | |
+| the same; CPU per save in ms | 1.05 | 0.98 | 0.83 | **0.82** | 0.5 |
+| `cron`; p99 in ms | 465 | 438 | 378 | **339** | 150 |
+| `mixed --rate 500 --size 512KiB`; p99 of new saves in ms | 32 | 27 | 38 | 40 | |
+| the same, of duplicates | 24 | 17 | 28 | 26 | |
+| the same, of reads | 15 | 12 | 23 | **20** | Below ad0dd7d |
+
+On five cores, [twelve runs each](batched-saves.md#the-lanes-were-the-cause) gave a read p99 of 15 ms against ad0dd7d's 16. The duplicate `headline` there
+was 141, 100 and 6 saves/s against ad0dd7d's 84, 92 and 13; the VM's host was overloaded during the last pair. Neither shows that the
+regression against ad0dd7d is gone on 32 cores. [A full store](full-store.md) has its own entry. Single saves
+[gave up their gain](batched-saves.md#the-lanes-were-the-cause) for a lower bursty p99.
+
+### The counts behind the misses
+
+`TestWorkOfSingleRequests` and `TestWorkOfBatches` count this work for one file, over four nodes with three voters.
+
+| Operation | State writes | Point reads | Log writes | Proposals | Peer frames | Goroutines | Allocations |
+|---|---|---|---|---|---|---|---|
+| Duplicate, alone | 12.2 | 7.0 | 6.6 | 1.11 | 10.6 | 17.4 | 573 |
+| Duplicate, in a batch of 128 | 12.6 | 7.2 | 0.3 | 0.06 | 0.7 | 0.8 | 157 |
+| New, alone | 21.0 | 9.1 | 12.7 | 2.11 | 18.0 | 24.7 | 1,029 |
+| New, in a batch | 21.8 | 9.2 | 0.5 | 0.09 | 1.1 | 1.2 | 317 |
+| Read, alone | 0 | 2.0 | 0 | 0 | 3.4 | 6.6 | 190 |
+| Read, in a batch | 0 | 2.0 | 0 | 0 | 0.1 | 0.1 | 51 |
+
+A batch removes about 95% of the calls and log writes, and none of the rows. Each voter writes four rows for a duplicate: the link, its
+recorded result, the ref and the entry. It reads two. With five voters that makes 20 writes and 11 reads, and the goal of 0.15 ms would leave
+5 µs for each, if nothing else had a cost. [The write-back table](write-back-table.md) says why those rows remain.
+
+These shares of the nodes' CPU time are from profiles on an 8-core VM, shortly before 4744cd3:
+
+| Goroutines | Duplicate trees, 12 nodes | 512 clients, 4 nodes | `cron` and its read-back, 4 nodes |
+|---|---|---|---|
+| Replicas: Raft, and applying commands | 33% | 19% | 12% |
+| Pebble's flushes, compactions and log | 11% | 4% | 5% |
+| Handlers of peers: probes, lookups and the bytes of new files | 8% | 11% | 9% |
+| Writes to peer connections | 6% | 7% | 7% |
+| HTTP, and hashing the body | 4% | 22% | 26% |
+| The lanes of saves, with their local calls | 6% | 12% | 6% |
+| The Go scheduler | 5% | 6% | 10% |
+
+No part is large enough to give 1.6x by itself. `cron` is bound by CPU time: 10,000 saves of 0.82 ms keep 24 cores busy for 340 ms, and they arrive
+within 250 ms. A job has 14 new files of 16 KiB on average, and no batch shares the hashing and the three copies of their bytes; we did not profile
+`jobs` again, and do not know why it gains less than trees do.
+
+d1667fd removed the largest avoidable item: three copies of each log entry, which were 11% of the bytes that a duplicate tree allocated. The CPU time
+of such a tree did not change measurably.
+
 ## Performance
 
 This page compares the speed of saves and reads with the project's goals, with other stores, and with the limit of the

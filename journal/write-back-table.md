@@ -80,7 +80,7 @@ Later profiles of `sustained --size 1KiB --clients 512` on an 8-core VM support 
 | HTTP and hashing, whose work is the same | 107 | 159 |
 
 The largest new item is the collector. Once the caches are full, the heap's headroom falls to 64 MiB plus the scanned bytes, so it runs far
-more often. Its assists and write barriers may be what slows the unchanged parts. A larger headroom is the next thing to try.
+more often. Its assists and write barriers may be what slows the unchanged parts. [Saves on a full store](full-store.md) continues from here.
 
 On two 8-core VMs, `fill` stored 4.3 million paths in 420 s, and 1.8 million in 900 s with 704c5f7. `mixed --rate 500`
 overloads such a VM, so those runs gave no usable latencies.
