@@ -71,20 +71,25 @@ func openStalledConnection(t testing.TB, node *testcluster.Node, token, head str
 	go func() { _, _ = (&net.Buffers{[]byte(head), body}).WriteTo(socket) }()
 }
 
+func sendOnNewConnection(t testing.TB, request *http.Request) (status int) {
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
 // requireService checks the node's probe, and each kind of request with the root token.
 func requireService(t testing.TB, node *testcluster.Node) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	probe, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/-/ready", nil)
 	require.NoError(t, err)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(probe)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Equal(t, http.StatusOK, sendOnNewConnection(t, probe))
 
 	content := testcluster.GenerateContent(t.Name(), 3<<20)
-	_, err = node.Call(ctx, http.MethodPut, "/v1/files/served", bytes.NewReader(content))
-	require.NoError(t, err)
+	// The node may just have evicted an idle connection, and net/http repeats only a read in that case.
+	save := node.NewRequest(ctx, http.MethodPut, "/v1/files/served", bytes.NewReader(content))
+	require.Less(t, sendOnNewConnection(t, save), http.StatusMultipleChoices)
 	require.NoError(t, node.VerifyFile(ctx, "served", content))
 	paths, err := node.ListPaths(ctx, "served")
 	require.NoError(t, err)
