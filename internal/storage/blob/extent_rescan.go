@@ -62,6 +62,7 @@ func (x *extentSet) rescanExtent(ctx context.Context, extent uint64) error {
 	defer core.Notify(m.garbageAdded)
 	return x.catalog.updateExtent(id, func(usage *extentUsage) {
 		usage.Length, usage.IsErasing, usage.IsIndexed = scan.length, false, scan.isIndexed
+		usage.SlackBytes, usage.HoleBytes = 0, 0 // reconcileRows has queued every gap for another erasure.
 	})
 }
 

@@ -468,6 +468,23 @@ func TestLostCatalogIsRebuiltFromIndexesAndHeaders(t *testing.T) {
 	})
 }
 
+func TestRescanCountsErasedBytesOnce(t *testing.T) {
+	runWithOneDisk(t, func(t *testing.T, f *fixture) {
+		keys := f.addPackedBlobs(12)
+		id := f.getRow(keys[0]).getExtentID()
+		path, _ := f.locateBlob(keys[0])
+		require.NoError(t, f.Delete(keys[:1]))
+		f.requireSettled(keys[1:])
+
+		lengthened := append(f.readFile(path), 0, 0)
+		f.writeFile(path, lengthened)
+		f.restartWithDisks(diskA)
+		f.requireSettled(keys[1:])
+		usage := f.getExtent(id)
+		require.EqualValues(t, len(lengthened), usage.LiveBytes+usage.SlackBytes+usage.HoleBytes)
+	})
+}
+
 func TestErasureInExtentWaitsForReader(t *testing.T) {
 	runWithOneDisk(t, func(t *testing.T, f *fixture) {
 		keys := f.addPackedBlobs(6)
