@@ -1,5 +1,57 @@
 # Goals and figures: dense hosts, space and repair
 
+## The goals on 4744cd3
+
+[Performance](../docs/performance.md#dense-hosts) has the commands. Unless a cell has several figures, it is **one run**, next to one of
+704c5f7 on the same VM. Figures in bold miss their goal.
+
+| One file | Goal | 5 MB, 8 cores: 704c5f7 | 4744cd3 (full disks) | 40 MB, 32 cores: 704c5f7 | 4744cd3 (full disks, 8 cores) |
+|---|---|---|---|---|---|
+| Save: seeks | 2; 6 | 47.0 | 1.8 (**3.0**) | 58.5 | 4.2 (**15.4**) |
+| Flushes | 2; 6 | 75.0 | **2.3** (**2.3**) | 81.1 | 4.7 (**9.4**) |
+| CPU in ms | A quarter | 546 | **414** | 1,182 | **851** |
+| Network bytes per byte | 3.4 | 4.57 | **3.48** | 4.47 | 3.28 |
+| Cold read: seeks | 5; 17 | 16.1 | 4.3 (4.7) | 33.6 | 16.5 (**21.1**) |
+| CPU in ms | A third | 93 | **87** | 271 | **253** |
+| Duplicate: seeks beyond those of an idle cluster | 0 | 2.9 | 0.1 | 5.7 | 0.2 |
+
+| Seeks; flushes of a save | 5 MB | Full | 40 MB at 7 a second | Full, at 3.5 |
+|---|---|---|---|---|
+| The idle cluster's test writes, over the 100 s until it has settled | 1.1; 1.1 | 1.1; 1.1 | 2.3; 2.3 | 4.5; 4.5 |
+| Runs, new extents and the file system's journal | 0.7; 1.2 | 0.7; 1.2 | 1.9; 2.4 | 3.0; 4.9 |
+| Runs that are split over holes, and their bitmaps | | 1.2; 0 | | 7.9; 0 |
+
+The last row is the price of erasing by holes: only compaction would make free space contiguous, and it would copy live bytes.
+[The passes over a large file](byte-passes.md#evicting-what-nothing-reads-again) has the table for CPU time.
+
+The mix ran on 13 nodes, because [24 overload the VM](dense-measurement.md#24-nodes-overload-32-cores). These are its two phases at the
+goal of 2.5 saves a second for each disk. *No tier* has `HotReadRate` raised to 10⁹. No request failed.
+
+| Build, in the order of the runs | % busy | Seeks per save | p99 of small new saves, ms; goal 50 | Of reads | Backlog | Wait for the host, s |
+|---|---|---|---|---|---|---|
+| 4744cd3 | 25, 12 | 5.3, 2.3 | **67, 76** | 776, 495 | 31, 53 | 262 |
+| 704c5f7 | 60, 62 | 15.4, 17.8 | 44, 29 | 887, 903 | 31, 32 | 88 |
+| No tier | 29, 34 | 6.1, 8.0 | 22, 26 | 575, 839 | 277, 332 | 5 |
+| 4744cd3, another seed | 22, 13 | 4.3, 2.7 | 22, 42 | 352, 315 | 29, 24 | 67 |
+| SeaweedFS, unsynced and not yet coded; one phase of 10 s, `-pool 200` | 28 | 11.5 | 82 | 4,415 | Took 15 s | 24 |
+
+- The p99 is met in one run of two. It follows the time for which the VM waited for its host, so these runs do not rank the builds by it.
+- A save takes 50 to 100 ms of disk time, against 240 with 704c5f7, 170 with SeaweedFS, and over 1,000 with MinIO on 24 nodes.
+  SeaweedFS kept the p99 at 1.23 saves a second for each disk and not at 2.5, so twice its rate is not established.
+- The hot tier takes the second phase from 8.0 to 2.3 seeks, and from 34 to 12% busy. About 5 of those points are writes that it only defers.
+- At 0.5, the p99 was 17 and 13 ms against 18 with 704c5f7, from about 25 saves each. The earlier 19 against 14 did not recur for new
+  saves. Duplicates had 11 and 14 ms against 7, which is unexplained.
+
+| Other goals | Goal | 4744cd3 |
+|---|---|---|
+| Repair, read from each host | 250 MB/s | **206** in its middle half, and **171** overall. The disks were 38% busy, and the VM used 17 to 19 of 32 cores. The limit was not found. |
+| New 32 MiB files, incompressible, MB/s | Twice MinIO's 1,377; 1,182; 1,128, for files cut from the corpus | **1,259; 1,192; 1,067**, and 1,285; 1,224; 962 with 704c5f7. All write two bytes for each to one disk. The corpus and the 4 GiB file were not run again. |
+| Space of the corpus on 4; 8; 24 hosts | 1.0; 0.80; 0.67 | 0.975; 0.739; 0.652, and at most 2.3% more after the deletes |
+| Space of random files on 24 hosts | 1.27 | 1.254 |
+| The tests of `make test-erasure` | | They pass, in 5 minutes on a 4-core VM. |
+
+## Earlier figures
+
 These figures stood in the manual until it was reduced to [those of one commit](../docs/performance.md). They are of several
 commits, which each section names. They are kept with their goals, the comparisons with earlier builds and the causes of the
 misses. "Current" means the build of that time.

@@ -12,5 +12,6 @@ Fragments are [sealed on the SSD](extents.md) anyway, so keeping them there adds
 
 The period shrinks with the SSD's free space, which evicts by last use without a sort.
 
-**The gain is not measured.** `dense -ssd-in-memory mix` ran out of memory on a 32 GiB VM before it gave a figure. The rate of 5
+In [one run of the mix](goals-dense-hosts.md) with the tier and one without, a save with its three reads took 2.3 instead of 8.0 seeks,
+and the disks were 12 instead of 34% busy. No hot blob cooled within that run. The rate of 5
 reads a second and the four reads before a promotion come from arithmetic, with 8 ms for a seek.
