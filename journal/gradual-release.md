@@ -32,3 +32,8 @@ The file is unlinked first and kept open, so a crash leaves no name to clean up.
 system without leases, it is closed and freed at once, as before.
 
 Segments of 32 MiB are still removed in one call, which by the same rate stalls for about 4 ms.
+
+## The storm
+
+The table above is the only direct evidence of a gain. With this change, the neighbors of the 60 s storm still had a
+[p99 of 32 ms](../docs/performance.md#storms) (15 to 36), against 33 (15 to 75) on other VMs before it. The stall was thus at most one cause.
