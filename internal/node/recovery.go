@@ -49,6 +49,9 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 			err = fmt.Errorf("%w: the survivors of a shard disagree on the longest log; run the command again",
 				core.ErrUnavailable)
 		}
+		if err == nil && total.RestartedCount == 0 && len(n.Shards.FindGaps(total.Descriptors, lost)) > 0 {
+			err = n.closeGaps(ctx, request)
+		}
 		if err != nil {
 			failedCount++
 		}
@@ -60,6 +63,19 @@ func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restarted
 		}
 		core.Sleep(ctx, time.Second) // the restarted replicas apply their logs, which may contain splits
 	}
+}
+
+// closeGaps gives a shard to the keys that have none. It requires an answer from every member, also from one that is
+// down or has just joined, because any of them might have that shard.
+func (n *Node) closeGaps(ctx context.Context, request *declareLostRequest) error {
+	_, total, err := n.broadcastLoss(ctx, n.listMembersExcept(request.Lost), request, restartTimeout)
+	if err != nil {
+		return fmt.Errorf("some keys have no shard; start every member, or declare it lost too: %w", err)
+	}
+	for _, gap := range n.Shards.FindGaps(total.Descriptors, request.Lost) {
+		err = errors.Join(err, n.Shards.CloseGap(ctx, gap))
+	}
+	return err
 }
 
 // suspendReclamation returns the nodes that have suspended reclamation, and the descriptors of their
@@ -134,7 +150,9 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 		n.Router.Map().Update(descriptor)
 	}
 	forced, err := n.Shards.DeclareLost(ctx, request.Lost, request.SplitParents...)
+	descriptors, listErr := n.Shards.ListLiveDescriptors(ctx)
 	return &declareLostResponse{
-		RestartedCount: forced.RestartedCount, DeferredCount: forced.DeferredCount, Failure: core.NewFailure(err),
+		RestartedCount: forced.RestartedCount, DeferredCount: forced.DeferredCount,
+		Descriptors: descriptors, Failure: core.NewFailure(errors.Join(err, listErr)),
 	}, nil
 }

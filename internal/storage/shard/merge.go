@@ -110,10 +110,12 @@ func findPredecessor(key Key) Key {
 	return prefix + Key([]byte{lastByte - 1}) + Key(strings.Repeat("\xff", core.MaxHiddenPathLength))
 }
 
-// applyAbsorb extends the shard over its frozen right neighbor and returns the new descriptor.
+// applyAbsorb extends the shard over its frozen right neighbor, or over a Gap, and returns the new descriptor.
 func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	r, left, right := a.replica, a.state, &absorb.Right
-	if left.Next != right.Descriptor.ID {
+	isAdjacentGap := right.Descriptor.ID == 0 && left.Descriptor.End == right.Descriptor.Start
+	isNext := right.Descriptor.ID != 0 && left.Next == right.Descriptor.ID
+	if !isNext && !isAdjacentGap {
 		return left.Descriptor, nil
 	}
 	if err := a.acquireRangeLock(); err != nil {
