@@ -61,3 +61,6 @@ kill it was 3.6, 6.1 and 18.4 s, of which 0.8 to 1.3 s came after the last exit.
 One 32-core VM runs four of these clusters at a time, or 200 faults in 11 minutes. Whether all 1,000 faults
 pass, beside enough seeds to find a failure in ten thousand, needs more cores than one VM has. The clusters and the
 seeds are independent, so they were spread over several 8-core VMs.
+
+On 4744cd3, seeds 1 to 42 of the soak passed at the first attempt: 1,008 faults, with three clusters on each of fourteen 8-core VMs.
+`fsck` passed at most 10.3 s after the load, and `physical_bytes` reached 0 within 52 s.

@@ -42,3 +42,9 @@ operations: a read broke, and its path had changed when it resumed.
 On commit 785a4ef, five servers had 10 cuts of one node and 13 of all five in 200 s. The load passed, with 61,737 successful
 operations through the Go client, plain HTTP, S3 and the registry. The cluster converged 4.8 s after the load, and `physical_bytes`
 reached 0 after 45.6 s.
+
+## Repeat on format 3
+
+On commit 4744cd3, four 1-core VMs ran two nodes each, as eight hosts with one `--shared-disk` each and `--split-rows 400`. They had 11 cuts
+of one VM and 13 of all four in 240 s. The load passed, with 28,324 successful operations. The cluster converged 11.1 s after the load,
+and `physical_bytes` reached 0 after 23.1 s.

@@ -42,3 +42,13 @@ Twelve further runs on a loaded 32-core VM made three more tests fail.
 
 With the detector, `.ci/run` on two cores with an empty build cache had not reached the linters after
 18 minutes. The detector therefore has its own command.
+
+## On real processes
+
+Unit tests never combine the front ends, TLS and real disks under faults. So we also built `dedupvol` with `-race`, and gave the
+soak's `-prebuilt` a script that starts it with `GORACE=log_path=...`, because the harness passes no environment to a node.
+
+| Commit | Unit tests | Soak on four clusters |
+|---|---|---|
+| Shortly after 4240b12 | One race, in a test that read the requests of a running `PutAll`. Two tests of allocation counts failed, and are now excluded under `-race`. | 32 faults, no report |
+| 4744cd3 | No race. `TestCluster/lost_response` failed, because it counted a request more; by the code, the client's probe of a slow endpoint. It now counts only writes. | 48 faults, no report |

@@ -142,6 +142,9 @@ assigned to their rows by their symptoms.
 The cause is not known. The runner of that time printed "another trace" for any second verdict, also for a timeout, a
 signal or a failed start, and kept neither. So the trace may never have differed. It now prints both verdicts.
 
+On 4744cd3 all 5,000 second runs agreed. That run also showed how a healthy seed can time out: while seed 23603 exhausted the memory,
+the other workers of its VM made almost no progress for over five minutes. The default timeout is three.
+
 ## The split brain that 100,000 seeds missed
 
 [The bug](raft-departures.md) needs a partition that opens and closes between the steps of one replica move. Random
@@ -200,3 +203,37 @@ that it had passed (1,068). No seed could find either, because the only such sca
 
 Scanning one partition at a time would take a call for each pair of partition and shard. The scan instead keeps a stack of key ranges, each
 with its own position. A split divides the top one, and after a merge it ignores the rows beyond it. That also removed the special case for partitions.
+
+## 100,000 seeds on 4744cd3
+
+Six of seeds 1 to 100,000 failed, none with a wrong answer. A seed took 1.0 to 1.5 s of CPU, depending on the VM. Transparent huge pages
+saved 12% of that on 100 seeds (1.66 to 1.46 s, one run each), because the collector is off and all memory is new.
+
+| Seeds | Symptom | Cause | Defect of |
+|---|---|---|---|
+| 23237 | New nodes never became ready after a forced recovery | It lost a merge, and no shard had the absorbed keys. | The product |
+| 23603 | Killed for its memory | Twenty slow puts on one path made the linearizability search exponential. | The check |
+| 34155, 41004, 91327, 95882 | A new node never joined | All addresses of its `--join` had changed first. Its log says to check them, and now the operator does. | The simulated operator |
+
+All six pass with their fixes. For 23603, a first attempt bounded each put by the reads that found no file, and still ran out of memory.
+The check now first omits the puts that another one can hide, and searches the whole history only if that fails.
+
+All 101 mutations are caught, 98 of them by seed 869. `disk-duplicate-file-kept` and `extent-records-not-adopted` need seed 1,558, and
+`fsync-error-ignored` needs 4,134 of the 5,000 that are tried, so another schedule may miss it. `TestFailedSyncIsFatal` covers that rule.
+
+### Seed 23237: a lost merge
+
+Three of five voters committed a merge and were destroyed a second later. The survivors learned the merged descriptor without the log entry,
+and removed the absorbed shard. The forced recovery then continued the left shard from before the merge.
+
+| Option | Verdict |
+|---|---|
+| Document it, like a shard without any survivor | Rejected. The documented recovery reported success, and saves of those keys would fail for ever. |
+| Keep an absorbed replica until the node's own left replica covers it | Rejected. The two shards need have no common node. |
+| Let the left neighbor absorb every range without a replica | Too broad. A wholly lost shard of a million paths would silently read as empty. |
+| The same, unless a known shard of that range had only lost replicas | Kept. The rows of a merge are about 2 MiB at most, and they are lost. |
+
+A false gap would replace a live shard. So every member must answer, each lists its replicas under the lock that a split holds, and
+the left shard ignores the command unless it still ends at the gap.
+
+With the fix, the 5,934 of the 100,000 seeds that destroy a quorum pass, and so do seeds 1 to 1,600. Only 23237 closes a gap.

@@ -79,7 +79,7 @@ func TestFindGaps(t *testing.T) {
 		return Gap{Descriptor{Kind: Index, Start: start, End: end, Generation: 1 + generationGap}, next}
 	}
 	require.Empty(t, findGaps(known...))
-	require.Empty(t, findGaps(known[0], describe(1, "", "d", 1), known[1], known[3], known[4]), "a parent covers shard 3")
+	require.Empty(t, findGaps(known[0], describe(1, "", "d", 1), known[1], known[3], known[4]), "a parent covers c")
 	require.Empty(t, findGaps(known[0], known[1], known[4]), "shard 4 was only on the lost node")
 	require.Equal(t, []Gap{newGap("b", "d", 4)}, findGaps(known[4], known[3], known[0], known[0]))
 	require.Equal(t, []Gap{newGap("b", "c", 3), newGap("e", "", 0)}, findGaps(known[0], known[2], known[3]))
