@@ -83,7 +83,7 @@ The first version merged only saves. A single read still asked the namespace lea
 
 ## Hashes that scatter
 
-With hundreds of index shards, each file of a job has its own lookup call. The design asked for one call for each host instead. We measured
+With hundreds of index shards, each file of a job has its own lookup call. The alternative is one call for each host. We measured
 first: `jobs --rate 30` on 12 nodes and an 8-core VM, one run each.
 
 | Shards | CPU per job in ms | p50; p99 of a job in ms | Router and the leaders' handlers, share of the profile | All peer connections |
