@@ -16,11 +16,13 @@ The 8-core VM was noisy: without any fault, its longest save in the failover run
 | The same in a 60 s storm | 2x | **32 against 11**, 36 against 36, **15 against 6** | 42c6375; 8 |
 | Longest save at 125 saves/s, leader killed at a burst | 100 | **147, 246, 158** | 42c6375; 8 |
 | The same, paused | 300 | **396**, 287, 255 | 42c6375; 8 |
+| The same at 500 saves/s, killed; paused | 100; 300 | **108**; 259, in one run each | 0214322; 32 |
 | p99 with a slow disk; a slow network | 2x | 1.3, 0.7, 0.6; 1.1, 0.9, 1.5 | 42c6375; 8 |
 | p99 during a drain | 1.5x | **67 against 22**, in one run | 42c6375; 8 |
+| p99 during rebalancing | 1.5x | No usable figure. `BenchmarkCodedMoves` passed on two overloaded cores (389 against 640), and had printed nothing on 32 when it was stopped after 150 s. | |
 | Convergence after 150 s of a twelfth of the design peak | 300 s | 134 s | a6f4f32; 8 |
 
-42c6375 differs from the commit of the manual's figures only in `fsck`. The runs on separate hosts were not repeated: 64 hosts
+The runs on separate hosts were not repeated: 64 hosts
 against 8 (**75 and 82%**), the rebuild in three zones (**1.4 to 2.9x**), ten minutes of the whole design peak, and 400 nodes with
 7,390 shards (**1.6%** of a core, before the end of the churn).
 

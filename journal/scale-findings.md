@@ -84,3 +84,17 @@ The table has the p99 of new saves and of duplicates in ms, in alternating runs 
 
 The first two pairs on 32 cores are void: the quiet cluster was creating its shards on the same disk. The others show a regression of
 about 1.25 times for new saves and 1.5 for duplicates, not the 2.7 that the runs on different VMs had suggested.
+
+To trace it, four such clusters of 8 nodes ran at once, each on 8 of 32 cores, in three runs of 14 s. Times are in ms. The first run had a
+stall that all clusters shared.
+
+| Build | Median of duplicates | Their p99 | p99 of new saves |
+|---|---|---|---|
+| 704c5f7 | 4.5, 5.0, 5.2 | 106, 14, 15 | 106, 21, 21 |
+| 704c5f7 without its [speculative link](round-trips.md#the-speculative-link-is-removed) | 5.0, 5.6, 6.4 | 123, 14, 17 | 122, 19, 22 |
+| Now | 5.1, 6.6, 6.3 | 110, 19, 18 | 136, 27, 26 |
+| Now, with `--access-log` | 6.4, 5.9, 6.5 | 114, 21, 18 | 126, 23, 23 |
+
+The removed speculation explains most of the median, but little of the p99. In the log of 12,498 duplicates, `probe` had a median of 0.8 ms and
+a p99 of 3.7, and `link` 3.3 and 32. The tail is therefore in the log write. Why it grew by 2 to 6 ms is not known. The checkpoints of the
+[write-back table](write-back-table.md) are a suspect that was not tested.
