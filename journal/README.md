@@ -12,6 +12,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Commits that arrive after a disk is restored](late-commits.md)
 - [Removing a node that can still seal](node-removal.md)
 - [Batched saves](batched-saves.md)
+- [Saves on a full store](full-store.md)
 - [Fewer rows for each save](write-back-table.md)
 
 ## Shards and membership
@@ -30,6 +31,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Where we depart from the Raft library](raft-departures.md)
 - [A healthy cluster that refused deletes](outbox-collapse.md)
 - [Audits by sums](audit-sums.md)
+- [Freeing a deleted replica in steps](gradual-release.md)
 
 ## Blobs and disks
 
@@ -117,6 +119,7 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Two regressions of the tail](tail-regressions.md)
 - [Measuring dense hosts without hard disks](dense-measurement.md)
 - Goals and earlier figures: [small saves](goals-small-saves.md), [dense hosts](goals-dense-hosts.md), [scale and failures](goals-scale.md)
+- [Churn, false alarms and long waits](scale-findings.md)
 
 ## Testing
 
@@ -130,3 +133,4 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [The race detector in CI](race-detector.md)
 - [Finding flaky tests](flaky-tests.md)
 - [Independent check of the promises](promise-check.md)
+- [A reading of the code that can lose data](code-review.md)
