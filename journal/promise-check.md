@@ -584,7 +584,8 @@ The scan exempts registry layers and contents of up to 96 bytes. It finds conten
 
 ## Eighth check
 
-This check covers the final code, `4744cd3`. A model that had written none of the product extended the seventh check's load
+This check covers `4744cd3`, and was [repeated](#repeat-on-the-final-code) on the final code.
+A model that had written none of the product extended the seventh check's load
 generator and checker, which are not in the repository. The [promises and their checks](#method-of-the-seventh-check) stay.
 Each cluster ran on one 4-core VM, and each node had two `--disk` directories on the file system of `--data`.
 
@@ -667,6 +668,23 @@ The same script ran on `704c5f7`, to show that it reaches each fault.
 The first versions of the first three cases passed on `704c5f7` too. The file was not stored compressed, the PUTs had only one size, and
 the coordinator had saved too few new paths to speculate. Of 27 commands with bad input, 26 failed with a message that names the cause.
 `put -r` of a regular file saves that file, as it does in `704c5f7`.
+
+### Repeat on the final code
+
+Two product fixes followed: that of the false garbage above, and one of a forced recovery after a merge. The first five runs were
+repeated on `0671c4c`, with the scan of the disks before `fsck --verify`. None violated P1 to P6, and no final read needed a second attempt.
+
+| Run | Load | Faults | Operations | Clean | Empty |
+|---|---|---|---|---|---|
+| Upgraded from `ad0dd7d`; processes, network and flapping | 7 min | 25 | 133,497 | 21 s | 7 s |
+| Upgraded from `704c5f7`; disks | 7 min | 30 | 182,094 | 29 s | 6 s |
+| Operator mistakes | 7 min | 34 | 117,988 | 3 s | 7 s |
+| 5 power cuts of all nodes | 7 min | 55 | 143,155 | 8 s | 6 s |
+| Default intervals; flapping | 3 min | 13 | 35,410 | 143 s | 174 s |
+
+Shards gained 52 new voters during 98 short partitions. The losses of two hosts made 3 new files unreadable until they were saved again.
+`fsck --verify` failed once, with 6 corrupt blobs after the last overwrite of extents, and passed 12 s later. The directed test of an older
+copy no longer reports garbage. A `declare-lost` of two of three voters passed on four node processes, but did not aim at a merge.
 
 ### Not covered by the eighth check
 
