@@ -22,3 +22,21 @@ tests in a loop, and ten more the process tests. At least 6 of 93 unit runs fail
 | Five others | A new cluster still moves replicas and leaders when it is ready. | They wait for that to end. |
 
 Afterwards 34 passes over the test binaries had no failure. That excludes only a rate above about 9%.
+
+## Four races in tests
+
+One CI run failed, so we ran each of 833 unit tests at least 7 times, and the tests on real processes about ten times, on pairs of cores.
+These tests had a race in their set-up. They keep their assertions.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `TestSlowSavesNameTheStepAndThePausedPeer` | The CI run | The balancer moved the leader just before its pause. | It repeats the set-up if the term has changed. |
+| `TestFileThatWaitsForAClaimDelaysNoOther` | One | By inference, an initial handover discarded the claim. | It takes the claim after the handovers. |
+| `TestBulkDisks` | One; 2 of 60 later runs had its condition | A blob that was moving to an extent counted twice. We first suspected the new order of repairs. | It counts the holders. |
+| `TestStalledRequestsDoNotStarveAnotherToken` | 2 of 56 | The save never reached the node's log. By inference, it took a pooled connection that the node had just evicted. | It uses a new connection. |
+
+## The time of CI
+
+With cold caches on a 2-core VM, the parts added up to 27 minutes, without the 2 that golangci-lint takes to install. They add up to
+20 without debug information, with vet only in golangci-lint, and with 200 seeds instead of 300. Fewer seeds would disable the check that
+each coverage mark is reached. The tests on real processes take 8 to 10 of those minutes, and are bound by CPU time.

@@ -32,9 +32,19 @@ slower than that of the [earlier runs](#goals), for both builds. Misses are in b
 | the same, of reads | 15 | 12 | 23 | **20** | Below ad0dd7d |
 
 On five cores, [twelve runs each](batched-saves.md#the-lanes-were-the-cause) gave a read p99 of 15 ms against ad0dd7d's 16. The duplicate `headline` there
-was 141, 100 and 6 saves/s against ad0dd7d's 84, 92 and 13; the VM's host was overloaded during the last pair. Neither shows that the
-regression against ad0dd7d is gone on 32 cores. [A full store](full-store.md) has its own entry. Single saves
+was 141, 100 and 6 saves/s against ad0dd7d's 84, 92 and 13; the VM's host was overloaded during the last pair.
+[A full store](full-store.md) has its own entry. Single saves
 [gave up their gain](batched-saves.md#the-lanes-were-the-cause) for a lower bursty p99.
+
+The single run of four nodes and those on five cores disagree about ad0dd7d, so we ran three more alternating pairs on another 32-core
+VM, with `compare.sh 'mixed --rate 500 --size 512KiB' 'headline --count 6 --rate 600'`. The p99s are lower in each pair, and the headline is level.
+
+| Four nodes | ad0dd7d | 1abfddb |
+|---|---|---|
+| p99 of reads in ms | 54; 23; 26 | 27; 14; 14 |
+| Of duplicates | 67; 33; 35 | 44; 23; 24 |
+| Of new saves | 84; 37; 44 | 57; 32; 31 |
+| Duplicate `headline`; saves/s | 463; 714; 505 | 550; 600; 600 |
 
 ### The counts behind the misses
 
