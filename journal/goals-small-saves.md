@@ -76,8 +76,20 @@ These shares of the nodes' CPU time are from profiles on an 8-core VM, shortly b
 | The Go scheduler | 5% | 6% | 10% |
 
 No part is large enough to give 1.6x by itself. `cron` is bound by CPU time: 10,000 saves of 0.82 ms keep 24 cores busy for 340 ms, and they arrive
-within 250 ms. A job has 14 new files of 16 KiB on average, and no batch shares the hashing and the three copies of their bytes; we did not profile
-`jobs` again, and do not know why it gains less than trees do.
+within 250 ms. A job has 14 new files of 16 KiB on average, and no batch shares the hashing and the three copies of their bytes.
+
+Three later alternating pairs on 12 nodes, with `compare.sh 'jobs --rate 150 --duration 6s' 'jobs-headline --rate 300 --count 5 --duration 3s'`,
+also counted the work of a job. The 32-core VM waited for its host for over 100 s in four of the six runs.
+
+| Jobs | 704c5f7 | b7d2fd5 |
+|---|---|---|
+| Jobs/s with a p99 under 100 ms | 53; 195; 164 | **231; 300; 424** |
+| p99 at 150 jobs/s, in ms | 115; 82; 101 | 101; 58; 51 |
+| CPU of all nodes for a job, background work included, in ms | 89; 81; 82 | 61; 59; 54 |
+| Device writes for a job, in MB | 1.69; 1.57; 1.57 | 1.16; 1.21; 1.23 |
+
+At 59 ms, the nodes' 24 cores allow about 410 jobs a second, so CPU time bounds the gain. That is three times what the rows of the trees
+predict for 47 files. These files are incompressible and the batches smaller, but we did not profile the difference.
 
 d1667fd removed the largest avoidable item: three copies of each log entry, which were 11% of the bytes that a duplicate tree allocated. The CPU time
 of such a tree did not change measurably.
