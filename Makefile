@@ -68,7 +68,7 @@ build-soak:
 	go test -c -o bin/soak/ ./test/faults ./test/upgrade
 
 # Builds the releases from the git history.
-RELEASED_BINARIES := bin/released/ad0dd7d/dedupvol bin/released/704c5f7/dedupvol
+RELEASED_BINARIES := bin/released/ad0dd7d/dedupvol bin/released/704c5f7/dedupvol bin/released/e20d869/dedupvol
 .PHONY: test-upgrade
 test-upgrade: $(RELEASED_BINARIES)
 	go test ./test/upgrade -v -count=1 -timeout 30m -run '$(UPGRADE_TESTS)' -released '$(abspath $^)'
@@ -94,7 +94,7 @@ measure-erasure: $(firstword $(RELEASED_BINARIES))
 		-corpus $(abspath $(CORPUS)) -released $(abspath $<)
 
 # Records the current disk format. Once a fixture is released, give the next one another FIXTURE name.
-FIXTURE := format-3
+FIXTURE := format-4
 .PHONY: fixture
 fixture:
 	go test ./internal/server -count=1 -run=TestDataDirectories -write-fixture=$(FIXTURE)

@@ -15,11 +15,13 @@ import (
 const (
 	formatFile          = "FORMAT"
 	temporaryFormatFile = "FORMAT.tmp"
-	formatVersion       = "dedupvol data format 3\n"
+	formatVersion       = "dedupvol data format 4\n"
 )
 
 // previousFormatVersions are upgraded in place. Each layer reads or converts its own records.
-var previousFormatVersions = []string{"dedupvol data format 1\n", "dedupvol data format 2\n"}
+var previousFormatVersions = []string{
+	"dedupvol data format 1\n", "dedupvol data format 2\n", "dedupvol data format 3\n",
+}
 
 // prepareDirectory durably marks an empty directory, or one of a previous format, with
 // formatVersion. It refuses any other directory that lacks that mark.

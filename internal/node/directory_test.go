@@ -59,7 +59,7 @@ func TestFormatOfAKilledUpgradeBecomesDurable(t *testing.T) {
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
-	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 4\n"} {
+	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 5\n"} {
 		disk := createDiskWithFormat(t, version)
 		require.ErrorContains(t, prepareDirectory(disk, "/data"), "supports only")
 		requireDurableFormat(t, disk, version)

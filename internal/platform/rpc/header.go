@@ -5,7 +5,7 @@ import "github.com/wutong-build/dedupvol/internal/core"
 //msgp:vartuple Process requestHeader responseHeader
 
 // ProtocolVersion is the version of the peer format. A node refuses any other.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 // Incarnation orders the processes that have run under one node ID.
 type Incarnation uint64

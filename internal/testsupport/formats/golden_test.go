@@ -25,8 +25,8 @@ import (
 
 // A release raises these to its own versions.
 const (
-	releasedDiskFormat   = 2
-	releasedPeerProtocol = 2
+	releasedDiskFormat   = 3
+	releasedPeerProtocol = 3
 )
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the golden files of unreleased versions")
