@@ -15,7 +15,6 @@ var (
 	ErrIncompleteBody      = errors.New("incomplete request body")
 	ErrRangeNotSatisfiable = errors.New("range not satisfiable")
 	ErrMethodNotAllowed    = errors.New("method not allowed")
-	ErrFailedDependency    = errors.New("failed dependency")
 )
 
 // ErrorClass is the HTTP form of a class of errors. A 4xx or 507 Status means that nothing changed.
@@ -34,7 +33,7 @@ var errorClasses = []struct {
 	{ErrIncompleteBody, ErrorClass{http.StatusBadRequest, "incomplete_body"}},
 	{ErrRangeNotSatisfiable, ErrorClass{http.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable"}},
 	{ErrMethodNotAllowed, ErrorClass{http.StatusMethodNotAllowed, "method_not_allowed"}},
-	{ErrFailedDependency, ErrorClass{http.StatusFailedDependency, "failed_dependency"}},
+	{core.ErrFailedDependency, ErrorClass{http.StatusFailedDependency, "failed_dependency"}},
 	{volume.ErrHashRequired, ErrorClass{http.StatusPreconditionRequired, "hash_required"}},
 	{core.ErrUnavailable, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
 	{core.ErrInvalid, ErrorClass{http.StatusBadRequest, "invalid_argument"}},
@@ -54,6 +53,7 @@ var errorClasses = []struct {
 	{core.ErrForbidden, ErrorClass{http.StatusForbidden, "forbidden"}},
 	{core.ErrKeyExpired, ErrorClass{http.StatusBadRequest, "key_expired"}},
 	{core.ErrFenced, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
+	{core.ErrConflict, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
 	{core.ErrWrongNode, ErrorClass{http.StatusServiceUnavailable, "unavailable"}},
 	{context.DeadlineExceeded, ErrorClass{http.StatusServiceUnavailable, "outcome_unknown"}},
 	{context.Canceled, ErrorClass{http.StatusServiceUnavailable, "outcome_unknown"}},

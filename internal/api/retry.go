@@ -7,8 +7,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// UploadNeedsRecall reports whether err, of an upload or a save by hash, may have refused the repeat of an attempt
-// that applied. Volume.RecallSave then supplies the result.
+// UploadNeedsRecall reports whether err, of an upload or a save by hash, is a final answer that another attempt
+// might contradict. Volume.RecallSave then supplies the result. A truncated or damaged body fails only its attempt.
 func UploadNeedsRecall(err error) bool {
 	return errors.Is(err, core.ErrQuotaExceeded) || errors.Is(err, core.ErrNoSpace)
 }

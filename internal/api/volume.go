@@ -29,7 +29,8 @@ type Volume interface {
 	Copy(
 		ctx context.Context, source core.Path, chooseTarget func(core.File) (volume.Target, error),
 	) (volume.SaveResult, error)
-	// RecallSave returns the result of an earlier attempt with the idempotency key of target, or else refusal.
+	// RecallSave returns the result of an earlier attempt with the idempotency key of target. If there is none, it
+	// records refusal as the result of all attempts, and returns it. An error without a class is not recorded.
 	RecallSave(ctx context.Context, target volume.Target, refusal error) (volume.SaveResult, error)
 	// Concatenate saves the bytes of parts, in order, as one file. If the same part contents were
 	// concatenated before, or are being concatenated, it links the result and reads nothing.
@@ -57,6 +58,7 @@ type Batches interface {
 	LinkAll(ctx context.Context, requests []volume.LinkRequest) []volume.SaveOutcome
 	PutAll(ctx context.Context, requests []volume.BufferedPut) []volume.SaveOutcome
 	CopyAll(ctx context.Context, requests []volume.CopyRequest) []volume.SaveOutcome
+	RecallAll(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome
 	DeleteAll(ctx context.Context, requests []volume.DeleteRequest) []error
 	StatAll(ctx context.Context, paths []core.Path) []volume.StatOutcome
 	// GetAll yields the index and the outcome of each path, in order. It reserves its own read-ahead.

@@ -22,7 +22,7 @@ const (
 // IsDigestKey reports whether key, of Attributes.Metadata, holds an S3 ETag or checksum. Those depend on how
 // the bytes were uploaded, and the writer does not choose their values.
 func IsDigestKey(key string) bool {
-	return key == "etag" || strings.HasPrefix(key, "x-amz-checksum-")
+	return key == ETagKey || strings.HasPrefix(key, "x-amz-checksum-")
 }
 
 // FindDifference returns the lower-case name of the first header in which a and other differ, or "" if they

@@ -108,6 +108,67 @@ func (z *Attributes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Backoff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Min"
+	o = append(o, 0x82, 0xa3, 0x4d, 0x69, 0x6e)
+	o = msgp.AppendDuration(o, z.Min)
+	// string "Max"
+	o = append(o, 0xa3, 0x4d, 0x61, 0x78)
+	o = msgp.AppendDuration(o, z.Max)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Backoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Min":
+			z.Min, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Min")
+				return
+			}
+		case "Max":
+			z.Max, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Max")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Backoff) Msgsize() (s int) {
+	s = 1 + 4 + msgp.DurationSize + 4 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BlobID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, (z)[:])
@@ -692,6 +753,51 @@ func (z *Fingerprint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fingerprint) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LatencyEstimator) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 0
+	_ = z
+	o = append(o, 0x80)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LatencyEstimator) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LatencyEstimator) Msgsize() (s int) {
+	s = 1
 	return
 }
 
@@ -1453,8 +1559,8 @@ func (z PolicyVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Precondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBool(o, z.MustExist)
 	o = msgp.AppendBool(o, z.MustNotExist)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Match)))
@@ -1467,6 +1573,18 @@ func (z *Precondition) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.Ref)[:])
 	o = msgp.AppendInt64(o, int64(z.MaxLastUse))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MatchETags)))
+	for za0006 := range z.MatchETags {
+		o = msgp.AppendString(o, z.MatchETags[za0006])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NoneMatchETags)))
+	for za0007 := range z.NoneMatchETags {
+		o = msgp.AppendString(o, z.NoneMatchETags[za0007])
+	}
+	o = msgp.AppendBool(o, z.ReportsAbsence)
+	o = msgp.AppendBytes(o, (z.ReadRef)[:])
+	o = msgp.AppendBytes(o, (z.CopiedRef)[:])
+	o = msgp.AppendInt64(o, z.MinSize)
 	return
 }
 
@@ -1557,6 +1675,80 @@ func (z *Precondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MatchETags")
+			return
+		}
+		if cap(z.MatchETags) >= int(zb0005) {
+			z.MatchETags = (z.MatchETags)[:zb0005]
+		} else {
+			z.MatchETags = make([]string, zb0005)
+		}
+		for za0006 := range z.MatchETags {
+			z.MatchETags[za0006], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MatchETags", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoneMatchETags")
+			return
+		}
+		if cap(z.NoneMatchETags) >= int(zb0006) {
+			z.NoneMatchETags = (z.NoneMatchETags)[:zb0006]
+		} else {
+			z.NoneMatchETags = make([]string, zb0006)
+		}
+		for za0007 := range z.NoneMatchETags {
+			z.NoneMatchETags[za0007], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NoneMatchETags", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReportsAbsence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReportsAbsence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ReadRef)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ReadRef")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.CopiedRef)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "CopiedRef")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1571,7 +1763,15 @@ func (z *Precondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Precondition) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Match) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.NoneMatch) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Match) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.NoneMatch) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0006 := range z.MatchETags {
+		s += msgp.StringPrefixSize + len(z.MatchETags[za0006])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.NoneMatchETags {
+		s += msgp.StringPrefixSize + len(z.NoneMatchETags[za0007])
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size
 	return
 }
 

@@ -40,6 +40,10 @@ var (
 	// ErrImmutable and ErrQuotaExceeded mean that a Policy refused a write, which changed nothing.
 	ErrImmutable     = errors.New("immutable")
 	ErrQuotaExceeded = errors.New("quota exceeded")
+	// ErrConflict means that a path has changed since its writer read it. The writer reads it again.
+	ErrConflict = errors.New("version conflict")
+	// ErrFailedDependency means that an earlier write of a batch has failed, or has copied another version of the path.
+	ErrFailedDependency = errors.New("failed dependency")
 
 	errUnclassified = errors.New("internal error")
 )
@@ -49,7 +53,7 @@ var errorClasses = []error{
 	nil, errUnclassified, ErrOutcomeUnknown, ErrInvalid, ErrInvalidPath, ErrTooLarge, ErrNotFound,
 	ErrPrecondition, ErrHashMismatch, ErrSizeMismatch, ErrContentMissing, ErrCorrupt, ErrNoSpace,
 	ErrOverloaded, ErrUnauthenticated, ErrForbidden, ErrUnavailable, ErrFenced, ErrKeyExpired,
-	ErrWrongNode, ErrImmutable, ErrQuotaExceeded,
+	ErrWrongNode, ErrImmutable, ErrQuotaExceeded, ErrConflict, ErrFailedDependency,
 }
 
 const unclassifiedCode = 1

@@ -77,23 +77,54 @@ type Precondition struct {
 	Ref RefID
 	// MaxLastUse, if nonzero, rejects a file whose File.GetLastUse is later.
 	MaxLastUse Timestamp
+	// MatchETags and NoneMatchETags extend Match and NoneMatch by values of File.GetETag.
+	MatchETags, NoneMatchETags []string
+	// ReportsAbsence makes the failure for an absent path ErrNotFound.
+	ReportsAbsence bool
+	// ReadRef is Ref, but fails with ErrConflict. That is not recorded as the result of an idempotency key.
+	ReadRef RefID
+	// CopiedRef, if nonzero, rejects a file with another File.Ref with ErrFailedDependency.
+	CopiedRef RefID
+	// MinSize, if positive, requires a file of at least that size. It is checked last, and fails as ReadRef does.
+	MinSize int64
 }
 
-// Check returns ErrPrecondition unless p holds for current, which is nil for an absent path.
+// Check returns an error, by default ErrPrecondition, unless p holds for current, which is nil for an absent path.
+// The error does not describe the content, which the caller may not be permitted to read.
 func (p *Precondition) Check(current *File) error {
-	hasRef := p.Ref != RefID{}
+	err := p.checkVersion(current)
+	if err == nil && p.MinSize > 0 && (current == nil || current.Size < p.MinSize) {
+		return fmt.Errorf("%w: path no longer has a file of at least %d bytes", ErrConflict, p.MinSize)
+	}
+	return err
+}
+
+func (p *Precondition) checkVersion(current *File) error {
+	hasRef, hasMatch := p.Ref != RefID{}, len(p.Match)+len(p.MatchETags) > 0
 	switch {
+	case p.ReadRef != RefID{} && (current == nil || current.Ref != p.ReadRef):
+		return fmt.Errorf("%w: path changed after it was read", ErrConflict)
+	case current == nil && !p.MustExist && !hasMatch && !hasRef:
+	case current == nil && p.ReportsAbsence:
+		return fmt.Errorf("%w: path does not exist", ErrNotFound)
 	case current == nil:
-		if p.MustExist || len(p.Match) > 0 || hasRef {
-			return fmt.Errorf("%w: path does not exist", ErrPrecondition)
-		}
+		return fmt.Errorf("%w: path does not exist", ErrPrecondition)
+	case p.CopiedRef != RefID{} && p.CopiedRef != current.Ref:
+		return fmt.Errorf("%w: path was overwritten after it was copied", ErrFailedDependency)
 	case hasRef && p.Ref != current.Ref:
 		return fmt.Errorf("%w: path was overwritten", ErrPrecondition)
 	case p.MaxLastUse != 0 && current.GetLastUse() > p.MaxLastUse:
 		return fmt.Errorf("%w: path was used at %s", ErrPrecondition, current.GetLastUse().Time())
-	case p.MustNotExist, slices.Contains(p.NoneMatch, current.Fingerprint),
-		len(p.Match) > 0 && !slices.Contains(p.Match, current.Fingerprint):
-		return fmt.Errorf("%w: path exists with SHA-256 %s", ErrPrecondition, current.Fingerprint)
+	case p.MustNotExist:
+		return fmt.Errorf("%w: path exists", ErrPrecondition)
+	case current.isNamedBy(p.NoneMatch, p.NoneMatchETags):
+		return fmt.Errorf("%w: path has a content that If-None-Match names", ErrPrecondition)
+	case hasMatch && !current.isNamedBy(p.Match, p.MatchETags):
+		return fmt.Errorf("%w: path has a content that If-Match does not name", ErrPrecondition)
 	}
 	return nil
+}
+
+func (f *File) isNamedBy(fingerprints []Fingerprint, etags []string) bool {
+	return slices.Contains(fingerprints, f.Fingerprint) || len(etags) > 0 && slices.Contains(etags, f.GetETag())
 }

@@ -24,8 +24,6 @@ const (
 	metadataEntryCost = 128
 	// maxUnreservedBytes bounds what a batch decodes before it reserves the memory.
 	maxUnreservedBytes = 4 << 20
-
-	maxConcurrentRecalls = 16
 )
 
 // batchFormat is one encoding of a batch of writes.
@@ -72,6 +70,7 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request, format *batc
 		for _, index := range stage {
 			if write := writes[index]; write.Err == nil {
 				if write.Err = order.checkPredecessors(writes, index); write.Err == nil {
+					write.target.Precondition.CopiedRef = order.findCopiedRef(writes, index)
 					runnable = append(runnable, write)
 				}
 			}
@@ -158,9 +157,10 @@ func (h handler) applyWrites(ctx context.Context, writes []*batchWrite) {
 			refused = append(refused, write)
 		}
 	}
-	batching.ProcessAll(refused, maxConcurrentRecalls, func(write *batchWrite) {
-		write.SaveResult, write.Err = h.volume.RecallSave(ctx, write.target, write.Err)
-	})
+	refusals := batching.Map(refused, func(write *batchWrite) volume.Refusal { return write.buildRefusal(write.Err) })
+	for index, outcome := range h.volume.RecallAll(ctx, refusals) {
+		refused[index].SaveOutcome = outcome
+	}
 }
 
 // applyKind performs writes, which all have one kind.

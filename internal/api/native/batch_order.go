@@ -1,6 +1,7 @@
 package native
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -59,9 +60,27 @@ func (o *batchOrder) checkPredecessors(writes []*batchWrite, index int) (err err
 		case failure == nil:
 		case api.IsTransient(failure):
 			err = fmt.Errorf("%w: operation %d must succeed first", core.ErrUnavailable, predecessor+1)
+		case errors.Is(failure, core.ErrKeyExpired): // An earlier attempt may have applied both operations.
+			return failure
 		default:
-			return fmt.Errorf("%w: operation %d must succeed first", api.ErrFailedDependency, predecessor+1)
+			return fmt.Errorf("%w: operation %d must succeed first", core.ErrFailedDependency, predecessor+1)
 		}
 	}
 	return err
+}
+
+// findCopiedRef returns the only version of its path that the operation at index may replace, or zero if no predecessor
+// has copied that path. If the copies have read different or unknown versions, it returns a ref that no file has.
+func (o *batchOrder) findCopiedRef(writes []*batchWrite, index int) (copied core.RefID) {
+	for _, predecessor := range o.predecessors[index] {
+		write := writes[predecessor]
+		if write.kind != wire.Copy || write.source != writes[index].target.Path {
+			continue
+		}
+		if write.SourceRef == (core.RefID{}) || copied != (core.RefID{}) && copied != write.SourceRef {
+			return core.NewID[core.RefID]()
+		}
+		copied = write.SourceRef
+	}
+	return copied
 }

@@ -30,8 +30,10 @@ func TestRepeatedCopyGetsItsResultWithoutTheSource(t *testing.T) {
 	cluster, urls := nativetest.Start(t)
 	c := caller{t, urls[0], cluster.RootToken.FormatBearer()}
 	headers := append(formatKeyHeaders("key"), "X-Copy-Source: source")
-	c.expectStatus(404, "PUT files/copy", "", headers...)
+	refusedHeaders := append(formatKeyHeaders("refused"), "X-Copy-Source: source")
+	c.expectStatus(404, "PUT files/copy", "", refusedHeaders...)
 	c.expectStatus(201, "PUT files/source", "content", "Content-Type: a/b")
+	c.expectStatus(404, "PUT files/copy", "", refusedHeaders...)
 	first := c.expectStatus(201, "PUT files/copy", "", headers...)
 	c.expectStatus(204, "DELETE files/source", "")
 	require.JSONEq(t, first.body, c.expectStatus(201, "PUT files/copy", "", headers...).body)

@@ -2,6 +2,7 @@ package native
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -146,7 +147,8 @@ func (h handler) applyWrite(ctx context.Context, request *writeRequest) (*saveBo
 		result, err = h.uploadBody(ctx, request, &write)
 	}
 	if write.needsRecall(err) {
-		result, err = h.volume.RecallSave(ctx, write.target, err)
+		recalled := h.volume.RecallAll(ctx, []volume.Refusal{write.buildRefusal(err)})[0]
+		result, err = recalled.SaveResult, recalled.Err
 	}
 	if err != nil {
 		return nil, err
@@ -158,7 +160,13 @@ func (w *preparedWrite) needsRecall(err error) bool {
 	if w.kind == wire.Copy {
 		return api.CopyNeedsRecall(err)
 	}
-	return w.kind != wire.Delete && api.UploadNeedsRecall(err)
+	isFinalMiss := w.kind == wire.Link && errors.Is(err, core.ErrContentMissing)
+	isWrongSize := w.isByHash() && errors.Is(err, core.ErrSizeMismatch)
+	return isFinalMiss || isWrongSize || w.kind != wire.Delete && api.UploadNeedsRecall(err)
+}
+
+func (w *preparedWrite) buildRefusal(err error) volume.Refusal {
+	return volume.Refusal{Target: w.target, Fingerprint: w.fingerprint, CanUpload: w.kind == wire.Link, Err: err}
 }
 
 func (h handler) newSaveBody(write *preparedWrite, result volume.SaveResult) *saveBody {

@@ -22,8 +22,7 @@ const (
 // Concatenate saves the bytes of parts as one file.
 func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.File) (SaveResult, error) {
 	if len(parts) == 1 {
-		target.omitsMD5 = parts[0].MD5.IsZero()
-		return v.Link(ctx, LinkRequest{Target: target, Fingerprint: parts[0].Fingerprint, Size: parts[0].Size})
+		return v.Link(ctx, NewRelink(target, parts[0]))
 	}
 	if err := v.validateTarget(&target); err != nil {
 		return SaveResult{}, err

@@ -46,14 +46,14 @@ func (v *Volume) DeleteAll(ctx context.Context, requests []DeleteRequest) []erro
 }
 
 func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
-	sent := dropAbandonedWrites(calls, func(call *pathCall[unlink], err error) { *call.state.err = err })
 	epoch := v.epochs.Now() // A delete names no ref or blob, so each attempt may take the current epoch.
-	commands := batching.Map(sent, func(call *pathCall[unlink]) namespace.UnlinkCall {
+	commands := batching.Map(calls, func(call *pathCall[unlink]) namespace.UnlinkCall {
 		header := call.state.Idempotency.buildHeader("delete", call.path, epoch)
+		header.Caller = call.ctx
 		return namespace.UnlinkCall{Header: header, Request: call.state.Precondition}
 	})
 	for rank, err := range v.namespace.UnlinkAll(ctx, commands) {
-		call := sent[rank]
+		call := calls[rank]
 		*call.state.err = err
 		v.logDelete(call.ctx, call.state.DeleteRequest, err)
 	}

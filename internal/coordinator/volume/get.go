@@ -50,7 +50,7 @@ func (v *Volume) useContent(ctx context.Context, path core.Path, use func(core.F
 }
 
 // useContents calls use with the files at paths, and returns the errors that it sets. If a content turns out to be
-// gone because its path has changed meanwhile, it resolves that path again.
+// gone because its path has changed meanwhile, or after core.ErrConflict, it resolves that path again.
 func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]*contentUse)) []error {
 	errs, pending := make([]error, len(paths)), make([]*contentUse, len(paths))
 	for position := range pending {
@@ -70,6 +70,8 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 		pending = nil
 		for _, current := range resolved {
 			switch file := &current.file; {
+			case errors.Is(current.err, core.ErrConflict):
+				pending = append(pending, current)
 			case !errors.Is(current.err, core.ErrContentMissing):
 				errs[current.position] = current.err
 			case file.Ref == current.previousRef:

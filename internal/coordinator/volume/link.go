@@ -46,7 +46,7 @@ func (v *Volume) newLinkSave(request *LinkRequest) *save {
 	return s
 }
 
-// Copy links the content of source at another path.
+// Copy links the content of source at a path. If that is source, it replaces only the version that it has read.
 func (v *Volume) Copy(
 	ctx context.Context, source core.Path, chooseTarget func(core.File) (Target, error),
 ) (SaveResult, error) {
@@ -61,11 +61,14 @@ func (v *Volume) CopyAll(ctx context.Context, requests []CopyRequest) []SaveOutc
 	errs := v.useContents(ctx, sources, func(uses []*contentUse) {
 		links, linkedUses := make([]LinkRequest, 0, len(uses)), make([]*contentUse, 0, len(uses))
 		for _, use := range uses {
-			link := LinkRequest{Fingerprint: use.file.Fingerprint, Size: use.file.Size}
-			if link.Target, use.err = requests[use.position].ChooseTarget(use.file); use.err == nil {
-				link.omitsMD5 = use.file.MD5.IsZero()
-				links, linkedUses = append(links, link), append(linkedUses, use)
+			var target Target
+			if target, use.err = requests[use.position].ChooseTarget(use.file); use.err != nil {
+				continue
 			}
+			if target.Path == use.file.Path {
+				target.Precondition.ReadRef = use.file.Ref
+			}
+			links, linkedUses = append(links, NewRelink(target, use.file)), append(linkedUses, use)
 		}
 		for rank, outcome := range v.LinkAll(ctx, links) {
 			use := linkedUses[rank]

@@ -9,28 +9,67 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-// RecallSave returns the result of an earlier attempt with the idempotency key of target, or else refusal. A
-// refusal that precedes the link, such as that of a copy whose source is gone, has not consulted that result.
+// Refusal is the failure of a save before its link, such as that of a copy whose source is absent.
+type Refusal struct {
+	Target
+	// Fingerprint, if nonzero, is the declared hash.
+	Fingerprint core.Fingerprint
+	// CanUpload lets an upload with the same idempotency key follow core.ErrContentMissing.
+	CanUpload bool
+	Err       error
+}
+
+// RecallSave returns the result of an earlier attempt with the idempotency key of target. If there is none, it records
+// refusal as the result, so that no delayed attempt applies, and returns it.
 func (v *Volume) RecallSave(ctx context.Context, target Target, refusal error) (SaveResult, error) {
-	if target.Idempotency.Key == "" || v.validateTarget(&target) != nil {
-		return SaveResult{}, refusal
+	outcome := v.RecallAll(ctx, []Refusal{{Target: target, Err: refusal}})[0]
+	return outcome.SaveResult, outcome.Err
+}
+
+// RecallAll is RecallSave for each of refusals.
+func (v *Volume) RecallAll(ctx context.Context, refusals []Refusal) []SaveOutcome {
+	outcomes := make([]SaveOutcome, len(refusals))
+	var calls []*namespace.LinkCall
+	var positions []int
+	for position := range refusals {
+		refusal, outcome := &refusals[position], &outcomes[position]
+		if refusal.Idempotency.Key == "" {
+			outcome.Err = refusal.Err
+		} else if outcome.Err = v.validateTarget(&refusal.Target); outcome.Err == nil {
+			calls, positions = append(calls, refusal.buildCall(v.epochs.Now())), append(positions, position)
+		}
 	}
-	header := target.Idempotency.buildHeader("save", target.Path, v.epochs.Now())
-	header.IsResultQuery = true
-	file := core.File{Attributes: target.Attributes}
-	linked, err := v.namespace.Link(ctx, header, file, namespace.Evidence{}, core.Precondition{})
-	switch {
-	case errors.Is(err, core.ErrFenced):
-		return SaveResult{}, refusal
-	case errors.Is(err, core.ErrOutcomeUnknown):
-		return SaveResult{}, fmt.Errorf("%w: the result of earlier attempts is unknown (%s)",
-			core.ErrUnavailable, err.Error())
-	case err != nil:
-		return SaveResult{}, err
+	for rank, recorded := range v.namespace.LinkAll(ctx, calls) {
+		outcome := &outcomes[positions[rank]]
+		if outcome.Err = refusals[positions[rank]].interpretResult(&recorded); outcome.Err == nil {
+			outcome.SaveResult = newSaveResult(&recorded)
+		}
 	}
-	// The recorded result lacks the attributes that a copy has taken from its source.
-	if current, err := v.namespace.Resolve(ctx, target.Path); err == nil && current.File.Ref == linked.File.Ref {
-		linked.File = current.File
+	return outcomes
+}
+
+func (r *Refusal) buildCall(epoch core.Epoch) *namespace.LinkCall {
+	call := &namespace.LinkCall{
+		Header: r.Idempotency.buildHeader("save", r.Path, epoch), File: core.File{Attributes: r.Attributes},
 	}
-	return SaveResult{File: linked.File, Deduplicated: linked.File.Size > 0}, nil
+	call.MayMiss = r.CanUpload
+	if core.IsClassified(r.Err) {
+		call.Refusal = r.Err
+	} else {
+		call.IsResultQuery = true // An internal error is not a final answer.
+	}
+	return call
+}
+
+// interpretResult returns nil if recorded is the success of an earlier attempt.
+func (r *Refusal) interpretResult(recorded *namespace.Linked) error {
+	switch err := recorded.Err; {
+	case errors.Is(err, core.ErrFenced) && !core.IsClassified(r.Err), core.NewFailure(err) == core.NewFailure(r.Err):
+		return r.Err // The recorded form lacks the error's type.
+	case errors.Is(err, core.ErrFenced), errors.Is(err, core.ErrOutcomeUnknown):
+		return fmt.Errorf("%w: the result of earlier attempts is unknown (%s)", core.ErrUnavailable, err.Error())
+	case err == nil && !r.Fingerprint.IsZero() && r.Fingerprint != recorded.File.Fingerprint:
+		return errKeyReused
+	}
+	return recorded.Err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 // MaxKeyLifetime limits how far in the future an idempotency key may expire.
@@ -31,6 +32,9 @@ type Target struct {
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise
 	// tell a token without the link grant that the content was stored before.
 	omitsMD5 bool
+	// sourceRef and sourceMD5 are those of the file that NewRelink was given.
+	sourceRef core.RefID
+	sourceMD5 core.MD5
 }
 
 // PutRequest saves a body.
@@ -82,12 +86,25 @@ type LinkRequest struct {
 	MaxWait time.Duration
 }
 
+// NewRelink returns the request that links the content of source at target. The link gets the MD5 of source, or none,
+// whatever the index knows, and so has the same S3 ETag.
+func NewRelink(target Target, source core.File) LinkRequest {
+	target.omitsMD5, target.sourceRef, target.sourceMD5 = true, source.Ref, source.MD5
+	return LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
+}
+
 // SaveResult describes an acknowledged save.
 type SaveResult struct {
 	File core.File
 	// Deduplicated reports that the content was already stored, and that the upload did not replace
 	// its replicas. Front ends reveal it only for a save by hash, or to tokens with the link grant.
 	Deduplicated bool
+	// SourceRef is that of the file that a copy has read. It is zero in a result that disk format 3 recorded.
+	SourceRef core.RefID
+}
+
+func newSaveResult(linked *namespace.Linked) SaveResult {
+	return SaveResult{File: linked.File, Deduplicated: linked.Origin.IsDeduplicated, SourceRef: linked.Origin.SourceRef}
 }
 
 // DeleteRequest removes a path.

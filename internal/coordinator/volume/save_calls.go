@@ -81,11 +81,15 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save) {
 
 // sendLinks sets the result or the error of each save.
 func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
-	sent := dropAbandonedWrites(saves, func(s *save, err error) { s.err = err })
-	calls := batching.Map(sent, func(s *save) *namespace.LinkCall { return &s.link })
+	calls := batching.Map(saves, func(s *save) *namespace.LinkCall {
+		s.link.Caller = s.job.ctx
+		s.link.Origin = namespace.Origin{SourceRef: s.target.sourceRef, IsDeduplicated: s.result.Deduplicated}
+		s.link.MayMiss = s.source == bytesOnRequest && !s.acceptsStaleMiss
+		return &s.link
+	})
 	for position, result := range v.namespace.LinkAll(ctx, calls) {
-		s := sent[position]
-		s.result.File, s.err = result.File, result.Err
+		s := saves[position]
+		s.result, s.err = newSaveResult(&result), result.Err
 		v.logSave(s.job.ctx, s.target.Path, &result)
 	}
 }

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -87,23 +86,6 @@ func splitByJob[Item jobItem](items []Item) iter.Seq2[*job, []Item] {
 			}
 		}
 	}
-}
-
-// dropAbandonedWrites returns the writes whose clients still wait, and passes the others to fail. A client that has
-// disconnected may have retried elsewhere, and changed the path since. It makes one system call for each run of a job.
-func dropAbandonedWrites[Item jobItem](writes []Item, fail func(Item, error)) []Item {
-	awaited := make([]Item, 0, len(writes))
-	for current, run := range splitByJob(writes) {
-		err := core.CheckCaller(current.ctx)
-		if err == nil {
-			awaited = append(awaited, run...)
-			continue
-		}
-		for _, write := range run {
-			fail(write, fmt.Errorf("%w: the request ended before its write: %w", core.ErrUnavailable, err))
-		}
-	}
-	return awaited
 }
 
 // cancelAfterJobs cancels shared once the requests of all jobs have ended. It watches one of them at a time.

@@ -21,6 +21,9 @@ type LinkCall struct {
 	File         core.File
 	Evidence     Evidence
 	Precondition core.Precondition
+	Origin       Origin
+	// Refusal, if not nil, is recorded as the command's result instead of a link. It must have a class of package core.
+	Refusal error
 }
 
 // Linked is the result of a LinkCall. If that repeats an earlier command, File has the Ref and the content of that
@@ -29,6 +32,7 @@ type Linked struct {
 	File core.File
 	// IsOverwrite means that the link has replaced a user's file, or moved a tag.
 	IsOverwrite bool
+	Origin      Origin
 	Err         error
 }
 
@@ -36,7 +40,8 @@ type Linked struct {
 func (c Client) Link(
 	ctx context.Context, header shard.Header, file core.File, evidence Evidence, precondition core.Precondition,
 ) (Linked, error) {
-	linked := c.LinkAll(ctx, []*LinkCall{{header, file, evidence, precondition}})[0]
+	call := &LinkCall{Header: header, File: file, Evidence: evidence, Precondition: precondition}
+	linked := c.LinkAll(ctx, []*LinkCall{call})[0]
 	return linked, linked.Err
 }
 
@@ -50,6 +55,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
 		request.File.IsTemporary = isTemporary(core.Path(link.Key), &link.File.Attributes)
 		request.setEvidence(link.Evidence)
+		request.Origin, request.Refusal = link.Origin, core.NewFailure(link.Refusal)
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
 	results := make([]Linked, len(calls))
@@ -64,7 +70,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		if linked.KeptAttributes != nil {
 			file.Attributes = *linked.KeptAttributes
 		}
-		results[index] = Linked{File: file, IsOverwrite: linked.IsOverwrite, Err: call.Err}
+		results[index] = Linked{File: file, IsOverwrite: linked.IsOverwrite, Origin: linked.Origin, Err: call.Err}
 	}
 	return results
 }

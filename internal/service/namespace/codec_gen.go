@@ -69,6 +69,63 @@ func (z *Acquisition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.SourceRef.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SourceRef")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsDeduplicated)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.SourceRef.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceRef")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeduplicated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeduplicated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Origin) Msgsize() (s int) {
+	s = 1 + z.SourceRef.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Resolution) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -185,8 +242,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -213,6 +270,19 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Refusal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusal")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Origin.SourceRef.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin", "SourceRef")
+		return
+	}
+	o = msgp.AppendBool(o, z.Origin.IsDeduplicated)
 	return
 }
 
@@ -283,6 +353,48 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Refusal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		for zb0004 > 0 {
+			bts, err = z.Origin.SourceRef.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "SourceRef")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Origin.IsDeduplicated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "IsDeduplicated")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -305,14 +417,15 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
+	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -344,6 +457,14 @@ func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Origin.SourceRef.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin", "SourceRef")
+		return
+	}
+	o = msgp.AppendBool(o, z.Origin.IsDeduplicated)
 	return
 }
 
@@ -423,6 +544,40 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Origin.SourceRef.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "SourceRef")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Origin.IsDeduplicated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "IsDeduplicated")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -443,6 +598,7 @@ func (z *linkResult) Msgsize() (s int) {
 	} else {
 		s += z.KeptAttributes.Msgsize()
 	}
+	s += 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple linkRequest linkResult Acquisition Resolution watermarkReport listRequest listResponse
+//msgp:vartuple linkRequest linkResult Origin Acquisition Resolution watermarkReport listRequest listResponse
 
 const (
 	// linkTable maps a path to a core.File without its Path.
@@ -57,6 +57,17 @@ type linkRequest struct {
 	Blobs []core.Location
 	// Confirmers lists the nodes that have sealed or confirmed the content for this save.
 	Confirmers []core.NodeID
+	// Refusal, if nonzero, is the command's only effect: it becomes the result of the idempotency key.
+	Refusal core.Failure
+	Origin  Origin
+}
+
+// Origin is what only the attempt that applies knows about its link. The result keeps it for the other attempts.
+type Origin struct {
+	// SourceRef is that of the file that a copy has read.
+	SourceRef core.RefID
+	// IsDeduplicated means that the content was stored already.
+	IsDeduplicated bool
 }
 
 // Acquisition is what the index must learn of a link.
@@ -88,8 +99,9 @@ type linkResult struct {
 	Modified    core.Timestamp
 	MD5         core.MD5
 	IsOverwrite bool
-	// KeptAttributes are those of an immutable link that the command has left in place.
+	// KeptAttributes are those of a copy, or of an immutable link that the command has left in place.
 	KeptAttributes *core.Attributes
+	Origin         Origin
 }
 
 // listRequest lists from the operation's key to the end of the prefix or of the shard.

@@ -13,6 +13,18 @@ import (
 type linkWriter struct{ usage *usageIndexes }
 
 func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
+	if err := request.Refusal.Err(); err != nil {
+		return linkResult{}, err
+	}
+	result, err := w.replaceLink(tx, key, request)
+	result.Origin = request.Origin
+	if request.Origin.SourceRef != (core.RefID{}) && result.KeptAttributes == nil {
+		result.KeptAttributes = &request.File.Attributes
+	}
+	return result, err
+}
+
+func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *linkRequest) (linkResult, error) {
 	if err := checkNotRetired(&tx.Reader, request.Blobs); err != nil {
 		return linkResult{}, err
 	}

@@ -1229,8 +1229,8 @@ func (z *message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, z.Code)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Payload)
@@ -1256,6 +1256,7 @@ func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsResultQuery)
+	o = msgp.AppendBool(o, z.MayMiss)
 	return
 }
 
@@ -1344,6 +1345,14 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayMiss, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayMiss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1358,7 +1367,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *operation) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize + z.AlternateExpires.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize + z.AlternateExpires.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1890,8 +1899,8 @@ func (z reportRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Operations)))
@@ -1907,6 +1916,15 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Suspect")
 		return
+	}
+	if z.CallerTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.CallerTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CallerTime")
+			return
+		}
 	}
 	return
 }
@@ -1981,6 +1999,25 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.CallerTime = nil
+		} else {
+			if z.CallerTime == nil {
+				z.CallerTime = new(writeTime)
+			}
+			bts, err = z.CallerTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CallerTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2000,14 +2037,19 @@ func (z *request) Msgsize() (s int) {
 		s += z.Operations[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size + z.Suspect.Msgsize()
+	if z.CallerTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CallerTime.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -2039,6 +2081,15 @@ func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.LeaderTerm)
+	if z.LeaderTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LeaderTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaderTime")
+			return
+		}
+	}
 	return
 }
 
@@ -2128,6 +2179,25 @@ func (z *response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LeaderTime = nil
+		} else {
+			if z.LeaderTime == nil {
+				z.LeaderTime = new(writeTime)
+			}
+			bts, err = z.LeaderTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2156,6 +2226,11 @@ func (z *response) Msgsize() (s int) {
 		s += z.Term.Msgsize()
 	}
 	s += msgp.Uint64Size
+	if z.LeaderTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LeaderTime.Msgsize()
+	}
 	return
 }
 
@@ -3130,5 +3205,87 @@ func (z *termReport) Msgsize() (s int) {
 	for za0001 := range z.Vector {
 		s += z.Vector[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *writeTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Origin.Term)
+	o = msgp.AppendUint64(o, z.Origin.Index)
+	o = msgp.AppendInt64(o, z.Nanoseconds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *writeTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		for zb0002 > 0 {
+			z.Origin.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Origin.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nanoseconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nanoseconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *writeTime) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }

@@ -9,7 +9,7 @@ import (
 
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
 //msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
-//msgp:vartuple termReport datedSum sumReport
+//msgp:vartuple termReport datedSum sumReport writeTime
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
 // Kind names a key space and the state machine that runs on it.
@@ -146,6 +146,7 @@ type operation struct {
 
 	AlternateExpires core.Timestamp
 	IsResultQuery    bool
+	MayMiss          bool
 }
 
 type result struct {
@@ -202,6 +203,8 @@ type request struct {
 	WitnessGeneration uint64
 	// Suspect, if nonzero, is a presumed leader that has not answered the router (failover.go).
 	Suspect core.NodeID
+	// CallerTime, if not nil, precedes the last check that the clients of Operations still wait (abandoned.go).
+	CallerTime *writeTime
 }
 
 type response struct {
@@ -214,6 +217,15 @@ type response struct {
 	Term *termReport
 	// LeaderTerm is the term in which the replica knows Leader.
 	LeaderTerm uint64
+	// LeaderTime answers a request with a CallerTime.
+	LeaderTime *writeTime
+}
+
+// writeTime is a time on a leader's monotonic clock. Only times with the same Origin are comparable.
+type writeTime struct {
+	// Origin is the leader's term, and the index of its last split or merge.
+	Origin      Position
+	Nanoseconds int64
 }
 
 // termReport is a voter's current term (witness.go).

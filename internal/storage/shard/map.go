@@ -34,6 +34,8 @@ type route struct {
 	leaderTerm atomic.Uint64
 	// readIndexEnd, if not nil, is the time until which queries use no witnesses.
 	readIndexEnd atomic.Pointer[time.Time]
+	// leaderTime, if not nil, is the last response.LeaderTime.
+	leaderTime atomic.Pointer[writeTime]
 }
 
 func (r *route) getLeader() core.NodeID { return core.NodeID(r.leader.Load()) }

@@ -25,6 +25,11 @@ type Header struct {
 	AlternateExpires core.Timestamp
 	// IsResultQuery keeps the command from running. Without a recorded result, it fails with core.ErrFenced.
 	IsResultQuery bool
+	// MayMiss makes a result of core.ErrContentMissing final only for the repeats that have this flag too.
+	MayMiss bool
+	// Caller, if not nil, is the request of the client that waits for the command. The command is then not ordered
+	// after another such command for Key that began once core.CheckCaller failed. All calls of a batch have one, or none.
+	Caller context.Context
 }
 
 // Call is one operation of a batch and, after CallBatch, its outcome.
@@ -126,9 +131,9 @@ func (c caller[Request, Response]) encodeCalls(calls []Call[Request, Response]) 
 }
 
 func (c caller[Request, Response]) encodeCall(header Header, request *Request) *routedCall {
-	return &routedCall{isCommand: c.isCommand, isStale: c.isStale, operation: operation{
+	return &routedCall{isCommand: c.isCommand, isStale: c.isStale, caller: header.Caller, operation: operation{
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
-		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery,
+		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery, MayMiss: header.MayMiss,
 		Payload: codec.Encode(codec.AsMessage(request)),
 	}}
 }

@@ -26,7 +26,7 @@ func (a *application) applyOnce(command *operation) result {
 	}
 	recorded, isRecorded := a.findResult(command, row)
 	switch {
-	case isRecorded && (command.IsSpeculative || !recorded.IsProvisional):
+	case isRecorded && (command.IsSpeculative || command.MayMiss || !recorded.IsProvisional):
 		coverage.Mark("repeated command got its recorded result")
 	case row.Partition < prunedBelow:
 		coverage.Mark("command refused after its result was pruned")
@@ -40,10 +40,12 @@ func (a *application) applyOnce(command *operation) result {
 			core.ErrFenced, command.Epoch, a.state.Floor))
 	default:
 		recorded = a.runCommand(command)
-		if errors.Is(recorded.Failure.Err(), core.ErrFenced) {
-			break // A fence is permanent without a record, and a keyed save repeats its ID with new evidence.
+		err := recorded.Failure.Err()
+		if errors.Is(err, core.ErrFenced) || errors.Is(err, core.ErrConflict) {
+			break // Either is permanent without a record, and a keyed save repeats its ID with new evidence.
 		}
-		recorded.IsProvisional = command.IsSpeculative && recorded.Failure != core.Failure{}
+		recorded.IsProvisional = command.IsSpeculative && err != nil ||
+			command.MayMiss && errors.Is(err, core.ErrContentMissing)
 		if isRecorded {
 			a.Set(row, new(recorded))
 		} else if recorded.Failure != (core.Failure{}) || !a.replica.machine.handlers[command.Code].impliesSuccess {

@@ -57,6 +57,10 @@ type routedCall struct {
 	result     result
 	// unreachable is the node on which the last attempt failed without an answer, or zero.
 	unreachable core.NodeID
+	// caller is Header.Caller. isContended and tolerance belong to it (abandoned.go).
+	caller      context.Context
+	isContended bool
+	tolerance   time.Duration
 }
 
 func (c *routedCall) getSize() int64 { return int64(len(c.operation.Key) + len(c.operation.Payload)) }
@@ -146,8 +150,13 @@ func failCalls(kind Kind, calls []*routedCall, cause error) {
 func (r *Router) sendAttempt(
 	ctx context.Context, deadline time.Time, target *route, calls []*routedCall,
 ) ([]*routedCall, error) {
+	calls, callerTime := checkCallers(target, calls)
+	if len(calls) == 0 {
+		return nil, nil
+	}
 	sent := &request{
 		Kind: target.descriptor.Kind, Shard: target.descriptor.ID, Operations: make([]operation, len(calls)),
+		CallerTime: callerTime,
 	}
 	for index, call := range calls {
 		sent.Operations[index] = call.operation
@@ -198,6 +207,10 @@ func (r *Router) sendAttempt(
 		} else {
 			remaining = append(remaining, call)
 		}
+	}
+	if received.LeaderTime != nil {
+		target.leaderTime.Store(received.LeaderTime)
+		recordContention(remaining, time.Since(start))
 	}
 	return remaining, errNoLeader
 }

@@ -24,6 +24,8 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 			reply.Term = r.reportTerm(current, received.WitnessGeneration)
 		case len(received.Operations) == 0, !current.isLeader:
 			r.enqueueWake()
+		case received.CallerTime != nil:
+			reply.Results, reply.LeaderTime = r.executeAwaitedCommands(ctx, received)
 		default:
 			var err error
 			reply.Term = r.reportLeaderTerm(received.WitnessGeneration)
@@ -50,7 +52,7 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 // hasWitnesses means that the router confirms the leadership for a query.
 func (r *replica) executeOperations(ctx context.Context, operations []operation, hasWitnesses bool) ([]result, error) {
 	first := &operations[0]
-	r.load.recordRequest(operations[rand.IntN(len(operations))].Key, len(operations))
+	r.recordLoad(operations)
 	switch registered := &r.machine.handlers[first.Code]; {
 	case registered.query != nil:
 		// A new leader may not have applied what its predecessor acknowledged.
@@ -61,16 +63,28 @@ func (r *replica) executeOperations(ctx context.Context, operations []operation,
 		}
 		return r.runQueries(ctx, registered, operations), nil
 	case registered.apply != nil || first.changesDescriptor():
-		if registered.waitsForOutbox {
-			r.backlog.waitForCapacity(ctx, r.store.config.MaxOutboxRows)
-		}
-		if submitted := (&submission{operations: operations}); r.submitCommands(ctx, submitted) {
-			r.machine.checkSuccesses(operations, submitted.results)
+		if submitted := (&submission{operations: operations}); r.executeCommands(ctx, submitted) {
 			return submitted.results, nil
 		}
 		return nil, nil
 	}
 	return nil, fmt.Errorf("%w: unknown %s operation %d", core.ErrInvalid, r.machine.Kind, first.Code)
+}
+
+// executeCommands reports whether submitted has its results.
+func (r *replica) executeCommands(ctx context.Context, submitted *submission) bool {
+	if r.machine.handlers[submitted.operations[0].Code].waitsForOutbox {
+		r.backlog.waitForCapacity(ctx, r.store.config.MaxOutboxRows)
+	}
+	if !r.submitCommands(ctx, submitted) {
+		return false
+	}
+	r.machine.checkSuccesses(submitted.operations, submitted.results)
+	return true
+}
+
+func (r *replica) recordLoad(operations []operation) {
+	r.load.recordRequest(operations[rand.IntN(len(operations))].Key, len(operations))
 }
 
 func (r *replica) runQueries(ctx context.Context, registered *handler, operations []operation) []result {

@@ -25,6 +25,8 @@ type submission struct {
 	results    []result
 	// done receives false if the replica does not lead. The commands may then still apply.
 	done chan bool
+	// awaited, if not nil, makes the leader remove the operations that may have been abandoned.
+	awaited *awaitedCommands
 }
 
 // readRound is one ReadIndex request and the barriers that were queued before it.
@@ -46,6 +48,7 @@ type leadership struct {
 	changeIndex uint64
 	// resizeIndex is the index of the last split or merge proposed.
 	resizeIndex uint64
+	writes      recentWrites
 
 	queuedReads  []*submission
 	readRounds   []readRound
@@ -88,6 +91,8 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 		switch {
 		case len(submitted.operations) == 0:
 			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)
+		case submitted.awaited != nil && !r.leadership.filterCommands(submitted):
+			submitted.done <- true
 		case submitted.operations[0].changesDescriptor():
 			r.proposeBatch([]*submission{submitted})
 			r.leadership.resizeIndex = r.leadership.lastIndex

@@ -1,0 +1,131 @@
+package native_test
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/native"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
+)
+
+// interceptedVolume lets a test act between the steps of a request.
+type interceptedVolume struct {
+	api.Volume
+	// afterCopy runs once, after the copies of the next batch.
+	afterCopy atomic.Pointer[func(context.Context)]
+	// refusal fails the next Link or Put.
+	refusal atomic.Pointer[error]
+}
+
+func (v *interceptedVolume) CopyAll(ctx context.Context, requests []volume.CopyRequest) []volume.SaveOutcome {
+	if afterCopy := v.afterCopy.Swap(nil); afterCopy != nil {
+		defer (*afterCopy)(ctx)
+	}
+	return v.Volume.CopyAll(ctx, requests)
+}
+
+func (v *interceptedVolume) Link(ctx context.Context, request volume.LinkRequest) (volume.SaveResult, error) {
+	if refusal := v.refusal.Swap(nil); refusal != nil {
+		return volume.SaveResult{}, *refusal
+	}
+	return v.Volume.Link(ctx, request)
+}
+
+func (v *interceptedVolume) Put(ctx context.Context, request volume.PutRequest) (volume.SaveResult, error) {
+	if refusal := v.refusal.Swap(nil); refusal != nil {
+		return volume.SaveResult{}, *refusal
+	}
+	return v.Volume.Put(ctx, request)
+}
+
+func formatMove(source, target string) string {
+	return fmt.Sprintf(`{"op":"copy","path":%q,"source":%[2]q}`+"\n"+`{"op":"delete","path":%[2]q}`, target, source)
+}
+
+func TestOutcomesOfInterleavedWrites(t *testing.T) {
+	cluster, _ := nativetest.Start(t)
+	intercepted := &interceptedVolume{Volume: cluster.Nodes[0].Volume}
+	server := httptest.NewServer(native.NewHandler(intercepted, cluster.Nodes[0].Mirror))
+	defer server.Close()
+	runCase := func(name string, test func(c caller, key []string)) {
+		t.Run(name, func(t *testing.T) {
+			test(caller{t, server.URL, cluster.RootToken.FormatBearer()}, formatKeyHeaders(name))
+		})
+	}
+
+	runCase("a move keeps a version that it did not copy", func(c caller, key []string) {
+		for _, headers := range [][]string{nil, key} {
+			c.expectStatus(201, "PUT files/a", "old")
+			intercepted.afterCopy.Store(new(func(ctx context.Context) {
+				request := volume.PutRequest{Target: volume.Target{Path: "a"}, Body: strings.NewReader("new"), Size: 3}
+				_, _ = intercepted.Put(ctx, request) // The read below fails after an error.
+			}))
+			require.Equal(c.t, []int{201, 424}, c.applyBatch(formatMove("a", "b"), headers...))
+			require.Equal(c.t, "new", c.expectStatus(200, "GET files/a", "").body)
+		}
+	})
+	runCase("a resumed move keeps a version that it did not copy", func(c caller, key []string) {
+		c.expectStatus(201, "PUT files/a", "old")
+		onlyCopy, _, _ := strings.Cut(formatMove("a", "b"), "\n")
+		require.Equal(c.t, []int{201}, c.applyBatch(onlyCopy, key...))
+		c.expectStatus(201, "PUT files/a", "new")
+		require.Equal(c.t, []int{201, 424}, c.applyBatch(formatMove("a", "b"), key...))
+	})
+	runCase("a refused move stays refused", func(c caller, key []string) {
+		require.Equal(c.t, []int{404, 424}, c.applyBatch(formatMove("c", "d"), key...))
+		c.expectStatus(201, "PUT files/c", "new")
+		require.Equal(c.t, []int{404, 424}, c.applyBatch(formatMove("c", "d"), key...))
+	})
+	runCase("a refused upload stays refused", func(c caller, key []string) {
+		intercepted.refusal.Store(&core.ErrQuotaExceeded)
+		c.expectStatus(507, "PUT files/e", "content", key...)
+		c.expectStatus(507, "PUT files/e", "content", key...)
+	})
+	runCase("a damaged body fails only its attempt", func(c caller, key []string) {
+		key = append(key, "X-Checksum-Sha256: "+hashText("intact"))
+		c.expectStatus(400, "PUT files/f", "damaged", key...)
+		first := c.expectStatus(201, "PUT files/f", "intact", key...)
+		require.JSONEq(c.t, first.body, c.expectStatus(201, "PUT files/f", "intact", key...).body)
+	})
+	runCase("only an upload follows a miss", func(c caller, key []string) {
+		link := append([]string{"X-Checksum-Deploy: true", "X-Checksum-Sha256: " + hashText("missed")}, key...)
+		c.expectStatus(404, "PUT files/g", "", link...)
+		c.expectStatus(201, "PUT files/h", "missed")
+		c.expectStatus(404, "PUT files/g", "", link...)
+		first := c.expectStatus(201, "PUT files/g", "missed", key...)
+		require.JSONEq(c.t, first.body, c.expectStatus(201, "PUT files/g", "", link...).body)
+	})
+	runCase("a save by hash keeps its result after reclamation", func(c caller, key []string) {
+		c.expectStatus(201, "PUT files/i", "reclaimed")
+		key = append(key, "X-Checksum-Deploy: true", "X-Checksum-Sha256: "+hashText("reclaimed"))
+		first := c.expectStatus(201, "PUT files/j", "", key...)
+		intercepted.refusal.Store(&core.ErrContentMissing)
+		require.JSONEq(c.t, first.body, c.expectStatus(201, "PUT files/j", "", key...).body)
+		c.expectStatus(400, "PUT files/j", "", append(key, "X-Checksum-Sha256: "+hashText("other"))...)
+	})
+	runCase("a copy keeps its attributes", func(c caller, key []string) {
+		key = append(key, "X-Copy-Source: k")
+		c.expectStatus(201, "PUT files/k", "1", "X-Amz-Meta-Version: 1")
+		first := c.expectStatus(201, "PUT files/l", "", key...)
+		c.expectStatus(201, "PUT files/k", "22", "X-Amz-Meta-Version: 2")
+		c.expectStatus(204, "DELETE files/l", "")
+		require.JSONEq(c.t, first.body, c.expectStatus(201, "PUT files/l", "", key...).body)
+	})
+	runCase("an expired key gets no other refusal", func(c caller, key []string) {
+		require.Equal(c.t, []int{400, 400}, c.applyBatch(formatMove("m", "n"), key[0], "Idempotency-Expires: 1"))
+	})
+	runCase("a failed condition reveals no hash", func(c caller, _ []string) {
+		c.expectStatus(201, "PUT files/o", "secret")
+		require.NotContains(c.t, c.expectStatus(412, "PUT files/o", "", "If-None-Match: *").body, hashText("secret"))
+		require.NotContains(c.t, c.expectStatus(412, "DELETE files/o", "", "If-Match: 0").body, hashText("secret"))
+	})
+}
