@@ -85,6 +85,7 @@ func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
 		s.link.Caller = s.job.ctx
 		s.link.Origin = namespace.Origin{SourceRef: s.target.sourceRef, IsDeduplicated: s.result.Deduplicated}
 		s.link.MayMiss = s.source == bytesOnRequest && !s.acceptsStaleMiss
+		s.link.Precondition.MinSize = s.reservation.ReplacedSize
 		return &s.link
 	})
 	for position, result := range v.namespace.LinkAll(ctx, calls) {

@@ -56,16 +56,22 @@ func (s *save) buildAcquisition() index.Acquisition {
 
 // acceptLink continues once s.link has its result and, in stepCommit, s.commit too.
 func (s *save) acceptLink() step {
-	isListed := s.next == stepLink || s.commit.Outcome == index.Listed
+	isListed := !s.link.Evidence.IsSealed || s.commit.Outcome == index.Listed
 	switch {
 	case errors.Is(s.err, core.ErrFenced): // the link never applies
 		s.err = nil
 		return s.handleFence(isListed)
+	case errors.Is(s.err, core.ErrConflict) && s.reservation.ReplacedSize > 0 &&
+		s.target.Precondition.ReadRef == core.RefID{}:
+		// The replaced file has shrunk. The same command follows a new reservation.
+		s.reservation.Finish(false)
+		s.err, s.reservation, s.result.Deduplicated = nil, nil, s.link.Origin.IsDeduplicated
+		return stepLink
 	case s.err != nil:
 		return failed
 	case s.result.File.Fingerprint != s.claim.Fingerprint:
 		return s.fail(errKeyReused)
-	case s.next == stepLink:
+	case !s.link.Evidence.IsSealed:
 		return linked
 	case isListed:
 		s.entries.Add(s.claim.Fingerprint, s.entry)

@@ -31,6 +31,8 @@ type Guard struct {
 
 	mu       sync.Mutex
 	accounts map[core.Path]*account
+	// reservedByCharge sums the reservations. Equal charges, such as the attempts of one save, replace each other.
+	reservedByCharge map[Charge]int64
 }
 
 // account is the node's estimate of the usage of a prefix.
@@ -59,6 +61,7 @@ func (m *meter) applyMeasurement(measured int64, before meter) {
 func NewGuard(router *shard.Router, listPolicies func() core.Policies) *Guard {
 	g := &Guard{router: router, namespace: namespace.NewClient(router), listPolicies: listPolicies}
 	g.polls, g.accounts = newRounds(pollTimeout, g.pollUsage), map[core.Path]*account{}
+	g.reservedByCharge = map[Charge]int64{}
 	return g
 }
 
@@ -71,9 +74,12 @@ func (g *Guard) Run(ctx context.Context) {
 
 // Reservation holds bytes of the quotas that cover one save. The zero value holds none.
 type Reservation struct {
-	guard     *Guard
-	meters    []*meter
-	byteCount int64
+	// ReplacedSize is the size that the replaced file must still have at the link. Those bytes are not reserved.
+	ReplacedSize int64
+	charge       Charge
+	guard        *Guard
+	meters       []*meter
+	byteCount    int64
 }
 
 // Charge is a save as the quotas see it.
@@ -88,21 +94,20 @@ type Charge struct {
 // Reserve makes room for a save, or returns core.ErrQuotaExceeded. It refuses only after a new measurement, so a
 // delete makes room at once. If the usage cannot be measured, the last figure applies.
 func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error) {
-	reservation, refused := g.tryReserve(charge, 0)
+	reservation, refused := g.tryReserve(charge, 0, 0)
 	if refused == nil {
 		return reservation, nil
 	}
-	replacedSize, ownerSize, err := g.measureReplaced(ctx, charge)
-	if err != nil {
-		return Reservation{}, err
-	}
-	charge.Size -= replacedSize
 	for pollCount := 0; ; pollCount++ {
-		if reservation, refused = g.tryReserve(charge, ownerSize); refused == nil {
+		replacedSize, ownerSize, err := g.measureReplaced(ctx, charge)
+		if err != nil {
+			return Reservation{}, err
+		}
+		if reservation, refused = g.tryReserve(charge, replacedSize, ownerSize); refused == nil {
 			return reservation, nil
 		}
 		if pollCount == maxPollCount || pollCount > 0 && refused.isMeasured {
-			return Reservation{}, refused.buildError(charge.Size)
+			return Reservation{}, refused.buildError(charge.Size - replacedSize)
 		}
 		if err := g.polls.awaitRound(ctx); err != nil {
 			return Reservation{}, err
@@ -112,7 +117,7 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 
 // TryReserve is Reserve without a wait. It fails unless the save fits the node's present estimates.
 func (g *Guard) TryReserve(charge Charge) (_ Reservation, isReserved bool) {
-	reservation, refused := g.tryReserve(charge, 0)
+	reservation, refused := g.tryReserve(charge, 0, 0)
 	return reservation, refused == nil
 }
 
@@ -145,6 +150,9 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 	}
 	r.guard.mu.Lock()
 	defer r.guard.mu.Unlock()
+	if r.guard.reservedByCharge[r.charge] -= r.byteCount; r.guard.reservedByCharge[r.charge] == 0 {
+		delete(r.guard.reservedByCharge, r.charge)
+	}
 	for _, charged := range r.meters {
 		charged.reserved -= r.byteCount
 		if mayHaveLinked {
@@ -170,39 +178,50 @@ func (r *refusal) buildError(growth int64) error {
 		core.ErrQuotaExceeded, r.policy.Prefix, r.logicalBytes, r.policy.QuotaBytes, uploads, growth)
 }
 
-// tryReserve decides by the node's estimates, and refuses a prefix that was never polled. The charge may exceed
-// each quota by credit.
-func (g *Guard) tryReserve(charge Charge, credit int64) (Reservation, *refusal) {
+// tryReserve decides by the node's estimates, and refuses a prefix that was never polled. Uploads may exceed a
+// quota, or a usage that is above it, by ownerSize.
+func (g *Guard) tryReserve(charge Charge, replacedSize, ownerSize int64) (Reservation, *refusal) {
 	var quotas []*core.Policy
 	for policy := range g.listPolicies().Match(cmp.Or(charge.UploadOwner, charge.Path)) {
 		if policy.HasQuota() {
 			quotas = append(quotas, policy)
 		}
 	}
-	if len(quotas) == 0 || charge.Size <= 0 {
+	growth := charge.Size - replacedSize
+	switch {
+	case len(quotas) == 0 || charge.Size <= 0:
 		return Reservation{}, nil
+	case growth <= 0:
+		return Reservation{ReplacedSize: charge.Size}, nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	reservation := Reservation{guard: g, byteCount: charge.Size}
+	reservation := Reservation{ReplacedSize: replacedSize, charge: charge, guard: g, byteCount: growth}
 	for _, policy := range quotas {
 		usage := g.getAccount(policy.Prefix)
 		charged, uploads := &usage.logical, meter{}
 		if charge.UploadOwner != "" {
 			charged, uploads = &usage.uploads, usage.uploads
 		}
-		limit := policy.QuotaBytes - charge.Size
-		if usage.logical.estimateBytes()+uploads.estimateBytes()-credit > limit || !usage.wasPolled {
+		exceedsQuota := func(logicalBytes, otherBytes int64) bool {
+			if charge.UploadOwner != "" {
+				logicalBytes = min(logicalBytes, policy.QuotaBytes)
+			}
+			return logicalBytes+otherBytes-ownerSize > policy.QuotaBytes-growth
+		}
+		if !usage.wasPolled ||
+			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-g.reservedByCharge[charge]) {
 			return Reservation{}, &refusal{
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
-				isMeasured: usage.logical.measured+uploads.measured-credit > limit,
+				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
 			}
 		}
 		reservation.meters = append(reservation.meters, charged)
 	}
 	for _, charged := range reservation.meters {
-		charged.reserved += charge.Size
+		charged.reserved += growth
 	}
+	g.reservedByCharge[charge] += growth
 	return reservation, nil
 }
 
