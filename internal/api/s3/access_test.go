@@ -148,3 +148,26 @@ func TestDerivedTokenHasGrantsForEachPrefix(t *testing.T) {
 		job.requireRefusal("AccessDenied", method, resource, "")
 	}
 }
+
+func TestDerivedTokenCannotTestOtherBuckets(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", nil)
+	scopes, err := auth.ParseScopes([]string{"read:other/builds/"})
+	require.NoError(t, err)
+	derived, err := f.token.Derive(auth.Terms{Name: "job", Scopes: scopes, Expires: math.MaxInt64})
+	require.NoError(t, err)
+	for _, request := range []string{
+		"HEAD /artifacts", "HEAD /absent", "GET /artifacts?versioning", "GET /artifacts?location",
+	} {
+		method, resource, _ := strings.Cut(request, " ")
+		status, _ := f.useToken(*derived).sendSigned(method, resource, "")
+		require.Equal(t, http.StatusForbidden, status, request)
+	}
+}
+
+func TestMetadataInQueryMustBeAValidHeader(t *testing.T) {
+	f := newFixture(t)
+	for _, query := range []string{"x-amz-meta-a%20b=1", "x-amz-meta-a=1%0A2"} {
+		f.requireRefusal("InvalidArgument", http.MethodPut, "/artifacts/key?"+query, "content")
+	}
+}

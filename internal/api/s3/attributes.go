@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -26,6 +28,10 @@ func parseAttributes(header http.Header) (core.Attributes, error) {
 			continue
 		}
 		value := strings.Join(values, ",")
+		// The query of a presigned URL can supply any bytes.
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return attributes, invalidArgument.errorf("metadata %.80q is not a valid HTTP header", name)
+		}
 		if name == "Content-Encoding" {
 			if value = removeChunkedEncoding(value); value == "" {
 				continue

@@ -58,14 +58,20 @@ func (c *call) deleteBucket() error {
 	if err := c.token.Authorize(auth.Delete, c.path); err != nil {
 		return err
 	}
-	if hasObjects, err := c.hasObjects(); err != nil {
+	hasObjects, err := c.hasObjects()
+	if err != nil {
 		return err
-	} else if hasObjects {
-		return bucketNotEmpty.errorf("bucket %q is not empty", c.bucket)
 	}
 	marker := bucketMarkerPrefix + c.path
 	deletion := volume.DeleteRequest{Path: marker, Idempotency: c.getIdempotency(marker, 0)}
-	if err := c.Volume.Delete(c.ctx, deletion); err != nil {
+	if hasObjects {
+		err = c.recallDeletion(deletion, core.ErrPrecondition)
+	} else {
+		err = c.Volume.Delete(c.ctx, deletion)
+	}
+	if errors.Is(err, core.ErrPrecondition) {
+		return bucketNotEmpty.errorf("bucket %q is not empty", c.bucket)
+	} else if err != nil {
 		return c.translateMarkerError(err)
 	}
 	c.writer.WriteHeader(http.StatusNoContent)

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/minio/crc64nvme"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const (
@@ -36,7 +38,7 @@ type checksumAlgorithm struct {
 }
 
 var (
-	md5Algorithm    = &checksumAlgorithm{"MD5", etagKey, md5.Size, md5.New, 0}
+	md5Algorithm    = &checksumAlgorithm{"MD5", core.ETagKey, md5.Size, md5.New, 0}
 	sha256Algorithm = &checksumAlgorithm{"SHA256", "x-amz-checksum-sha256", sha256.Size, sha256.New, 0}
 
 	// checksumAlgorithms are those of the x-amz-checksum-* headers.

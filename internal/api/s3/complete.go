@@ -2,10 +2,16 @@ package s3
 
 import (
 	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,11 +21,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-const (
-	// committedUploadLifetime is how long a completion can be retried.
-	committedUploadLifetime     = time.Hour
-	completionKeepaliveInterval = 5 * time.Second
-)
+const completionKeepaliveInterval = 5 * time.Second
 
 type completeResult struct {
 	Location     string
@@ -36,7 +38,7 @@ func (c *call) completeUpload() error {
 	}
 	stopKeepalive := startKeepalive(completionKeepaliveInterval, c.sendSpace)
 	defer stopKeepalive() // A panic must not leave a goroutine that writes the response.
-	committed, err := c.runCompletion(list)
+	completed, err := c.runCompletion(list)
 	switch hasSentStatus := stopKeepalive(); {
 	case err != nil && hasSentStatus:
 		_, body := c.prepareError(err)
@@ -47,13 +49,13 @@ func (c *call) completeUpload() error {
 	case !hasSentStatus:
 		c.startXML(http.StatusOK)
 	}
-	state := committed.Attributes.Metadata
+	state := completed.Attributes.Metadata
 	result := completeResult{
 		Location: c.request.URL.EscapedPath(), Bucket: xmlText(c.bucket), Key: xmlText(c.key),
 		ETag: state[uploadETagKey],
 	}
 	if value := state[uploadChecksumKey]; value != "" {
-		result.Checksums = []namedElement{newChecksumElement(committed.getAlgorithm(), value)}
+		result.Checksums = []namedElement{newChecksumElement(completed.getAlgorithm(), value)}
 		result.ChecksumType = getChecksumType(value)
 	}
 	c.encodeXML(resultDocument{"CompleteMultipartUploadResult", result})
@@ -70,115 +72,148 @@ func (c *call) sendSpace(isFirst bool) {
 	_ = http.NewResponseController(c.writer).Flush()
 }
 
-// runCompletion concatenates the parts at a hidden path, commits the marker, links the object and
-// deletes the parts. A retry on any node resumes after the last step that took effect.
+// runCompletion concatenates the parts at a hidden path, commits the marker, links the object, completes the marker
+// and deletes the parts. A retry on any node resumes after the last step that took effect.
 func (c *call) runCompletion(list partList) (upload, error) {
-	precondition, err := c.parsePrecondition()
-	if err != nil {
-		return upload{}, err
-	}
 	current, err := c.findUpload()
-	for err == nil && !current.isCommitted() {
-		current, err = c.advanceUpload(current, list)
-	}
 	if err != nil {
 		return upload{}, err
 	}
-	if current.Attributes.Metadata[uploadListHashKey] != list.computeHash() {
+	run := c.newCompletion(current, list)
+	for !current.isCompleted() {
+		if current, err = run.advanceUpload(current); err != nil {
+			return upload{}, err
+		}
+	}
+	if current.Attributes.Metadata[uploadListHashKey] != run.listHash {
 		return upload{}, errNoSuchUpload
 	}
-	return current, c.publishObject(current, precondition)
+	if !run.isMarkerOutdated {
+		c.deleteUploadData(current)
+	}
+	return current, nil
 }
 
-// advanceUpload returns a later version of the marker: the one that it committed, or the one that a
-// concurrent request wrote. That request may be the cause of any failure, by deleting the parts.
-func (c *call) advanceUpload(open upload, list partList) (upload, error) {
-	committed, commitErr := c.commitUpload(open, list)
-	if commitErr == nil {
-		return committed, nil
+// completion is one attempt of CompleteMultipartUpload.
+type completion struct {
+	*call
+	list         partList
+	listHash     string
+	precondition core.Precondition
+	// A commit ID consists of the next three. Calls with one requestHash can finish each other's commits. The
+	// attempts of one call use the same sequence of IDs, so each finds a refusal that another has got.
+	requestHash, callHash string
+	revocationCount       int
+	// isMarkerOutdated means that the object is linked, but the marker is still committed. The parts then stay,
+	// because the sweep finds the marker by them.
+	isMarkerOutdated bool
+}
+
+func (c *call) newCompletion(current upload, list partList) *completion {
+	computeHash := func(values ...any) string {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q", values))
+		return hex.EncodeToString(digest[:16])
 	}
-	current, err := c.findUpload()
+	conditions, listHash := current.mergeConditions(c.request.Header), list.computeHash()
+	return &completion{
+		call: c, list: list, listHash: listHash, precondition: parsePrecondition(conditions),
+		requestHash: computeHash(current.getID(), listHash, conditions),
+		callHash:    computeHash(c.token.ID, cmp.Or(c.request.Header.Get(invocationHeader), rand.Text())),
+	}
+}
+
+func (c *completion) getCommitID() string {
+	return c.requestHash + c.callHash + strconv.Itoa(c.revocationCount)
+}
+
+// advanceUpload returns a later version of the marker, which this request or a concurrent one has written.
+func (c *completion) advanceUpload(current upload) (upload, error) {
+	switch {
+	case !current.isCommitted():
+		return c.commitUpload(current)
+	case strings.HasPrefix(current.getCommitID(), c.requestHash):
+		return c.publishObject(current)
+	}
+	return revokeInterruptedCommit(c.ctx, c.Volume, current)
+}
+
+func (c *completion) commitUpload(open upload) (current upload, err error) {
+	commit, concatenationErr := open.buildCommit(c.getCommitID(), c.listHash), c.concatenateParts(open)
+	if concatenationErr == nil {
+		current, err = replaceMarker(c.ctx, c.Volume, commit)
+	} else { // A concurrent request may be the cause, by deleting the parts.
+		current, err = c.findUpload()
+	}
 	if errors.Is(err, errNoSuchUpload) {
 		c.deleteUploadData(open) // The abort may have missed the concatenation.
 	}
-	if err == nil && current.Ref == open.Ref {
-		err = commitErr
+	if err != nil || current.Ref != open.Ref {
+		return current, err
 	}
-	return current, err
-}
-
-func (c *call) commitUpload(open upload, list partList) (upload, error) {
-	parts, err := c.resolveParts(open, list)
-	if err != nil {
+	if !api.UploadNeedsRecall(concatenationErr) {
+		return upload{}, concatenationErr
+	}
+	if _, err := c.recordRefusal(commit, concatenationErr); err != nil {
 		return upload{}, err
 	}
-	listHash := list.computeHash()
-	target := volume.Target{Path: open.getWholePath(listHash), Attributes: cloneAttributes(open.Attributes)}
+	return c.findUpload()
+}
+
+func (c *completion) concatenateParts(open upload) error {
+	parts, err := c.resolveParts(open, c.list)
+	if err != nil {
+		return err
+	}
+	target := volume.Target{Path: open.getWholePath(c.listHash), Attributes: cloneAttributes(open.Attributes)}
 	maps.DeleteFunc(target.Attributes.Metadata, func(key, _ string) bool {
 		return strings.HasPrefix(key, uploadStatePrefix)
 	})
 	if etag, ok := combineETags(parts); ok {
-		setMetadata(&target.Attributes, etagKey, etag)
+		setMetadata(&target.Attributes, core.ETagKey, etag)
 	}
-	if err := c.addObjectChecksum(&target.Attributes, open, list, parts); err != nil {
-		return upload{}, err
+	if err := c.addObjectChecksum(&target.Attributes, open, c.list, parts); err != nil {
+		return err
 	}
-	whole, err := uploads.Concatenate(c.ctx, c.Volume, target, parts)
+	_, err = uploads.Concatenate(c.ctx, c.Volume, target, parts)
 	if errors.Is(err, core.ErrContentMissing) {
 		err = invalidPart.errorf("a part was replaced during the completion: %v", err)
 	}
-	if err != nil {
-		return upload{}, err
-	}
-	state := cloneAttributes(open.Attributes)
-	state.Expires = min(state.Expires, core.NewTimestamp(time.Now().Add(committedUploadLifetime)))
-	setMetadata(&state, uploadListHashKey, listHash)
-	setMetadata(&state, uploadETagKey, formatETag(whole))
-	if algorithm := open.getAlgorithm(); algorithm != nil {
-		setMetadata(&state, uploadChecksumKey, target.Attributes.Metadata[algorithm.metadataKey])
-	}
-	return c.replaceMarker(open, state)
+	return err
 }
 
 // publishObject links the concatenation at the object's path. All attempts for one commit share an
 // idempotency key, so they have one outcome, and a retry never overwrites a later write.
-func (c *call) publishObject(committed upload, precondition core.Precondition) error {
-	var uploadExpires core.Timestamp
-	_, err := c.Volume.Copy(c.ctx, committed.getWholePath(committed.Attributes.Metadata[uploadListHashKey]),
-		func(whole core.File) (volume.Target, error) {
-			uploadExpires, whole.Attributes.Expires = whole.Attributes.Expires, 0
-			idempotency := volume.Idempotency{Key: committed.Ref.String(), Expires: committed.Attributes.Expires}
-			return volume.Target{
-				Path: c.path, Attributes: whole.Attributes, Precondition: precondition, Idempotency: idempotency,
-			}, nil
-		})
-	switch {
-	case errors.Is(err, core.ErrPrecondition), errors.Is(err, core.ErrImmutable), errors.Is(err, core.ErrQuotaExceeded):
-		// Reopen the upload, so that the client can abort it or complete it again.
-		state := cloneAttributes(committed.Attributes)
-		state.Expires = uploadExpires
-		delete(state.Metadata, uploadListHashKey)
-		_, reopenErr := c.replaceMarker(committed, state)
-		return cmp.Or(reopenErr, err)
-	case errors.Is(err, core.ErrKeyExpired):
-		return errNoSuchUpload
-	case errors.Is(err, core.ErrNotFound):
-		// While this commit stands and has not expired, only an attempt that linked the object
-		// deletes the concatenation.
-		current, err := c.findUpload()
-		if err != nil || current.Ref != committed.Ref || time.Until(current.Attributes.Expires.Time()) < maxClockSkew {
-			return cmp.Or(err, errNoSuchUpload)
-		}
-	case err != nil:
-		return err
+func (c *completion) publishObject(committed upload) (upload, error) {
+	linked, err := c.Volume.Copy(c.ctx, committed.getWholePath(c.listHash), func(whole core.File) (volume.Target, error) {
+		target := committed.buildObjectTarget()
+		target.Attributes, target.Precondition = whole.Attributes, c.precondition
+		target.Attributes.Expires = 0
+		return target, nil
+	})
+	decided := decision{SaveResult: linked}
+	if api.CopyNeedsRecall(err) {
+		decided, err = c.recordRefusal(committed, err)
 	}
-	c.deleteUploadData(committed)
-	return nil
+	if err != nil && decided.refusal == nil {
+		return upload{}, err
+	}
+	next := committed.applyDecision(decided)
+	current, markerErr := replaceMarker(context.WithoutCancel(c.ctx), c.Volume, next)
+	if c.isMarkerOutdated = markerErr != nil && next.isCompleted(); c.isMarkerOutdated {
+		return next, nil
+	}
+	return current, cmp.Or(err, markerErr)
 }
 
-// replaceMarker returns core.ErrPrecondition unless previous is the current version of the marker.
-func (c *call) replaceMarker(previous upload, state core.Attributes) (upload, error) {
-	target := volume.Target{Path: previous.Path, Attributes: state, Precondition: core.Precondition{Ref: previous.Ref}}
-	marker, err := api.SaveMarker(c.ctx, c.Volume, target)
-	return upload{marker}, err
+// recordRefusal is decideCommit. It also returns the recorded refusal as an error, if that is the answer to this call.
+func (c *completion) recordRefusal(committed upload, refusal error) (decision, error) {
+	decided, err := decideCommit(c.ctx, c.Volume, committed, refusal)
+	switch {
+	case decided.refusal == nil || committed.getCommitID() != c.getCommitID():
+	case isRevoked(decided.refusal):
+		c.revocationCount++
+	default:
+		err = decided.refusal
+	}
+	return decided, err
 }

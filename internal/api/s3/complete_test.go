@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
@@ -117,15 +116,21 @@ func TestExactlyOneOfAbortAndCompletionSucceeds(t *testing.T) {
 		var abortErr error
 		s.hooks[step] = func() error { abortErr = s.abortUpload(s.upload); return nil }
 		completeErr := s.completeUpload(s.upload)
-		if step == "publish" {
-			require.NoError(s, completeErr)
+		require.NoError(s, abortErr)
+		s.requireCode("NoSuchUpload", completeErr)
+		s.requireAbsent("key")
+	})
+	t.Run("linked", func(t *testing.T) {
+		runSimulation(t, func(s *simulation) {
+			var abortErr error
+			s.hooks["publish"] = func() error {
+				s.hooks["commit"] = func() error { abortErr = s.abortUpload(s.upload); return nil }
+				return nil
+			}
+			require.NoError(s, s.completeUpload(s.upload))
 			s.requireCode("NoSuchUpload", abortErr)
 			s.requireObject("key", uploadContent)
-		} else {
-			require.NoError(s, abortErr)
-			s.requireCode("NoSuchUpload", completeErr)
-			s.requireAbsent("key")
-		}
+		})
 	})
 }
 
@@ -171,21 +176,16 @@ func TestRetryResumesFailedCompletion(t *testing.T) {
 
 func TestSweepDeletesOnlyUnreachableData(t *testing.T) {
 	forEachCompletionStep(t, func(s *simulation, step string) {
-		sweepUploads := func() {
-			require.NoError(s, s3.SweepUploads(s.Context(), s3.Config{Volume: s.cluster.Nodes[1].Volume}))
-		}
 		s.hooks[step] = func() error { return core.ErrUnavailable }
 		s.requireCode("ServiceUnavailable", s.completeUpload(s.upload))
-		sweepUploads()
+		s.sweepUploads()
 		require.NotEmpty(s, s.listHiddenFiles("parts/"))
 		time.Sleep(2 * time.Minute)
-		sweepUploads()
-		if step != "publish" {
-			s.hooks["list"] = func() error { return core.ErrUnavailable }
-			require.NoError(s, s.abortUpload(s.upload))
-			require.NotEmpty(s, s.listHiddenFiles("parts/"))
-			sweepUploads()
-		}
+		s.sweepUploads()
+		s.hooks["list"] = func() error { return core.ErrUnavailable }
+		require.NoError(s, s.abortUpload(s.upload))
+		require.NotEmpty(s, s.listHiddenFiles("parts/"))
+		s.sweepUploads()
 		require.Empty(s, s.listHiddenFiles("parts/"))
 		s.requireCode("NoSuchUpload", s.completeUpload(s.upload))
 		s.requireAbsent("key")

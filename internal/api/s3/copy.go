@@ -60,7 +60,7 @@ func (c *call) checkCopyConditions(source core.File) error {
 	}
 	replaceETags(conditions, source)
 	if err := api.CheckReadConditions(conditions, &source); err != nil {
-		return preconditionFailed.errorf("copy source: %v", err)
+		return fmt.Errorf("%w for the copy source: %s", core.ErrPrecondition, err.Error())
 	}
 	return nil
 }
@@ -103,7 +103,7 @@ func (c *call) copyObject(requested volume.Target) error {
 func replaceMetadata(source, requested core.Attributes) core.Attributes {
 	replaced := cloneAttributes(requested)
 	for key, value := range source.Metadata {
-		if key == etagKey || strings.HasPrefix(key, "x-amz-checksum-") {
+		if key == core.ETagKey || strings.HasPrefix(key, "x-amz-checksum-") {
 			setMetadata(&replaced, key, value)
 		}
 	}
@@ -152,8 +152,8 @@ func parseCopyRange(text string, size int64) (volume.Range, error) {
 	selected, isPartial, _ := api.ParseRange(text, size)
 	if text != "" && (!isPartial ||
 		text != fmt.Sprintf("bytes=%d-%d", selected.Offset, selected.Offset+selected.Length-1)) {
-		return selected, invalidArgument.errorf("%s-Range %.80q is not bytes=FIRST-LAST within the source of %d bytes",
-			copySourceHeader, text, size)
+		return selected, fmt.Errorf("%w: %s-Range %.80q is not bytes=FIRST-LAST within the source of %d bytes",
+			core.ErrInvalid, copySourceHeader, text, size)
 	}
 	return selected, nil
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxDeleteKeyCount = 1000
+	maxDeleteKeyCount   = 1000
+	maxListedETagLength = 256
 	// deletionCost is the memory that the volume needs for one key.
 	deletionCost = 2 << 10
 )
@@ -35,9 +36,7 @@ type objectDeletion struct {
 	path core.Path
 	// conditions may be nil.
 	conditions http.Header
-	// isAbsent means that the conditions were not evaluated, because there was no object.
-	isAbsent bool
-	err      error
+	err        error
 }
 
 func (c *call) deleteObject() error {
@@ -51,48 +50,33 @@ func (c *call) deleteObject() error {
 
 // applyDeletions sets the errors of deletions. As in S3, an absent path is a success whatever the conditions are.
 func (c *call) applyDeletions(deletions []*objectDeletion) {
-	c.resolveConditions(deletions)
 	var pending []*objectDeletion
 	var requests []volume.DeleteRequest
 	for _, deletion := range deletions {
 		if deletion.err != nil {
 			continue
 		}
-		request := volume.DeleteRequest{Path: deletion.path, Idempotency: c.getIdempotency(deletion.path, 0)}
-		if deletion.isAbsent { // This delete removes nothing, but records the result for other attempts.
-			request.Precondition.MustNotExist = true
-		} else {
-			request.Precondition = api.ParsePrecondition(deletion.conditions)
-		}
-		pending, requests = append(pending, deletion), append(requests, request)
+		pending, requests = append(pending, deletion), append(requests, volume.DeleteRequest{
+			Path: deletion.path, Precondition: parsePrecondition(deletion.conditions),
+			Idempotency: c.getIdempotency(deletion.path, 0),
+		})
 	}
 	for index, err := range c.Volume.DeleteAll(c.ctx, requests) {
-		if !pending[index].isAbsent || !errors.Is(err, core.ErrPrecondition) {
-			pending[index].err = api.IgnoreNotFound(err)
-		}
+		pending[index].err = api.IgnoreNotFound(err)
 	}
 }
 
-// resolveConditions reads the files whose deletions have conditions, and replaces the ETags in those with fingerprints.
-func (c *call) resolveConditions(deletions []*objectDeletion) {
-	var conditional []*objectDeletion
-	var paths []core.Path
-	for _, deletion := range deletions {
-		hasConditions := deletion.conditions["If-Match"] != nil || deletion.conditions["If-None-Match"] != nil
-		if hasConditions && deletion.err == nil {
-			conditional, paths = append(conditional, deletion), append(paths, deletion.path)
-		}
+// recallDeletion returns nil if an earlier attempt of request has applied. Otherwise it returns refusal, and
+// records core.ErrPrecondition for the other attempts.
+func (c *call) recallDeletion(request volume.DeleteRequest, refusal error) error {
+	if request.Idempotency.Key == "" {
+		return refusal
 	}
-	if len(paths) == 0 {
-		return
+	request.Precondition = core.Precondition{MustExist: true, MustNotExist: true}
+	if err := c.Volume.Delete(c.ctx, request); !errors.Is(err, core.ErrPrecondition) {
+		return err
 	}
-	for index, outcome := range c.Volume.StatAll(c.ctx, paths) {
-		deletion := conditional[index]
-		deletion.isAbsent, deletion.err = errors.Is(outcome.Err, core.ErrNotFound), api.IgnoreNotFound(outcome.Err)
-		if outcome.Err == nil {
-			replaceETags(deletion.conditions, outcome.File)
-		}
-	}
+	return refusal
 }
 
 func (c *call) deleteObjects() error {
@@ -140,6 +124,9 @@ func (c *call) authorizeListedObject(object objectIdentifier) (core.Path, error)
 	}
 	if object.Key == "" {
 		return "", invalidArgument.errorf("the key is empty")
+	}
+	if len(object.ETag) > maxListedETagLength {
+		return "", invalidArgument.errorf("the ETag has %d bytes, the limit is %d", len(object.ETag), maxListedETagLength)
 	}
 	path, err := parsePath(string(c.path) + object.Key)
 	if err != nil {

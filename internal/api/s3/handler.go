@@ -1,6 +1,6 @@
 // Package s3 adapts a volume to the path-style S3 API: bucket b and key k are the path "b/k".
 //
-// The handler keeps no state but a cache of signing keys. Bucket markers and multipart uploads are
+// The handler keeps no state but caches of signing keys and checksums. Bucket markers and multipart uploads are
 // hidden files of the volume, so successive requests may reach different nodes. A request for a
 // feature that is not implemented is refused, never served without that feature.
 package s3
@@ -31,12 +31,13 @@ type Config struct {
 
 type handler struct {
 	Config
-	verifier *verifier
+	verifier  *verifier
+	checksums *checksumCache
 }
 
 // NewHandler returns the S3 front end. It must receive request paths that were not cleaned.
 func NewHandler(config Config) http.Handler {
-	return &handler{Config: config, verifier: newVerifier(config.Tokens)}
+	return &handler{Config: config, verifier: newVerifier(config.Tokens), checksums: newChecksumCache()}
 }
 
 // call is one request and its response.
@@ -89,13 +90,17 @@ func (c *call) serveRequest() (err error) {
 	if err := c.authorizeOperation(selected); err != nil {
 		return err
 	}
-	return c.refinePreconditionError(selected.serve(c))
+	return selected.serve(c)
 }
 
 // moveQueryHeaders restores the x-amz-* headers that a presigned URL carries as parameters.
 func (c *call) moveQueryHeaders() {
 	for name, values := range c.query {
-		if headerName := http.CanonicalHeaderKey(name); strings.HasPrefix(headerName, amzHeaderPrefix) {
+		headerName := http.CanonicalHeaderKey(name)
+		if rest, ok := strings.CutPrefix(headerName, "x-amz-meta-"); ok { // an invalid name, which must not be ignored
+			headerName = userMetadataPrefix + rest
+		}
+		if strings.HasPrefix(headerName, amzHeaderPrefix) {
 			c.request.Header[headerName] = values
 			delete(c.query, name)
 		}
@@ -129,6 +134,9 @@ func parsePath(text string) (core.Path, error) {
 func (c *call) authorizeOperation(selected *operation) error {
 	if selected.level != objectLevel && c.hasGrantUnder(cmp.Or(selected.grant, auth.AllGrants), c.path) {
 		return nil
+	}
+	if selected.grant == 0 {
+		return accessDenied.errorf("token %s has no grant in the bucket %.80q", c.token.ID, c.bucket)
 	}
 	return c.token.Authorize(selected.grant, c.path)
 }

@@ -22,7 +22,7 @@ func (c *call) resolveMD5(file core.File) (core.File, core.MD5, error) {
 	// rclone prefers md5Key to the ETag, so a stored one is corrected: a client may have copied it
 	// from other content with the rest of the metadata. A value that is no MD5 is the user's own.
 	stored, isStored := file.Attributes.Metadata[md5Key]
-	isNeeded := len(getETag(file)) != 2*md5.Size
+	isNeeded := len(file.GetETag()) != 2*md5.Size
 	if isStored {
 		isNeeded = len(stored) == base64.StdEncoding.EncodedLen(md5.Size)
 	}

@@ -254,15 +254,13 @@ func TestDuplicateSendsNoBodyOnlyWithLinkGrant(t *testing.T) {
 	}
 
 	// A checksum that was not verified must not reach readers.
-	status, _ := f.sendSigned(http.MethodPut, "/artifacts/unverified", string(data),
+	f.requireRefusal("BadDigest", http.MethodPut, "/artifacts/unverified", string(data),
 		append(headers, "X-Amz-Checksum-Crc32", "AAAAAA==")...)
-	require.Equal(t, http.StatusOK, status)
-	require.Nil(t, f.requireObject("unverified", data).ChecksumCRC32)
 	input := newPutInput("unverified", data)
 	input.ChecksumCRC32 = new("AAAAAA==")
-	output, err := f.client.PutObject(t.Context(), input)
-	require.NoError(t, err)
-	require.Nil(t, output.ChecksumCRC32, "the response must not confirm an unverified checksum")
+	_, err := f.client.PutObject(t.Context(), input)
+	f.requireCode("BadDigest", err)
+	f.requireAbsent("unverified")
 }
 
 // The SDK sends "Expect: 100-continue" from 2 MiB, but does not wait for the answer.

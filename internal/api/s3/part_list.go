@@ -95,7 +95,7 @@ func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
 func combineETags(parts []core.File) (string, bool) {
 	combined := md5.New()
 	for _, part := range parts {
-		digest, _ := hex.DecodeString(part.Attributes.Metadata[etagKey])
+		digest, _ := hex.DecodeString(part.Attributes.Metadata[core.ETagKey])
 		if len(digest) != md5.Size {
 			return "", false
 		}
@@ -106,7 +106,7 @@ func combineETags(parts []core.File) (string, bool) {
 
 // addObjectChecksum derives the object's checksum from those of its parts and compares it with the
 // request's. It stores the checksum in attributes only if that of every part was verified, which
-// is not so for a part whose body was skipped.
+// is not so for a part that was uploaded without one.
 func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list partList, parts []core.File) error {
 	declaredAlgorithm, declared, err := findChecksumHeader(c.request.Header)
 	algorithm := cmp.Or(declaredAlgorithm, open.getAlgorithm())

@@ -203,7 +203,7 @@ func (p *payload) verifyChecksums() (err error) {
 	return nil
 }
 
-// storeChecksums records the checksums, which must have been verified, in attributes.
+// storeChecksums records the checksums in attributes, which must not be saved before they are verified.
 func (p *payload) storeChecksums(attributes *core.Attributes) {
 	for _, verified := range p.checksums {
 		encode := encodeChecksum

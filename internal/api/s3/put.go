@@ -19,11 +19,8 @@ import (
 const minSkippedBodySize = 64 << 10
 
 func (c *call) putObject() (err error) {
-	target := volume.Target{Path: c.path}
+	target := volume.Target{Path: c.path, Precondition: parsePrecondition(c.request.Header)}
 	if target.Attributes, err = parseAttributes(c.request.Header); err != nil {
-		return err
-	}
-	if target.Precondition, err = c.parsePrecondition(); err != nil {
 		return err
 	}
 	if c.request.Header[copySourceHeader] != nil {
@@ -32,10 +29,6 @@ func (c *call) putObject() (err error) {
 	file, body, err := c.saveBody(target)
 	if err != nil {
 		return err
-	}
-	if wasSkipped := body.err == nil; wasSkipped {
-		// Only a part needs its unverified checksum echoed, which clients copy into the completion.
-		body.checksums = slices.DeleteFunc(body.checksums, func(declared checksum) bool { return declared.hash != nil })
 	}
 	c.acknowledgeBody(file, body)
 	return nil
@@ -54,10 +47,18 @@ func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
 		Target: target, Body: body.attachMD5Hasher(hasher), Size: body.size, Fingerprint: body.fingerprint,
 		MaySkipBody: c.maySkipBody(body), GetMD5: hasher.GetMD5,
 	}
-	if len(body.checksums) > 0 {
+	if request.MaySkipBody { // There is no trailer, and nothing is saved unless the checksums are right.
+		body.storeChecksums(&request.Attributes)
+	} else if len(body.checksums) > 0 {
 		request.AmendAttributes = body.storeChecksums
 	}
+	if slices.ContainsFunc(body.checksums, func(declared checksum) bool { return declared.hash != nil }) {
+		request.VerifyStored = func(copier volume.ContentCopier) bool { return c.checksums.verifyStored(body, copier) }
+	}
 	result, err := c.Volume.Put(c.ctx, request)
+	if wasRead := body.err != nil; err == nil && wasRead && request.MaySkipBody && !body.fingerprint.IsZero() {
+		c.checksums.addVerified(body)
+	}
 	if api.UploadNeedsRecall(err) {
 		result, err = c.Volume.RecallSave(c.ctx, target, err)
 	}

@@ -25,8 +25,8 @@ import (
 //
 // An upload from disk format 2 has the last two under "data/ID/", where no quota counts them.
 //
-// Every change of state is conditional on the marker's File.Ref, so of a concurrent completion and
-// abort exactly one succeeds.
+// A marker is open, committed or completed (see commit.go), and an abort deletes an open one. Every change of
+// state is conditional on the marker's File.Ref, so of a concurrent completion and abort exactly one succeeds.
 const (
 	uploadMarkerPrefix = statePrefix + "upload/"
 	format2DataPrefix  = statePrefix + "data/"
@@ -40,8 +40,8 @@ const (
 	uploadLifetime = 7 * 24 * time.Hour
 	maxPartNumber  = 10000
 	minPartSize    = 5 << 20
-	// interruptedCompletionAge is how long a retry can resume a completion that failed after its commit.
-	interruptedCompletionAge = time.Minute
+	// maxConditionsSize fits in the room that maxMetadataSize leaves in a marker.
+	maxConditionsSize = 400
 )
 
 // The metadata keys of a marker that are not attributes of the object.
@@ -51,10 +51,15 @@ const (
 	uploadChecksumTypeKey = uploadStatePrefix + "checksum-type"
 	// uploadLayoutKey is absent in disk format 2.
 	uploadLayoutKey = uploadStatePrefix + "layout"
-	// Only a committed upload has the hash of its part list, and the values for its response.
+	// uploadConditionPrefix is followed by the lower-case name of a condition of CreateMultipartUpload.
+	uploadConditionPrefix = uploadStatePrefix + "condition-"
+	// An open upload has neither the hash of a part list nor a commit ID.
 	uploadListHashKey = uploadStatePrefix + "list-hash"
-	uploadETagKey     = uploadStatePrefix + "etag"
-	uploadChecksumKey = uploadStatePrefix + "checksum"
+	uploadCommitIDKey = uploadStatePrefix + "commit-id"
+	// A completed upload has the values for its response.
+	uploadCompletedKey = uploadStatePrefix + "completed"
+	uploadETagKey      = uploadStatePrefix + "etag"
+	uploadChecksumKey  = uploadStatePrefix + "checksum"
 )
 
 var errNoSuchUpload = noSuchUpload.errorf("uploadId names no open upload of this key: it was completed, " +
@@ -63,8 +68,36 @@ var errNoSuchUpload = noSuchUpload.errorf("uploadId names no open upload of this
 // upload is one version of the marker of a multipart upload.
 type upload struct{ core.File }
 
-func (u upload) getID() string     { return string(u.Path[len(u.Path)-uploadIDLength:]) }
-func (u upload) isCommitted() bool { return u.Attributes.Metadata[uploadListHashKey] != "" }
+func (u upload) getID() string       { return string(u.Path[len(u.Path)-uploadIDLength:]) }
+func (u upload) getCommitID() string { return u.Attributes.Metadata[uploadCommitIDKey] }
+func (u upload) isCompleted() bool   { return u.Attributes.Metadata[uploadCompletedKey] != "" }
+
+func (u upload) isCommitted() bool {
+	return u.Attributes.Metadata[uploadListHashKey] != "" && !u.isCompleted()
+}
+
+// isListed omits a commit of disk format 3, which leaves the marker of a successful completion in that state.
+func (u upload) isListed() bool {
+	return !u.isCompleted() && (!u.isCommitted() || u.getCommitID() != "")
+}
+
+func (u upload) getCreationTime() core.Timestamp {
+	milliseconds, _ := strconv.ParseInt(u.getID()[:12], 16, 64) // written by createUpload
+	return core.Timestamp(milliseconds)
+}
+
+// mergeConditions returns the conditions in the header of a completion, each by default that of the creation.
+func (u upload) mergeConditions(header http.Header) http.Header {
+	conditions := http.Header{}
+	for _, name := range writeConditionHeaders {
+		if stored, isStored := u.Attributes.Metadata[uploadConditionPrefix+strings.ToLower(name)]; header[name] != nil {
+			conditions[name] = header[name]
+		} else if isStored {
+			conditions.Set(name, stored)
+		}
+	}
+	return conditions
+}
 
 func (u upload) getDataPrefix() core.Path {
 	if u.Attributes.Metadata[uploadLayoutKey] == "" {
@@ -101,24 +134,31 @@ func formatMarkerPath(path core.Path, uploadID string) core.Path {
 	return uploadMarkerPrefix + path + uploadIDSeparator + core.Path(uploadID)
 }
 
-// findUpload returns the upload that the request names. The marker's path includes the authorized
+// parseMarkerPath returns the marker of the upload that the request names. Its path includes the authorized
 // path of the object, so an upload ID gives no access by itself.
-func (c *call) findUpload() (upload, error) {
+func (c *call) parseMarkerPath() (core.Path, error) {
 	id := c.query.Get("uploadId")
 	if len(id) != uploadIDLength || strings.Trim(id, "0123456789abcdef") != "" {
-		return upload{}, errNoSuchUpload
+		return "", errNoSuchUpload
 	}
-	marker, err := c.Volume.Stat(c.ctx, formatMarkerPath(c.path, id))
-	if errors.Is(err, core.ErrNotFound) {
-		err = errNoSuchUpload
-	}
-	return upload{marker}, err
+	return formatMarkerPath(c.path, id), nil
 }
 
-// findOpenUpload returns a committed upload together with errNoSuchUpload.
+func (c *call) findUpload() (upload, error) {
+	path, err := c.parseMarkerPath()
+	if err != nil {
+		return upload{}, err
+	}
+	return readMarker(c.ctx, c.Volume, path)
+}
+
+// findOpenUpload returns errNoSuchUpload only for an upload that can never be open again.
 func (c *call) findOpenUpload() (upload, error) {
 	found, err := c.findUpload()
-	if found.isCommitted() {
+	for err == nil && found.isCommitted() {
+		found, err = revokeInterruptedCommit(c.ctx, c.Volume, found)
+	}
+	if err == nil && found.isCompleted() {
 		err = errNoSuchUpload
 	}
 	return found, err
@@ -132,6 +172,9 @@ func (c *call) createUpload() error {
 	if err := c.selectUploadChecksum(&attributes); err != nil {
 		return err
 	}
+	if err := c.storeConditions(&attributes); err != nil {
+		return err
+	}
 	setMetadata(&attributes, uploadLayoutKey, "3")
 	now := time.Now()
 	attributes.Expires = core.NewTimestamp(now.Add(uploadLifetime))
@@ -141,6 +184,31 @@ func (c *call) createUpload() error {
 		return err
 	}
 	return c.writeResult("InitiateMultipartUploadResult", uploadName{xmlText(c.bucket), xmlText(c.key), id})
+}
+
+// storeConditions keeps the conditions of the request for the completion, with which s3cmd and minio-go do not send
+// them. It also evaluates them, to spare the client a useless upload.
+func (c *call) storeConditions(attributes *core.Attributes) error {
+	size := 0
+	for _, name := range writeConditionHeaders {
+		if values := c.request.Header[name]; values != nil {
+			value := strings.Join(values, ",")
+			setMetadata(attributes, uploadConditionPrefix+strings.ToLower(name), value)
+			size += len(name) + len(value)
+		}
+	}
+	if size == 0 {
+		return nil
+	}
+	if size > maxConditionsSize {
+		return invalidArgument.errorf("If-Match and If-None-Match have %d bytes, the limit is %d", size, maxConditionsSize)
+	}
+	precondition := parsePrecondition(c.request.Header)
+	current, err := c.Volume.Stat(volume.KeepLastRead(c.ctx), c.path)
+	if errors.Is(err, core.ErrNotFound) {
+		return precondition.Check(nil)
+	}
+	return cmp.Or(err, precondition.Check(&current))
 }
 
 type uploadName struct {
@@ -213,30 +281,45 @@ func (c *call) uploadPart() error {
 	return nil
 }
 
-// confirmOpen runs after a part was saved. If the upload was aborted meanwhile, it deletes that
-// part, which the abort may have missed.
+// confirmOpen runs after a part was saved. If the upload was aborted or completed meanwhile, it deletes that
+// part, which the other request may have missed.
 func (c *call) confirmOpen(open upload) error {
-	current, err := c.findOpenUpload()
-	if errors.Is(err, errNoSuchUpload) && !current.isCommitted() {
+	_, err := c.findOpenUpload()
+	if errors.Is(err, errNoSuchUpload) {
 		c.deleteUploadData(open)
 	}
 	return err
 }
 
 func (c *call) abortUpload() error {
+	path, err := c.parseMarkerPath()
+	if err != nil {
+		return err
+	}
 	for {
-		open, err := c.findOpenUpload()
-		if err != nil {
-			return err
+		current, err := readMarker(c.ctx, c.Volume, path)
+		for err == nil && current.isCommitted() {
+			current, err = revokeCommit(c.ctx, c.Volume, current)
 		}
-		err = c.Volume.Delete(c.ctx, volume.DeleteRequest{
-			Path: open.Path, Precondition: core.Precondition{Ref: open.Ref},
-		})
-		if errors.Is(err, core.ErrPrecondition) || errors.Is(err, core.ErrNotFound) {
+		deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
+		switch {
+		case errors.Is(err, errNoSuchUpload), err == nil && current.isCompleted():
+			err = c.recallDeletion(deletion, errNoSuchUpload)
+			if current.isCompleted() {
+				c.deleteUploadData(current)
+			}
+		case err == nil:
+			deletion.Precondition.ReadRef = current.Ref
+			if err = c.Volume.Delete(c.ctx, deletion); err == nil {
+				c.deleteUploadData(current)
+			}
+		}
+		switch {
+		case errors.Is(err, core.ErrConflict):
 			continue // Another request changed the state.
-		}
-		if err == nil {
-			c.deleteUploadData(open)
+		case errors.Is(err, core.ErrPrecondition): // the result of another attempt's recallDeletion
+			return errNoSuchUpload
+		case err == nil:
 			c.writer.WriteHeader(http.StatusNoContent)
 		}
 		return err
@@ -255,6 +338,14 @@ func (c *call) deleteUploadData(finished upload) {
 func SweepUploads(ctx context.Context, config Config) error {
 	current := newUploadLayout(namespace.PartPrefix, dataPrefixEnd, formatDataPrefix)
 	format2 := newUploadLayout(format2DataPrefix, "/", formatFormat2DataPrefix)
+	current.IsFinished = func(marker core.File) bool {
+		if !(upload{marker}).isCommitted() {
+			return upload{marker}.isCompleted()
+		}
+		next, err := revokeInterruptedCommit(ctx, config.Volume, upload{marker})
+		return err == nil && next.isCompleted() // The next sweep tries again.
+	}
+	format2.IsFinished = current.IsFinished
 	return errors.Join(current.Sweep(ctx, config.Volume), format2.Sweep(ctx, config.Volume))
 }
 
@@ -263,9 +354,5 @@ func newUploadLayout(root core.Path, delimiter string, formatPrefix func(marker 
 		MarkerListing: core.ListRequest{Prefix: uploadMarkerPrefix},
 		DataListing:   core.ListRequest{Prefix: root, Delimiter: delimiter},
 		ParsePath:     func(marker core.Path) (core.Path, bool) { return formatPrefix(marker), true },
-		// The marker must go too. Without its data it would tell a retry that the object was linked.
-		IsAbandoned: func(marker core.File) bool {
-			return upload{marker}.isCommitted() && time.Since(marker.Modified.Time()).Abs() >= interruptedCompletionAge
-		},
 	}
 }

@@ -95,7 +95,7 @@ func (c *call) listUploads() error {
 		Bucket: xmlText(c.bucket), KeyMarker: page.encodeKey(keyMarker), UploadIDMarker: idMarker,
 		MaxUploads: request.Limit, listPage: page,
 	}
-	// Committed uploads are omitted, so one page of the response may take several of the volume.
+	// Completed uploads are omitted, so one page of the response may take several of the volume.
 	for hasMore := true; hasMore && request.Limit > 0; hasMore = result.IsTruncated {
 		listing, err := c.Volume.List(c.ctx, request)
 		if err != nil {
@@ -122,7 +122,7 @@ func (r *listUploadsResult) addMarkers(listing core.Listing, bucketPrefix core.P
 		r.CommonPrefixes = append(r.CommonPrefixes, commonPrefix{key})
 	}
 	for _, marker := range listing.Files {
-		if key, id := splitPath(marker.Path); !(upload{marker}).isCommitted() {
+		if key, id := splitPath(marker.Path); (upload{marker}).isListed() {
 			r.Uploads = append(r.Uploads, uploadEntry{
 				Key: key, UploadID: id, Initiated: formatTime(marker.Modified), StorageClass: storageClass,
 			})

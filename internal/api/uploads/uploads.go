@@ -21,8 +21,8 @@ type Layout struct {
 	MarkerListing, DataListing core.ListRequest
 	// ParsePath returns the data prefix of the upload to which a listed file belongs.
 	ParsePath func(core.Path) (dataPrefix core.Path, isMarker bool)
-	// IsAbandoned, if not nil, reports whether Sweep should end the upload of a marker that has data.
-	IsAbandoned func(marker core.File) bool
+	// IsFinished, if not nil, reports whether the upload of a marker will never need its data again.
+	IsFinished func(marker core.File) bool
 }
 
 // Sweep deletes the data that a failed node left behind, and that no client can list or abort. It is
@@ -48,15 +48,9 @@ func (l Layout) Sweep(ctx context.Context, files api.Volume) error {
 		return err
 	}
 	for _, file := range markers.Files {
-		switch prefix, isMarker := l.ParsePath(file.Path); {
-		case !isMarker || !orphaned[prefix]:
-		case l.IsAbandoned == nil || !l.IsAbandoned(file):
+		prefix, isMarker := l.ParsePath(file.Path)
+		if isMarker && orphaned[prefix] && (l.IsFinished == nil || !l.IsFinished(file)) {
 			delete(orphaned, prefix)
-		default:
-			deletion := volume.DeleteRequest{Path: file.Path, Precondition: core.Precondition{Ref: file.Ref}}
-			if err := files.Delete(ctx, deletion); err != nil {
-				return err
-			}
 		}
 	}
 	for prefix := range orphaned {
@@ -77,7 +71,7 @@ func Concatenate(ctx context.Context, files api.Volume, target volume.Target, pa
 	return whole.File, err
 }
 
-// DeleteData deletes the files under the data prefix of an upload whose marker is gone or committed.
+// DeleteData deletes the files under the data prefix of an upload whose marker is gone or finished.
 func DeleteData(ctx context.Context, files api.Volume, dataPrefix core.Path) error {
 	listing, err := api.ListAll(ctx, files, core.ListRequest{Prefix: dataPrefix})
 	errs := api.DeleteConcurrently(listing.Files, func(file core.File) error {

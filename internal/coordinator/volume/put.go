@@ -30,7 +30,9 @@ func (v *Volume) Put(ctx context.Context, request PutRequest) (SaveResult, error
 		defer handle.startRenewals(ctx, &request.Body, request.UploadOffset)()
 	}
 	claim := index.Claim{Fingerprint: request.Fingerprint, Claimant: string(request.Path), HasBody: true}
-	if request.isDigestFirst() {
+	if maySkip, err := v.maySkipBody(ctx, &request, claim); err != nil {
+		return SaveResult{}, err
+	} else if maySkip {
 		s := v.newSave(&request.Target, bytesInBody, claim, request.Size)
 		if v.runSaves(ctx, s); s.next == linked || s.next == failed {
 			return s.result, s.err

@@ -50,6 +50,8 @@ type PutRequest struct {
 	// MaySkipBody lets Put link stored content by Fingerprint, or wait for another upload of it,
 	// without a single read of Body. It requires the link grant.
 	MaySkipBody bool
+	// VerifyStored, if not nil, runs before Body is skipped. After false, Put reads Body.
+	VerifyStored func(ContentCopier) bool
 	// PrefixHash, if nonzero, is the SHA-256 of the first block of a body whose Size is known and whose hash is
 	// not. Put then reads Body only if it is likely to be new, or returns ErrHashRequired. It requires the link grant.
 	PrefixHash core.Fingerprint
