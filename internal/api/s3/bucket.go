@@ -53,21 +53,20 @@ func (c *call) createBucket() error {
 	return nil
 }
 
-// deleteBucket removes only the marker, so an object that is saved concurrently keeps the bucket.
+// deleteBucket removes only markers, so an object that is saved concurrently keeps the bucket.
 func (c *call) deleteBucket() error {
 	if err := c.token.Authorize(auth.Delete, c.path); err != nil {
 		return err
 	}
-	hasObjects, err := c.hasObjects()
+	listing, err := c.Volume.List(c.ctx, core.ListRequest{Prefix: c.path, After: c.path, Limit: 1})
 	if err != nil {
 		return err
 	}
-	marker := bucketMarkerPrefix + c.path
-	deletion := volume.DeleteRequest{Path: marker, Idempotency: c.getIdempotency(marker, 0)}
-	if hasObjects {
-		err = c.recallDeletion(deletion, core.ErrPrecondition)
-	} else {
-		err = c.Volume.Delete(c.ctx, deletion)
+	err = c.deleteMarker(c.path, len(listing.Files) > 0) // the directory marker that put -r may have saved
+	if api.IgnoreNotFound(err) == nil {
+		if markerErr := c.deleteMarker(bucketMarkerPrefix+c.path, false); !errors.Is(markerErr, core.ErrNotFound) {
+			err = markerErr
+		}
 	}
 	if errors.Is(err, core.ErrPrecondition) {
 		return bucketNotEmpty.errorf("bucket %q is not empty", c.bucket)
@@ -76,6 +75,17 @@ func (c *call) deleteBucket() error {
 	}
 	c.writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// deleteMarker deletes the empty file at path. With isRefused, it only returns the result of an earlier attempt, or
+// core.ErrPrecondition.
+func (c *call) deleteMarker(path core.Path, isRefused bool) error {
+	deletion := volume.DeleteRequest{Path: path, Idempotency: c.getIdempotency(path, 0)}
+	if isRefused {
+		return c.recallDeletion(deletion, core.ErrPrecondition)
+	}
+	deletion.Precondition = core.Precondition{Match: []core.Fingerprint{core.EmptyFingerprint}, ReportsAbsence: true}
+	return c.Volume.Delete(c.ctx, deletion)
 }
 
 func (c *call) hasObjects() (bool, error) {

@@ -168,7 +168,8 @@ func (c *call) listObjects() error {
 	return c.writeResult("ListBucketResult", result)
 }
 
-// parseListStart returns the path after which a listing of objects starts, or an empty path.
+// parseListStart returns the path after which a listing of objects starts. That excludes the directory marker
+// "BUCKET/", which no key names.
 func (c *call) parseListStart(isVersion2 bool) (core.Path, error) {
 	key := c.query.Get("marker")
 	if token := c.query.Get("continuation-token"); isVersion2 && token != "" {
@@ -179,9 +180,6 @@ func (c *call) parseListStart(isVersion2 bool) (core.Path, error) {
 		key = string(decoded)
 	} else if isVersion2 {
 		key = c.query.Get("start-after")
-	}
-	if key == "" {
-		return "", nil
 	}
 	return c.path + core.Path(key), nil
 }

@@ -6,11 +6,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -105,8 +107,7 @@ func combineETags(parts []core.File) (string, bool) {
 }
 
 // addObjectChecksum derives the object's checksum from those of its parts and compares it with the
-// request's. It stores the checksum in attributes only if that of every part was verified, which
-// is not so for a part that was uploaded without one.
+// request's. It stores none if a part has no checksum and the request names none that would cover it.
 func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list partList, parts []core.File) error {
 	declaredAlgorithm, declared, err := findChecksumHeader(c.request.Header)
 	algorithm := cmp.Or(declaredAlgorithm, open.getAlgorithm())
@@ -116,20 +117,22 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 	digests, isVerified := make([][]byte, len(parts)), true
 	for index, part := range list.Parts {
 		verified, listed := parts[index].Attributes.Metadata[algorithm.metadataKey], part.getChecksum(algorithm)
-		value := cmp.Or(listed, verified)
-		switch {
-		case value == "" && declaredAlgorithm != nil:
-			return invalidRequest.errorf("the object's %s cannot be verified, because part %d has none",
-				algorithm.name, part.PartNumber)
-		case verified != "" && value != verified:
-			return invalidPart.errorf("part %d has the %s %s, not %.100q",
-				part.PartNumber, algorithm.name, verified, listed)
-		case value != "":
-			if digests[index], err = algorithm.decodeDigest(value); err != nil {
+		if verified == "" && (listed != "" || declaredAlgorithm != nil) {
+			if verified, err = c.computePartChecksum(parts[index], algorithm); err != nil {
 				return err
 			}
 		}
-		isVerified = isVerified && verified != ""
+		switch {
+		case verified == "":
+			isVerified = false
+		case listed != "" && listed != verified:
+			return invalidPart.errorf("part %d has the %s %s, not %.100q",
+				part.PartNumber, algorithm.name, verified, listed)
+		default:
+			if digests[index], err = algorithm.decodeDigest(verified); err != nil {
+				return err
+			}
+		}
 	}
 	checksumType := cmp.Or(open.Attributes.Metadata[uploadChecksumTypeKey], getChecksumType(declared))
 	actual, suffix := combineChecksums(algorithm, checksumType, digests, parts)
@@ -141,6 +144,23 @@ func (c *call) addObjectChecksum(attributes *core.Attributes, open upload, list 
 		setMetadata(attributes, algorithm.metadataKey, actual+suffix)
 	}
 	return nil
+}
+
+// computePartChecksum reads a part that was uploaded without a checksum of algorithm.
+func (c *call) computePartChecksum(part core.File, algorithm *checksumAlgorithm) (string, error) {
+	_, body, err := c.Volume.Get(c.ctx, part.Path, func(current core.File) (volume.Range, error) {
+		if current.Fingerprint != part.Fingerprint {
+			return volume.Range{}, invalidPart.errorf("a part was replaced during the completion")
+		}
+		return volume.Range{Length: current.Size}, nil
+	})
+	if err != nil {
+		return "", err
+	}
+	defer body.Close()
+	partHash := algorithm.newHash()
+	_, err = io.Copy(partHash, body)
+	return encodeChecksum(partHash.Sum(nil)), err
 }
 
 // combineChecksums returns the checksum of an object and, if it is composite, its part count suffix.

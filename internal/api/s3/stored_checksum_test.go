@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -54,4 +55,20 @@ func TestDuplicateUploadWithFullObjectChecksumCompletes(t *testing.T) {
 		require.NoError(t, f.completeUpload(upload))
 		require.Equal(t, upload.ChecksumCRC32, f.requireObject(key, data).ChecksumCRC32)
 	}
+}
+
+func TestCompletionVerifiesPartsThatHadNoChecksum(t *testing.T) {
+	f := newFixture(t)
+	upload := f.createUpload("key", "CRC32", "FULL_OBJECT")
+	f.sendSigned(http.MethodPut, "/artifacts/key?partNumber=1&uploadId="+*upload.UploadId, string(uploadContent))
+	completeAs := func(content []byte) error {
+		upload.ChecksumCRC32 = new(formatCRC32(content))
+		upload.MultipartUpload.Parts = []types.CompletedPart{
+			{PartNumber: new(int32(1)), ETag: new(formatMD5ETag(uploadContent)), ChecksumCRC32: upload.ChecksumCRC32},
+		}
+		return f.completeUpload(upload)
+	}
+	f.requireCode("InvalidPart", completeAs([]byte("intended")))
+	require.NoError(t, completeAs(uploadContent))
+	require.Equal(t, upload.ChecksumCRC32, f.requireObject("key", uploadContent).ChecksumCRC32)
 }
