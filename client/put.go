@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -183,16 +184,35 @@ func measureSource(source io.Reader) (int64, *io.SectionReader) {
 		return 0, nil
 	}
 	var end int64
+	var content io.ReaderAt = file
 	switch sized := source.(type) {
 	case interface{ Size() int64 }:
 		end = sized.Size()
 	case interface{ Stat() (os.FileInfo, error) }:
 		if info, err := sized.Stat(); err == nil && info.Mode().IsRegular() {
 			end = info.Size()
+			content = fixedSizeFile{file, sized.Stat, end}
 		}
 	}
 	size := max(end-start, 0)
-	return size, io.NewSectionReader(file, start, size)
+	return size, io.NewSectionReader(content, start, size)
+}
+
+// fixedSizeFile fails the read of its last byte if the file no longer has size bytes. No hash detects an append.
+type fixedSizeFile struct {
+	io.ReaderAt
+	stat func() (os.FileInfo, error)
+	size int64
+}
+
+func (f fixedSizeFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.ReaderAt.ReadAt(buffer, offset)
+	if err != nil || offset+int64(count) == f.size {
+		if info, statErr := f.stat(); statErr == nil && info.Size() != f.size {
+			return 0, fmt.Errorf("the file's size has changed from %d to %d bytes", f.size, info.Size())
+		}
+	}
+	return count, err
 }
 
 // contextReader lets a cancellation interrupt the hashing or spooling of a large input.

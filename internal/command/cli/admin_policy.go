@@ -82,21 +82,21 @@ func setProtection(ctx context.Context, command *cli.Command) error {
 }
 
 func newAllPathsFlag() cli.Flag {
-	return &cli.BoolFlag{Name: "all-paths", Usage: "accept an empty PREFIX, which matches every path"}
+	return &cli.BoolFlag{Name: "all-paths", Usage: "accept an empty path or prefix, which means the whole volume"}
 }
 
 // requirePolicyPrefix is requireArguments for a command that an unset shell variable must not apply to all paths.
 func requirePolicyPrefix(ctx context.Context, command *cli.Command) (context.Context, error) {
-	ctx, err := requireArguments(ctx, command)
-	if err == nil && command.Args().First() == "" && !command.Bool("all-paths") {
-		err = errors.New("PREFIX is empty; add --all-paths for a policy that matches every path")
+	if command.Args().Present() && command.Args().First() == "" && !command.Bool("all-paths") {
+		return ctx, errors.New("PREFIX is empty; add --all-paths for a policy that matches every path")
 	}
-	return ctx, err
+	return requireArguments(ctx, command)
 }
 
 func newPolicyRemovalCommand(usage, route string) *cli.Command {
 	return &cli.Command{
 		Name: "rm", Usage: usage, ArgsUsage: "PREFIX",
+		Flags: []cli.Flag{newAllPathsFlag()}, Before: requirePolicyPrefix,
 		Action: func(ctx context.Context, command *cli.Command) error {
 			return callAPI(ctx, command, http.MethodDelete,
 				route+"?prefix="+url.QueryEscape(command.Args().First()), nil, nil)

@@ -51,6 +51,11 @@ func isDirectoryMarker(file *client.File) bool {
 	return file.Size == 0 && strings.HasSuffix(file.Path, "/")
 }
 
+// isTreeEntry reports whether put -r has saved file. Each of its directories then has a marker or the default mode.
+func isTreeEntry(file *client.File) bool {
+	return file.Metadata[core.FileModeName] != "" || isSymlink(file)
+}
+
 // localAttributes describes the local file to make of a stored one.
 type localAttributes struct {
 	isExecutable bool
@@ -97,19 +102,28 @@ func (a localAttributes) updateEntry(root *os.Root, name string) error {
 	if err != nil {
 		return err
 	}
-	mode := info.Mode().Perm()
-	if a.hasMode {
-		mode = a.mode
-	} else if !info.IsDir() && a.isExecutable != (mode&0o100 != 0) {
-		mode = a.deriveMode(mode)
-	}
-	if mode != info.Mode().Perm() {
+	if mode := a.chooseMode(info); mode != info.Mode().Perm() {
 		err = root.Chmod(name, mode|selectDirectoryBits(info))
 	}
-	if !a.modified.IsZero() && !a.modified.Equal(info.ModTime()) {
+	if a.changesTime(info) {
 		err = errors.Join(err, root.Chtimes(name, time.Time{}, a.modified))
 	}
 	return err
+}
+
+// chooseMode returns the permissions that updateEntry gives to existing.
+func (a localAttributes) chooseMode(existing fs.FileInfo) fs.FileMode {
+	mode := existing.Mode().Perm()
+	if a.hasMode {
+		mode = a.mode
+	} else if !existing.IsDir() && a.isExecutable != (mode&0o100 != 0) {
+		mode = a.deriveMode(mode)
+	}
+	return mode
+}
+
+func (a localAttributes) changesTime(existing fs.FileInfo) bool {
+	return !a.modified.IsZero() && !a.modified.Equal(existing.ModTime())
 }
 
 // selectDirectoryBits returns the bits of a local directory that a change of its permissions must keep.

@@ -109,7 +109,9 @@ func withClient(action func(context.Context, *cli.Command, *client.Client) error
 			return err
 		}
 		defer remote.Close()
-		return runWithRequestID(ctx, command, func(ctx context.Context) error { return action(ctx, command, remote) })
+		return runInterruptibly(ctx, func() error {
+			return runWithRequestID(ctx, command, func(ctx context.Context) error { return action(ctx, command, remote) })
+		})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 func newCopyCommand() *cli.Command {
@@ -17,7 +18,7 @@ func newCopyCommand() *cli.Command {
 		Name: "cp", Usage: "copy a file or a directory tree inside the volume, moving no bytes",
 		ArgsUsage:   "SOURCE TARGET",
 		Description: `A TARGET that ends in "/" gets the name of SOURCE appended.`,
-		Flags:       newTransferFlags("copy everything under SOURCE/ to TARGET/"),
+		Flags:       append(newTransferFlags("copy everything under SOURCE/ to TARGET/"), newAllPathsFlag()),
 		Action:      withSourcePath(runCopy),
 	}
 }
@@ -37,10 +38,42 @@ func runCopy(ctx context.Context, command *cli.Command, remote *client.Client) e
 		if err := checkCopyConflicts(ctx, command, remote, source, target); err != nil {
 			return err
 		}
-		files := expectBytes(counters, listTree(ctx, remote, source), func(file client.File) int64 { return file.Size })
-		addCopy := func(batch *client.Batch, path string) { batch.Copy(path, target+strings.TrimPrefix(path, source)) }
-		return transfer{remote, counters}.writeListed(ctx, command, files, addCopy, nil)
+		return transfer{remote, counters}.copyTree(ctx, command, source, target)
 	})
+}
+
+// copyTree copies the files under the prefix source to the prefix target.
+func (t transfer) copyTree(ctx context.Context, command *cli.Command, source, target string) error {
+	mayHaveMarkers, err := t.mayHaveMarkers(ctx, target)
+	if err != nil {
+		return err
+	}
+	var impliedDirectories []string
+	files := func(yield func(client.File, error) bool) {
+		previous := ""
+		for file, err := range listTree(ctx, t.remote, source) {
+			// A marker sorts first, so a directory that first appears as a parent has none.
+			for end := len(source) + 1; mayHaveMarkers && isTreeEntry(&file) && end < len(file.Path); end++ {
+				if directory := file.Path[:end]; file.Path[end-1] == '/' && !strings.HasPrefix(previous, directory) {
+					impliedDirectories = append(impliedDirectories, target+directory[len(source):])
+				}
+			}
+			if previous = file.Path; !yield(file, err) {
+				return
+			}
+		}
+	}
+	getSize := func(file client.File) int64 { return file.Size }
+	addCopy := func(batch *client.Batch, path string) { batch.Copy(path, target+strings.TrimPrefix(path, source)) }
+	if err := t.writeListed(ctx, command, expectBytes(t.progress, files, getSize), addCopy, nil); err != nil {
+		return err
+	}
+	// As in put -r, the marker of an earlier tree must not restore outdated attributes.
+	var markerUpdates client.Batch
+	for _, directory := range impliedDirectories {
+		markerUpdates.PutBytes(directory, nil, &client.WriteOptions{IfMatch: core.EmptyFingerprint.String()})
+	}
+	return t.applyBatch(ctx, &markerUpdates, client.ErrPrecondition, client.ErrImmutable)
 }
 
 // checkCopyTarget refuses prefixes for which a copy would be inside the source, where it could replace a file that

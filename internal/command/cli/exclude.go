@@ -3,9 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
-	"github.com/bmatcuk/doublestar/v4"
 	"github.com/urfave/cli/v3"
 )
 
@@ -21,8 +21,8 @@ func newExcludeFlag() cli.Flag {
 type exclusions []exclusion
 
 type exclusion struct {
-	// glob matches a whole relative path.
-	glob            string
+	// glob matches a whole relative path with matchedSeparator.
+	glob            *regexp.Regexp
 	isDirectoryOnly bool
 }
 
@@ -31,19 +31,37 @@ func parseExclusions(command *cli.Command) (parsed exclusions, _ error) {
 		if !command.Bool("recursive") {
 			return nil, errors.New("--exclude needs -r")
 		}
-		glob, isDirectoryOnly := strings.CutSuffix(pattern, "/")
-		isAnchored := strings.Contains(glob, "/")
-		glob = strings.TrimPrefix(strings.TrimPrefix(glob, "./"), "/")
-		if glob == "" || !doublestar.ValidatePattern(glob) {
-			return nil, fmt.Errorf("--exclude %q is not a valid pattern", pattern)
+		alternatives, err := parsePattern(pattern)
+		if err != nil {
+			return nil, fmt.Errorf("--exclude %q is not a valid pattern: %w", pattern, err)
 		}
-		if !isAnchored {
+		parsed = append(parsed, alternatives...)
+	}
+	return parsed, nil
+}
+
+// parsePattern expands the braces first, because each alternative is anchored by its own slashes.
+func parsePattern(pattern string) (parsed exclusions, _ error) {
+	alternatives, err := expandBraces(pattern)
+	if err != nil {
+		return nil, err
+	}
+	for _, alternative := range alternatives {
+		glob, isDirectoryOnly := strings.CutSuffix(alternative, "/")
+		isAnchored := strings.Contains(glob, "/")
+		switch glob = strings.TrimPrefix(strings.TrimPrefix(glob, "./"), "/"); {
+		case glob == "":
+			return nil, errors.New("it has an empty name")
+		case alternative[0] == '!':
+			return nil, errors.New(`negation is not supported; write \! for a literal "!"`)
+		case !isAnchored:
 			glob = "**/" + glob
 		}
-		if strings.HasSuffix(glob, "/**") { // It would otherwise also match a file with the directory's name.
-			glob += "/*"
+		compiled, err := compileGlob(glob)
+		if err != nil {
+			return nil, err
 		}
-		parsed = append(parsed, exclusion{glob, isDirectoryOnly})
+		parsed = append(parsed, exclusion{compiled, isDirectoryOnly})
 	}
 	return parsed, nil
 }
@@ -51,7 +69,8 @@ func parseExclusions(command *cli.Command) (parsed exclusions, _ error) {
 // matchEntry reports whether a pattern names the entry at relativePath, which has no trailing slash.
 func (e exclusions) matchEntry(relativePath string, isDirectory bool) bool {
 	for _, pattern := range e {
-		if (isDirectory || !pattern.isDirectoryOnly) && doublestar.MatchUnvalidated(pattern.glob, relativePath) {
+		relativePath = strings.ReplaceAll(relativePath, "/", matchedSeparator)
+		if (isDirectory || !pattern.isDirectoryOnly) && pattern.glob.MatchString(relativePath) {
 			return true
 		}
 	}

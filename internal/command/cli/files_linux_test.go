@@ -190,7 +190,7 @@ func TestPutNamesFileThatChanges(t *testing.T) {
 	node, err := url.Parse(urls[0])
 	require.NoError(t, err)
 	const size = 2 << 20
-	for _, replacement := range [][]byte{bytes.Repeat([]byte("x"), size), []byte("truncated")} {
+	for _, replacement := range [][]byte{bytes.Repeat([]byte("x"), size), []byte("truncated"), make([]byte, size+1)} {
 		require.NoError(t, os.WriteFile("log", make([]byte, size), 0o600))
 		// The first request follows the hashing, and precedes the upload.
 		replaceFile := sync.OnceValue(func() error { return os.WriteFile("log", replacement, 0o600) })

@@ -19,6 +19,9 @@ import (
 	"github.com/wutong-build/dedupvol/client"
 )
 
+// maxSymlinkDepth is the limit of Linux.
+const maxSymlinkDepth = 40
+
 type copyBuffer [256 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
@@ -28,7 +31,7 @@ func newGetCommand() *cli.Command {
 		Name: "get", Usage: "read a file or a directory tree, verified by hash", ArgsUsage: "PATH LOCAL",
 		Description: `LOCAL "-" is standard output. If LOCAL is a directory, the file keeps its name.`,
 		Flags: append(newTransferFlags("read everything under PATH/ into the directory LOCAL"),
-			newExcludeFlag()),
+			newExcludeFlag(), newAllPathsFlag()),
 		DisableSliceFlagSeparator: true,
 		Action:                    withSourcePath(runGet),
 	}
@@ -65,18 +68,44 @@ func runGet(ctx context.Context, command *cli.Command, remote *client.Client) er
 	})
 }
 
-// writeLocalFile interprets local as cp does: it may be a directory, a symbolic link or a device.
-func writeLocalFile(local string, reader *client.Reader, counters *progress) error {
-	info, statErr := os.Stat(local)
-	if statErr == nil && !info.IsDir() && !info.Mode().IsRegular() {
-		device, err := os.OpenFile(local, os.O_WRONLY, 0)
+// resolveSymlinks follows the symbolic links of name to a file, which may be absent. If they lead to a file
+// descriptor, as /dev/stdout does, it opens that.
+func resolveSymlinks(name string) (_ string, descriptor *os.File, _ error) {
+	for range maxSymlinkDepth {
+		directory, base := filepath.Split(name)
+		directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
 		if err != nil {
+			return "", nil, err
+		}
+		name = filepath.Join(directory, base)
+		if descriptor, err := openDescriptor(name); descriptor != nil || err != nil {
+			return name, descriptor, err
+		}
+		target, _ := os.Readlink(name)
+		if target == "" {
+			return name, nil, nil
+		}
+		if name = target; !filepath.IsAbs(target) {
+			name = directory + string(filepath.Separator) + target // filepath.Join would resolve ".." lexically.
+		}
+	}
+	return "", nil, fmt.Errorf("resolve %q: %w", name, syscall.ELOOP)
+}
+
+// writeLocalFile interprets local as cp does: it may be a directory, a symbolic link, a device or a file descriptor.
+func writeLocalFile(local string, reader *client.Reader, counters *progress) error {
+	local, stream, err := resolveSymlinks(local)
+	if err != nil {
+		return err
+	}
+	info, statErr := os.Stat(local)
+	if stream == nil && statErr == nil && !info.IsDir() && !info.Mode().IsRegular() {
+		if stream, err = os.OpenFile(local, os.O_WRONLY, 0); err != nil {
 			return err
 		}
-		return errors.Join(copyContent(device, reader, counters), device.Close())
 	}
-	if resolved, err := filepath.EvalSymlinks(local); err == nil {
-		local = resolved
+	if stream != nil {
+		return errors.Join(copyContent(stream, reader, counters), stream.Close())
 	}
 	directory, name := filepath.Split(local)
 	if statErr == nil && info.IsDir() {
@@ -116,7 +145,7 @@ func writeRegularFile(
 	mode := attributes.mode
 	if !attributes.hasMode {
 		mode = attributes.deriveMode(0o666)
-		if existing, err := root.Lstat(name); err == nil {
+		if existing, err := root.Lstat(name); err == nil && existing.Mode().IsRegular() {
 			mode = attributes.deriveMode(existing.Mode())
 		}
 	}
@@ -126,7 +155,7 @@ func writeRegularFile(
 			return err
 		}
 		err = copyContent(file, content, counters)
-		if err == nil && attributes.hasMode && mode&umask != 0 {
+		if err == nil && attributes.hasMode { // The umask or a default ACL may have cleared bits.
 			err = file.Chmod(mode)
 		}
 		if err == nil && !attributes.modified.IsZero() {

@@ -107,7 +107,7 @@ func (d *treeDownload) listIncluded(ctx context.Context, directory string) iter.
 			}
 			parent, isExcluded := d.exclusions.matchPath(strings.TrimPrefix(file.Path, d.prefix))
 			if name, nameErr := localizeDirectory(parent); err == nil && isExcluded && nameErr == nil {
-				_, err = d.target.createDirectory(name)
+				_, err = d.target.createDirectory(name, isTreeEntry(&file))
 			}
 			if (err != nil || !isExcluded) && !yield(file, err) {
 				return
@@ -135,15 +135,16 @@ func (d *treeDownload) planFile(file client.File) (planned plannedFile, err erro
 		return planned, fmt.Errorf("get %q: %q is not a valid name inside the target directory",
 			file.Path, relativePath)
 	}
-	if !isDirectoryMarker(&file) {
-		name, planned.baseName = filepath.Dir(name), filepath.Base(name)
-	}
-	if planned.directory, err = d.target.createDirectory(name); err != nil {
+	if planned.directory, err = d.target.createDirectory(filepath.Dir(name), isTreeEntry(&file)); err != nil {
 		return planned, err
 	}
 	if isDirectoryMarker(&file) {
+		if planned.directory, err = d.target.createDirectory(name, false); err != nil {
+			return planned, err
+		}
 		return planned, d.target.applyMarker(planned.directory, parseTreeAttributes(&file))
 	}
+	planned.baseName = filepath.Base(name)
 	planned.directory.recordEntryTime(parseTreeAttributes(&file).modified)
 	return planned, nil
 }
@@ -205,13 +206,31 @@ func (d *treeDownload) getFile(ctx context.Context, file *plannedFile) error {
 // keepFile updates the attributes of a local file that has the right content.
 func (d *treeDownload) keepFile(ctx context.Context, file *plannedFile, stored *client.File) error {
 	err := d.target.handles.useDirectory(file.directory.name, func(directory *os.Root) error {
-		return parseTreeAttributes(stored).updateEntry(directory, file.baseName)
+		output := outputDirectory{directory, &file.directory.entryMutex}
+		return updateFile(output, file.baseName, parseTreeAttributes(stored))
 	})
 	if errors.Is(err, os.ErrPermission) { // Another user's file can still be replaced.
 		return d.getFile(ctx, file)
 	}
 	d.progress.addUnchanged(stored.Size)
 	return err
+}
+
+// updateFile is updateEntry, but replaces the file name by a copy if other hard links would change with it.
+func updateFile(directory outputDirectory, name string, attributes localAttributes) error {
+	info, err := directory.Lstat(name)
+	if err != nil || attributes.chooseMode(info) == info.Mode().Perm() && !attributes.changesTime(info) {
+		return err
+	}
+	if !hasOtherHardLinks(info) {
+		return attributes.updateEntry(directory.Root, name)
+	}
+	content, err := directory.Open(name)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return writeRegularFile(directory, name, content, attributes, &progress{})
 }
 
 func (d *treeDownload) startWrite(

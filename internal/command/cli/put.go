@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"mime"
+	"net/textproto"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,7 +23,7 @@ func newPutCommand() *cli.Command {
 		Name: "put", Usage: "save a file or a directory tree", ArgsUsage: "LOCAL PATH",
 		Description: `LOCAL "-" is standard input. A PATH that ends in "/" gets the name of LOCAL appended.`,
 		Flags: append(newTransferFlags("save the contents of the directory LOCAL under PATH/"),
-			newExcludeFlag(),
+			newExcludeFlag(), newAllPathsFlag(),
 			&cli.StringFlag{
 				Name: "content-type", Usage: "the media `TYPE` that reads return (default: by the extension)",
 			},
@@ -36,7 +37,13 @@ func newPutCommand() *cli.Command {
 
 func runPut(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	local, path := command.Args().Get(0), command.Args().Get(1)
-	options := client.WriteOptions{ContentType: command.String("content-type"), Metadata: command.StringMap("metadata")}
+	// HTTP trims the values of headers.
+	options := client.WriteOptions{
+		ContentType: textproto.TrimString(command.String("content-type")), Metadata: command.StringMap("metadata"),
+	}
+	for name, value := range options.Metadata {
+		options.Metadata[name] = textproto.TrimString(value)
+	}
 	if command.Bool("if-absent") {
 		options.IfNoneMatch = "*"
 	}
@@ -80,15 +87,15 @@ func (t transfer) putFile(ctx context.Context, name, path string, options client
 	}
 	options.ContentType = chooseContentType(options, path, name)
 	err = t.putStream(ctx, file, path, options)
-	if errors.Is(err, client.ErrHashMismatch) || err != nil && hasShrunk(file, initial.Size()) {
+	if errors.Is(err, client.ErrHashMismatch) || err != nil && hasChangedSize(file, initial.Size()) {
 		return fmt.Errorf("%q changed while it was being saved: %w", name, err)
 	}
 	return err
 }
 
-func hasShrunk(file *os.File, initialSize int64) bool {
+func hasChangedSize(file *os.File, initialSize int64) bool {
 	current, err := file.Stat()
-	return err == nil && current.Size() < initialSize
+	return err == nil && current.Mode().IsRegular() && current.Size() != initialSize
 }
 
 // chooseContentType prefers the type in options, then that of the extension of path, then that of localName.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -25,9 +26,6 @@ func newRemoveCommand() *cli.Command {
 
 func runRemove(ctx context.Context, command *cli.Command, remote *client.Client) error {
 	path := command.Args().First()
-	if path == "" {
-		return errEmptyPath
-	}
 	if command.Bool("recursive") {
 		if err := checkTreeRemoval(ctx, remote, formatDirectoryPrefix(path)); err != nil {
 			return err
@@ -38,7 +36,7 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 	}
 	return reportProgress(command, "deleted", func(counters *progress) error {
 		fileErr := remote.Delete(ctx, path, nil)
-		if fileErr == nil {
+		if fileErr == nil && !strings.HasSuffix(path, "/") {
 			counters.fileCount.Add(1)
 		}
 		if !continuesWithTree(command, fileErr) {
@@ -65,8 +63,7 @@ func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Cl
 	path, output := command.Args().First(), bufio.NewWriter(command.Root().Writer)
 	printFile := func(file client.File) {
 		fmt.Fprintln(output, quoteUnprintable(file.Path))
-		totals.fileCount.Add(1)
-		totals.byteCount.Add(file.Size)
+		totals.addSave(client.SaveResult{File: file}, 0)
 	}
 	file, err := remote.Stat(ctx, path)
 	if err == nil {
@@ -77,7 +74,7 @@ func previewRemoval(ctx context.Context, command *cli.Command, remote *client.Cl
 	}
 	if hasFile := err == nil; continuesWithTree(command, err) {
 		for file, err = range listTree(ctx, remote, formatDirectoryPrefix(path)) {
-			if err == nil {
+			if err == nil && (!hasFile || file.Path != path) {
 				printFile(file)
 			}
 		}

@@ -17,6 +17,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// cancellationTimeout is the time that a client command gets after a signal, to remove its temporary files.
+const cancellationTimeout = 3 * time.Second
+
 // Main runs the command line of this process and returns its exit status.
 func Main() int {
 	if os.Getenv("GOGC") == "" {
@@ -32,6 +35,16 @@ func Main() int {
 		return 1
 	}
 	return 0
+}
+
+// runInterruptibly abandons run if it outlasts ctx by cancellationTimeout. No context interrupts a blocked pipe.
+func runInterruptibly(ctx context.Context, run func() error) error {
+	result := make(chan error, 2)
+	go func() { result <- run() }()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(cancellationTimeout, func() { result <- context.Cause(ctx) })
+	})()
+	return <-result
 }
 
 func newRootCommand() *cli.Command {
@@ -61,6 +74,14 @@ func newRootCommand() *cli.Command {
 			command.Action = showCommands
 		} else if command.Before == nil {
 			command.Before = requireArguments
+		}
+		if before := command.Before; before != nil {
+			command.Before = func(ctx context.Context, command *cli.Command) (context.Context, error) {
+				if err := rejectEmptyBooleans(command); err != nil {
+					return ctx, err
+				}
+				return before(ctx, command)
+			}
 		}
 		command.OnUsageError = func(_ context.Context, command *cli.Command, err error, _ bool) error {
 			return fmt.Errorf("%w; see %s --help", err, command.FullName())

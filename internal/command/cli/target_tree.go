@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -26,6 +28,8 @@ type targetDirectory struct {
 	parent *targetDirectory
 	// isNew means that this command has created the directory.
 	isNew bool
+	// isModeChecked means that resetModes has visited the directory.
+	isModeChecked bool
 	// attributes come from the directory's marker, if it has one.
 	attributes localAttributes
 	// newestTime is the latest modification time of an entry.
@@ -51,25 +55,68 @@ func (t *targetTree) openRoot(name string) error {
 	return nil
 }
 
-// createDirectory creates the directory name and its parents, unless they exist.
-func (t *targetTree) createDirectory(name string) (*targetDirectory, error) {
-	if known := t.byName[name]; known != nil {
-		return known, nil
+// createDirectory creates the directory name and its parents. With resetsMode, those that exist get the mode of a new
+// one, unless their markers have another.
+func (t *targetTree) createDirectory(name string, resetsMode bool) (_ *targetDirectory, err error) {
+	directory := t.byName[name]
+	if directory == nil {
+		directory, err = t.addDirectory(name, resetsMode)
 	}
-	parent, err := t.createDirectory(filepath.Dir(name))
+	if err == nil && resetsMode {
+		err = t.resetModes(directory)
+	}
+	return directory, err
+}
+
+func (t *targetTree) addDirectory(name string, resetsMode bool) (*targetDirectory, error) {
+	parent, err := t.createDirectory(filepath.Dir(name), resetsMode)
 	if err != nil {
 		return nil, err
 	}
 	directory, base := &targetDirectory{name: name, parent: parent}, filepath.Base(name)
 	err = t.handles.useDirectory(parent.name, func(handle *os.Root) error { return handle.Mkdir(base, 0o777) })
 	if directory.isNew = err == nil; errors.Is(err, fs.ErrExist) {
-		err = t.handles.useDirectory(name, func(*os.Root) error { return nil })
+		err = t.adoptEntry(directory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create directory %q: %w", filepath.Join(t.handles.root.Name(), name), err)
 	}
 	t.byName[name], t.ordered = directory, append(t.ordered, directory)
 	return directory, nil
+}
+
+// adoptEntry prepares an existing entry as directory. It replaces a symbolic link, through which the files would
+// overwrite those of another directory, and fails on one that leads outside the root.
+func (t *targetTree) adoptEntry(directory *targetDirectory) error {
+	root := t.handles.root
+	switch info, err := root.Lstat(directory.name); {
+	case err != nil:
+		return err
+	case info.Mode()&fs.ModeSymlink != 0:
+		_, err := root.Stat(directory.name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ELOOP) {
+			return err
+		}
+		directory.isNew = true
+		return cmp.Or(root.Remove(directory.name), root.Mkdir(directory.name, 0o777))
+	case !info.IsDir():
+		return syscall.ENOTDIR
+	}
+	return nil
+}
+
+// resetModes gives the default mode to directory and its parents below the root, unless their markers have a mode.
+func (t *targetTree) resetModes(directory *targetDirectory) error {
+	for ; directory.parent != nil && !directory.isModeChecked; directory = directory.parent {
+		if directory.isModeChecked = true; directory.isNew || directory.attributes.hasMode {
+			continue
+		}
+		err := t.updateDirectory(directory, localAttributes{hasMode: true, mode: fs.ModePerm &^ umask})
+		if err != nil && !errors.Is(err, fs.ErrPermission) { // Another user's directory may still be writable.
+			return err
+		}
+	}
+	return nil
 }
 
 // applyMarker must precede the files of directory. It hides those of a private directory from the start, and makes a
@@ -85,7 +132,7 @@ func (t *targetTree) applyMarker(directory *targetDirectory, attributes localAtt
 }
 
 func (t *targetTree) updateDirectory(directory *targetDirectory, attributes localAttributes) error {
-	if !directory.isNew || directory.parent == nil { // An existing one may be a symbolic link that leaves its parent.
+	if directory.parent == nil {
 		return attributes.updateEntry(t.handles.root, directory.name)
 	}
 	return t.handles.useDirectory(directory.parent.name, func(parent *os.Root) error {

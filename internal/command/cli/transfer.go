@@ -133,13 +133,21 @@ func (t transfer) writeListed(
 		for _, file := range files {
 			addWrite(&batch, file.Path)
 		}
-		return t.applyBatch(ctx, &batch, ignored)
+		results, _ := t.remote.ApplyBatch(ctx, &batch)
+		for index := range results {
+			results[index].Path = files[index].Path // The result of a delete has none.
+		}
+		return t.countResults(results, ignored)
 	})
 }
 
 // applyBatch returns the first error that matches none of ignored.
 func (t transfer) applyBatch(ctx context.Context, batch *client.Batch, ignored ...error) error {
 	results, _ := t.remote.ApplyBatch(ctx, batch)
+	return t.countResults(results, ignored...)
+}
+
+func (t transfer) countResults(results []client.BatchResult, ignored ...error) error {
 	for _, result := range results {
 		if result.Err == nil {
 			t.progress.addSave(result.SaveResult, 0)

@@ -139,14 +139,14 @@ func TestTrees(t *testing.T) {
 		require.NotContains(t, requireSuccess(t, "ls -r shared/"), "second/\n")
 	})
 
-	t.Run("a local link may leave its directory but not the target", func(t *testing.T) {
+	t.Run("a local link is replaced, unless it leaves the target", func(t *testing.T) {
 		requireSuccess(t, "put - linked/a/b/c/file")
 		require.NoError(t, os.CopyFS("linked", fstest.MapFS{
 			"a/b": {Data: []byte("../real"), Mode: fs.ModeSymlink}, "real": {Mode: fs.ModeDir},
 		}))
-		requireSuccess(t, "get -r linked linked")
-		require.FileExists(t, "linked/real/c/file")
 		requireFailure(t, "get -r linked/a linked/a", "escapes")
+		requireSuccess(t, "get -r linked linked")
+		require.Equal(t, "a a/b a/b/c a/b/c/file real", listNames(t, "linked"))
 	})
 
 	t.Run("a marker with an empty element is refused", func(t *testing.T) {

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	stateFile  = "cluster.json"
-	secretFile = "secret"
+	stateFile       = "cluster.json"
+	secretFile      = "secret"
+	environmentFile = "env"
 )
 
 // reservedFlags are the flags of serve that must differ between nodes, or that would change the URLs.
@@ -72,16 +73,33 @@ func (c *Cluster) loadState() error {
 	data, err := os.ReadFile(filepath.Join(c.directory, stateFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		c.Secret, c.RootToken = rand.Text()+rand.Text(), node.NewRootToken()
-		return nil
+		return c.checkNamesUnused()
 	}
 	if err := cmp.Or(err, json.Unmarshal(data, c)); err != nil {
 		return err
+	}
+	if c.Secret == "" || c.RootToken.ID == "" {
+		return newForeignFileError(stateFile)
 	}
 	// A rotation changes only the secret file. If that is unreadable, saveState replaces it.
 	if secrets, err := transport.ReadSecrets(filepath.Join(c.directory, secretFile)); err == nil {
 		c.Secret = cmp.Or(secrets.Current, c.Secret)
 	}
 	return nil
+}
+
+// checkNamesUnused refuses a directory in which a new cluster would overwrite a file.
+func (c *Cluster) checkNamesUnused() error {
+	for _, pattern := range []string{secretFile, environmentFile, "node-[0-9]*/pid", "node-[0-9]*/log"} {
+		if names, _ := fs.Glob(os.DirFS(c.directory), pattern); len(names) > 0 {
+			return newForeignFileError(names[0])
+		}
+	}
+	return nil
+}
+
+func newForeignFileError(name string) error {
+	return fmt.Errorf("the directory's %q does not belong to a local cluster; choose another --dir", name)
 }
 
 func (c *Cluster) applyConfig(config Config) error {
@@ -150,7 +168,7 @@ export AWS_REGION=us-east-1
 }
 
 // GetEnvironmentPath returns the path of the shell file that configures clients.
-func (c *Cluster) GetEnvironmentPath() string { return filepath.Join(c.directory, "env") }
+func (c *Cluster) GetEnvironmentPath() string { return filepath.Join(c.directory, environmentFile) }
 
 // GetURL returns the client URL of a node.
 func (c *Cluster) GetURL(number int) string { return "http://" + c.getClientAddress(number) }
