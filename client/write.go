@@ -28,9 +28,10 @@ type WriteOptions struct {
 	ContentType string
 	// Metadata names are case-insensitive and are returned in lower case.
 	Metadata map[string]string
-	// Modified and Headers, unless zero, restore those fields of a File. They need the admin grant.
-	Modified time.Time
-	Headers  map[string]string
+	// Modified, Created and Headers, unless zero, restore those fields of a File. Created needs Modified, and Headers
+	// the admin grant.
+	Modified, Created time.Time
+	Headers           map[string]string
 	// IfMatch requires that the path has this SHA-256, or for "*" that it exists.
 	IfMatch string
 	// IfNoneMatch requires that the path lacks this SHA-256, or for "*" that it does not exist.
@@ -151,6 +152,9 @@ func setRestoredAttributes(header http.Header, options *WriteOptions) {
 func formatRestoredAttributes(options *WriteOptions) (modified, headers string) {
 	if !options.Modified.IsZero() {
 		modified = options.Modified.Format(time.RFC3339Nano)
+	}
+	if !options.Created.IsZero() {
+		modified = options.Created.Format(time.RFC3339Nano) + "/" + modified
 	}
 	stored := url.Values{}
 	for name, value := range options.Headers {

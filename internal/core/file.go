@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -50,10 +51,22 @@ type File struct {
 	IsTemporary bool
 	// LastRead is recorded only under a Policy with IsSinceRead, and to its GetReadResolution.
 	LastRead Timestamp
+	// Created, if nonzero, is the Modified of the path's first version since it was last absent.
+	Created Timestamp
+	// Restored, if nonzero, is when the link was written with an earlier Modified.
+	Restored Timestamp
+	// IsFromTrash marks the result of a restore from the trash.
+	IsFromTrash bool
 }
 
+// GetFirstWrite returns the time since which the path has existed.
+func (f *File) GetFirstWrite() Timestamp { return cmp.Or(f.Created, f.Modified) }
+
+// GetLastWrite returns the time of the save or the restore, at which the file's age starts.
+func (f *File) GetLastWrite() Timestamp { return max(f.Modified, f.Restored) }
+
 // GetLastUse returns the time of the file's write or of its last recorded read.
-func (f *File) GetLastUse() Timestamp { return max(f.Modified, f.LastRead) }
+func (f *File) GetLastUse() Timestamp { return max(f.GetLastWrite(), f.LastRead) }
 
 // GetLogicalSize returns the file's share of the logical bytes.
 func (f *File) GetLogicalSize() int64 {

@@ -64,7 +64,7 @@ func (p *Policy) GetReadResolution() time.Duration {
 // ComputeExpiry returns the time at which file reaches MaxAge.
 func (p *Policy) ComputeExpiry(file *File) Timestamp {
 	if !p.IsSinceRead {
-		return file.Modified.Add(p.MaxAge)
+		return file.GetLastWrite().Add(p.MaxAge)
 	}
 	return max(file.GetLastUse(), p.ReadsRecordedSince).Add(p.GetReadResolution()).Add(p.MaxAge)
 }

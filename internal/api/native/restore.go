@@ -3,8 +3,10 @@ package native
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -14,38 +16,80 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
+const contentTypeName = "content-type"
+
 // restoredAttributes holds the values of wire.ModifiedHeader and wire.StoredHeadersHeader.
 type restoredAttributes struct{ modified, headers string }
 
-// amendTarget needs the admin grant, because an old time hastens retention, and the headers include checksums.
 func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token) error {
 	if a == (restoredAttributes{}) {
 		return nil
 	}
-	if err := token.Authorize(auth.Admin, target.Path); err != nil {
+	if err := a.amendTimes(target); err != nil {
 		return err
-	}
-	if a.modified != "" {
-		modified, err := time.Parse(time.RFC3339, a.modified)
-		if target.Modified = core.NewTimestamp(modified); err != nil || target.Modified <= 0 {
-			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
-				core.ErrInvalid, wire.ModifiedHeader, a.modified)
-		}
 	}
 	headers, err := url.ParseQuery(a.headers)
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", core.ErrInvalid, wire.StoredHeadersHeader, err)
 	}
 	for name, values := range headers {
-		if !httpguts.ValidHeaderFieldName(name) || !isHeaderText(values[0]) {
-			return fmt.Errorf("%w: %s: %.80q is not a valid header", core.ErrInvalid, wire.StoredHeadersHeader, name)
+		if err := restoreHeader(target, token, strings.ToLower(name), values[0]); err != nil {
+			return err
 		}
-		if target.Attributes.Metadata == nil {
-			target.Attributes.Metadata = map[string]string{}
-		}
-		target.Attributes.Metadata[strings.ToLower(name)] = values[0]
 	}
 	return nil
+}
+
+// amendTimes accepts "MODIFIED" and "CREATED/MODIFIED". They need no grant, because the age starts at the restore.
+func (a restoredAttributes) amendTimes(target *volume.Target) error {
+	if a.modified == "" {
+		return nil
+	}
+	for _, text := range strings.SplitN(a.modified, "/", 2) {
+		parsed, err := time.Parse(time.RFC3339, text)
+		target.Created, target.Modified = target.Modified, core.NewTimestamp(parsed)
+		if err != nil || target.Modified <= 0 {
+			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
+				core.ErrInvalid, wire.ModifiedHeader, text)
+		}
+	}
+	return nil
+}
+
+// restoreHeader accepts a value that is not UTF-8, as S3 does. Any name but that of the content type or of user
+// metadata needs the admin grant, because it may be a checksum.
+func restoreHeader(target *volume.Target, token *auth.Token, name, value string) error {
+	if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		return fmt.Errorf("%w: %s: %.80q is not a valid header", core.ErrInvalid, wire.StoredHeadersHeader, name)
+	}
+	if name == contentTypeName {
+		target.Attributes.ContentType = value
+		return nil
+	}
+	if !strings.HasPrefix(name, storedMetadataPrefix) {
+		if err := token.Authorize(auth.Admin, target.Path); err != nil {
+			return err
+		}
+	}
+	if target.Attributes.Metadata == nil {
+		target.Attributes.Metadata = map[string]string{}
+	}
+	target.Attributes.Metadata[name] = value
+	return nil
+}
+
+// listLatin1Headers returns the sorted names of the headers whose values decodeHeaderValue converts.
+func listLatin1Headers(attributes core.Attributes) (names []string) {
+	if !utf8.ValidString(attributes.ContentType) {
+		names = append(names, contentTypeName)
+	}
+	for name, value := range attributes.Metadata {
+		if !utf8.ValidString(value) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // extractStoredHeaders returns the metadata that extractUserMetadata omits.

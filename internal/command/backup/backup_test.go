@@ -225,7 +225,7 @@ func TestRestoreKeepsOtherVersionsUnlessItOverwrites(t *testing.T) {
 	scoped.remote, err = client.New(client.Config{Endpoints: []string{cluster.url}, Token: token.FormatBearer()})
 	require.NoError(t, err)
 	_, err = scoped.remote.Put(t.Context(), "team/file", strings.NewReader(""),
-		&client.WriteOptions{Modified: time.Now()})
+		&client.WriteOptions{Headers: map[string]string{"x-amz-checksum-crc32": "g9zvtw=="}})
 	require.ErrorIs(t, err, client.ErrForbidden)
 
 	options, warnings := newOptions(directoryStore{t.TempDir()})

@@ -17,6 +17,7 @@ const (
 	// minDeferredLifetime is the remaining lifetime that a file needs to outlast readBatchInterval and a failover.
 	minDeferredLifetime = 5 * time.Second
 	recordReadTimeout   = 2 * time.Second
+	flushRetryDelay     = 50 * time.Millisecond
 )
 
 type keepLastReadKey struct{}
@@ -80,12 +81,18 @@ func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
 func (v *Volume) SendQueuedReads(ctx context.Context) {
 	for {
 		var paths []core.Path
+		var flushResult chan bool
 		select {
 		case first := <-v.queuedReads:
 			paths = append(paths, first)
+			select {
+			case <-time.After(readBatchInterval):
+			case flushResult = <-v.readFlushes:
+			case <-ctx.Done():
+				return
+			}
+		case flushResult = <-v.readFlushes:
 		case <-ctx.Done():
-		}
-		if !core.Sleep(ctx, readBatchInterval) {
 			return
 		}
 		for range len(v.queuedReads) {
@@ -94,6 +101,30 @@ func (v *Volume) SendQueuedReads(ctx context.Context) {
 		slices.Sort(paths)
 		for batch := range slices.Chunk(slices.Compact(paths), readBatchSize) {
 			v.sendReads(ctx, batch) // a deleted file needs no record
+		}
+		if flushResult != nil {
+			flushResult <- len(v.queuedReads) == 0
+		}
+	}
+}
+
+// FlushReads returns once SendQueuedReads has written all deferred records, or after minDeferredLifetime.
+func (v *Volume) FlushReads(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, minDeferredLifetime)
+	defer cancel()
+	for result := make(chan bool, 1); ; {
+		select {
+		case v.readFlushes <- result:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case isEmpty := <-result:
+			if isEmpty || !core.Sleep(ctx, flushRetryDelay) {
+				return
+			}
+		case <-ctx.Done():
+			return
 		}
 	}
 }

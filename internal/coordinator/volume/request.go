@@ -27,6 +27,11 @@ type Target struct {
 	Idempotency  Idempotency
 	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
 	Modified core.Timestamp
+	// Created restores core.File.Created.
+	Created core.Timestamp
+	// FallbackTrashAge is nonzero in a restore from the trash. The link that it overwrites goes to the trash for this
+	// age, unless a policy gives another.
+	FallbackTrashAge time.Duration
 	// UploadOwner, if not empty, is the path whose quotas apply to a temporary link with an upload mark.
 	UploadOwner core.Path
 	// omitsMD5 keeps an MD5 that only the index knows out of the link. Its S3 ETag would otherwise

@@ -40,12 +40,14 @@ func (s *save) prepareLink(evidence namespace.Evidence) {
 	file := core.File{
 		Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: core.NewID[core.RefID](),
 		Attributes: s.target.Attributes, Modified: s.target.Modified, MD5: s.target.sourceMD5,
+		Created: s.target.Created, IsFromTrash: s.target.FallbackTrashAge > 0,
 	}
 	if !s.target.omitsMD5 {
 		file.MD5 = s.entry.MD5
 	}
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
 	s.link = namespace.LinkCall{Header: header, File: file, Evidence: evidence, Precondition: s.target.Precondition}
+	s.link.FallbackTrashAge = s.target.FallbackTrashAge
 }
 
 // buildAcquisition returns the argument of stepCommit.

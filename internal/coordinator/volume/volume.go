@@ -51,6 +51,8 @@ type Volume struct {
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	// queuedReads holds the paths whose reads are not recorded yet.
 	queuedReads chan core.Path
+	// readFlushes receives the requests of FlushReads. The answer is whether queuedReads is empty.
+	readFlushes chan chan bool
 	// These queues hold the operations that wait for their next call.
 	saves       *batching.Queue[lane, *save]
 	resolutions pathQueue[resolution]
@@ -64,6 +66,7 @@ func New(config Config) *Volume {
 		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
 		queuedReads: make(chan core.Path, maxQueuedReads),
+		readFlushes: make(chan chan bool),
 	}
 	v.saves = newJobQueue(v.performStep)
 	v.resolutions = newPathQueue(config.Router.Map(), "resolve", v.sendResolutions)

@@ -60,8 +60,8 @@ func (u *usageIndexes) serveAged(
 	}
 	rowCount, responseSize := 0, 0
 	for _, next := range u.getBlocks(reader, keyRange{start, request.End}) {
-		// A read only postpones an expiry. A block of trashed links has the highest minModified, which would overflow.
-		if !checkExpiry(&core.File{Modified: min(next.minModified, request.Now+1)}) {
+		// A read only postpones an expiry. The minLastWrite of a block of trashed links would overflow.
+		if !checkExpiry(&core.File{Modified: min(next.minLastWrite, request.Now+1)}) {
 			continue
 		}
 		for file := range scanRange(reader, next.keyRange) {

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -24,6 +25,8 @@ type LinkCall struct {
 	Origin       Origin
 	// Refusal, if not nil, is recorded as the command's result instead of a link. It must have a class of package core.
 	Refusal error
+	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
+	FallbackTrashAge time.Duration
 }
 
 // Linked is the result of a LinkCall. If that repeats an earlier command, File has the Ref and the content of that
@@ -56,6 +59,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		request.File.IsTemporary = isTemporary(core.Path(link.Key), &link.File.Attributes)
 		request.setEvidence(link.Evidence)
 		request.Origin, request.Refusal = link.Origin, core.NewFailure(link.Refusal)
+		request.RecordsTimes, request.FallbackTrashAge = true, link.FallbackTrashAge
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
 	results := make([]Linked, len(calls))

@@ -242,8 +242,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -283,6 +283,8 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Origin.IsDeduplicated)
+	o = msgp.AppendBool(o, z.RecordsTimes)
+	o = msgp.AppendDuration(o, z.FallbackTrashAge)
 	return
 }
 
@@ -395,6 +397,22 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecordsTimes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordsTimes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FallbackTrashAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FallbackTrashAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -417,7 +435,7 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
-	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize
+	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

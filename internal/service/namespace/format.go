@@ -9,6 +9,8 @@
 package namespace
 
 import (
+	"time"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
@@ -60,6 +62,10 @@ type linkRequest struct {
 	// Refusal, if nonzero, is the command's only effect: it becomes the result of the idempotency key.
 	Refusal core.Failure
 	Origin  Origin
+	// RecordsTimes makes the command set File.Created and File.Restored. Commands before disk format 4 lack it.
+	RecordsTimes bool
+	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
+	FallbackTrashAge time.Duration
 }
 
 // Origin is what only the attempt that applies knows about its link. The result keeps it for the other attempts.

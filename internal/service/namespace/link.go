@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -50,10 +51,30 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 	case isIdentical(current, file):
 		w.retireLink(tx, current, 0)
 	default:
-		w.retireLink(tx, current, protection.TrashAge)
+		w.retireLink(tx, current, cmp.Or(protection.TrashAge, request.FallbackTrashAge))
 	}
+	request.setTimes(current, tx.Time())
 	w.insertLink(tx, key, request)
 	return newLinkResult(file, isOverwrite), nil
+}
+
+// setTimes completes the times of r.File. current is the link that it replaces, or nil.
+func (r *linkRequest) setTimes(current *core.File, now core.Timestamp) {
+	file := &r.File
+	switch {
+	case file.Modified == 0 || file.Modified > now:
+		file.Modified = now
+	case r.RecordsTimes:
+		file.Restored = now
+	default:
+		file.LastRead = now
+	}
+	if r.RecordsTimes && current != nil && !current.Path.IsHidden() {
+		file.Created = min(file.GetFirstWrite(), current.GetFirstWrite())
+	}
+	if file.Created >= file.Modified {
+		file.Created = 0
+	}
 }
 
 func newLinkResult(file *core.File, isOverwrite bool) linkResult {
@@ -84,11 +105,6 @@ func (w linkWriter) applyUnlink(
 
 func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *linkRequest) {
 	file := &request.File
-	if file.Modified == 0 || file.Modified > tx.Time() {
-		file.Modified = tx.Time()
-	} else {
-		file.LastRead = tx.Time() // a restored file must not expire at once under a rule that counts reads
-	}
 	tx.Set(shard.Row{Table: linkTable, Key: key}, file)
 	file.Path = core.Path(key)
 	if file.Attributes.Expires != 0 {

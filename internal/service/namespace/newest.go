@@ -139,10 +139,10 @@ func (u *usageIndexes) serveOldest(
 	_ context.Context, reader *shard.Reader, start shard.Key, request *usageRequest,
 ) (usageResponse, error) {
 	blocks := u.getBlocks(reader, keyRange{start, request.End})
-	slices.SortFunc(blocks, func(a, b block) int { return cmp.Compare(a.minModified, b.minModified) })
+	slices.SortFunc(blocks, func(a, b block) int { return cmp.Compare(a.minFirstWrite, b.minFirstWrite) })
 	oldest := Child{Modified: math.MaxInt64}
 	for _, next := range blocks {
-		if next.minModified >= oldest.Modified {
+		if next.minFirstWrite >= oldest.Modified {
 			break
 		}
 		for file := range scanRange(reader, next.keyRange) {

@@ -28,8 +28,8 @@ type summary struct {
 	Usage
 	rowCount int
 	// The remaining fields are bounds, which a removal does not tighten. A path's depth is its number of slashes.
-	minDepth, maxDepth       int
-	minModified, maxModified core.Timestamp
+	minDepth, maxDepth                       int
+	minFirstWrite, minLastWrite, maxModified core.Timestamp
 }
 
 func countDepth(path core.Path) int { return strings.Count(string(path), "/") }
@@ -37,7 +37,8 @@ func countDepth(path core.Path) int { return strings.Count(string(path), "/") }
 func summarizeLink(file *core.File) summary {
 	depth := countDepth(file.Path)
 	link := summary{
-		rowCount: 1, minDepth: depth, maxDepth: depth, minModified: file.Modified, maxModified: file.Modified,
+		rowCount: 1, minDepth: depth, maxDepth: depth,
+		minFirstWrite: file.GetFirstWrite(), minLastWrite: file.GetLastWrite(), maxModified: file.Modified,
 	}
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
 	case !file.Path.IsHidden():
@@ -53,7 +54,7 @@ func summarizeLink(file *core.File) summary {
 func summarizeTrashed(file *core.File) summary {
 	link := summarizeLink(file)
 	link.Usage = Usage{TrashBytes: link.LogicalBytes}
-	link.minModified, link.maxModified = math.MaxInt64, 0
+	link.minFirstWrite, link.minLastWrite, link.maxModified = math.MaxInt64, math.MaxInt64, 0
 	return link
 }
 
@@ -75,7 +76,8 @@ func (s *summary) addSummary(other summary) {
 	s.rowCount += other.rowCount
 	if other.rowCount > 0 {
 		s.minDepth, s.maxDepth = min(s.minDepth, other.minDepth), max(s.maxDepth, other.maxDepth)
-		s.minModified, s.maxModified = min(s.minModified, other.minModified), max(s.maxModified, other.maxModified)
+		s.minFirstWrite = min(s.minFirstWrite, other.minFirstWrite)
+		s.minLastWrite, s.maxModified = min(s.minLastWrite, other.minLastWrite), max(s.maxModified, other.maxModified)
 	}
 }
 
