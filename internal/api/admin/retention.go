@@ -73,7 +73,9 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 	}
 	preview, now := schema.RulePreview{Examples: []string{}}, core.NewTimestamp(time.Now())
 	rule = h.config.Mirror.PreviewPolicy(control.RetentionPart, rule, now)
-	scan := retention.Scan{Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now}
+	scan := retention.Scan{
+		Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now, IsPreview: true,
+	}
 	for files, err := range scan.FindExpired(r.Context(), "", "") {
 		if err != nil {
 			return nil, err

@@ -24,11 +24,15 @@ type Scan struct {
 	Policies  core.Policies
 	Rule      core.Policy
 	Now       core.Timestamp
+	// IsPreview adds the files that the next scan finds once those of this one are deleted.
+	IsPreview bool
 
 	// nextExpiry is the earliest time at which another scan may find more.
 	nextExpiry core.Timestamp
 	newest     namespace.Newest
 	newestTime time.Time
+	// lateAdditions holds the results of hasLateAddition for newest.
+	lateAdditions map[core.Path]bool
 }
 
 // FindExpired yields the files page by page. It covers the paths from start onward and, unless end is empty, below
@@ -69,14 +73,45 @@ func (s *Scan) omitNewest(ctx context.Context, expired []core.File) (_ []core.Fi
 		for _, nested := range s.Policies.Select(s.isNested) {
 			excluded = append(excluded, nested.Prefix)
 		}
-		s.newestTime = time.Now()
+		s.newestTime, s.lateAdditions = time.Now(), map[core.Path]bool{}
 		if s.newest, err = s.Namespace.FindNewest(ctx, s.Rule.Prefix, s.Rule.KeepLastCount, excluded); err != nil {
 			return nil, err
 		}
 	}
-	remaining := slices.DeleteFunc(expired, func(file core.File) bool { return s.newest.Contains(&file) })
+	var remaining []core.File
+	for _, file := range expired {
+		isKept := s.newest.Contains(&file)
+		if directory, isOlder := s.newest.FindOlderDirectory(&file); isKept && isOlder {
+			if isKept, err = s.hasLateAddition(ctx, directory); err != nil {
+				return nil, err
+			}
+			s.lateAdditions[directory] = isKept
+		}
+		if !isKept {
+			remaining = append(remaining, file)
+		}
+	}
 	if len(remaining) < len(expired) {
 		s.nextExpiry = s.Now // a newer directory may appear at any time
 	}
 	return remaining, nil
+}
+
+// hasLateAddition reports whether directory could count as new without its oldest files. A preview ignores the files
+// that it yields.
+func (s *Scan) hasLateAddition(ctx context.Context, directory core.Path) (bool, error) {
+	if result, isKnown := s.lateAdditions[directory]; isKnown {
+		return result, nil
+	}
+	isLateAddition := func(file core.File) bool {
+		isYielded := s.IsPreview && s.Rule.ComputeExpiry(&file) <= s.Now && !s.isExempt(file)
+		return !isYielded && s.newest.IsLateAddition(&file) && !s.isNested(s.Policies.FindRetention(file.Path))
+	}
+	for request := (core.ListRequest{Prefix: directory}); ; {
+		page, err := s.Namespace.List(ctx, request)
+		if isFound := slices.ContainsFunc(page.Files, isLateAddition); isFound || err != nil || page.Next == "" {
+			return isFound, err
+		}
+		request.After = page.Next
+	}
 }

@@ -17,6 +17,8 @@ const (
 	QuotaPart
 	ImmutabilityPart
 	TrashPart
+	// transfersPaths accompanies RetentionPart from disk format 4 on, so that older commands keep their effect.
+	transfersPaths
 
 	ProtectionParts = ImmutabilityPart | TrashPart
 )
@@ -30,6 +32,9 @@ var updatePolicyCommand = shard.NewCommand[policyUpdate, codec.Empty](shard.Cont
 // UpdatePolicy sets parts of the policy of values.Prefix to those of values, and leaves the others. Zero
 // values remove the parts, or give core.ErrNotFound if none was set.
 func (s *Service) UpdatePolicy(ctx context.Context, parts PolicyParts, values core.Policy) error {
+	if parts&RetentionPart != 0 {
+		parts |= transfersPaths
+	}
 	return submitCommand(ctx, s, updatePolicyCommand, &policyUpdate{Parts: parts, Values: values})
 }
 
@@ -68,19 +73,45 @@ func applyUpdatePolicy(tx *shard.Transaction, update *policyUpdate) error {
 	if merged == empty {
 		stored.Policy = nil
 	}
+	if update.Parts&transfersPaths != 0 && previous.HasRetention() && !merged.HasRetention() {
+		transferToEnclosingRule(tx, &previous) // first, so that no mirror has the removal without it
+	}
 	putRecord(tx, stored)
 	return nil
+}
+
+// transferToEnclosingRule advances ReadsRecordedSince of the rule that takes over the paths of removed, to the time
+// since which their reads are known to that rule's resolution.
+func transferToEnclosingRule(tx *shard.Transaction, removed *core.Policy) {
+	for length := len(removed.Prefix) - 1; length >= 0; length-- {
+		stored := getRecord(tx, policyPrefix+string(removed.Prefix[:length]))
+		if stored.Policy == nil || !stored.Policy.HasRetention() {
+			continue
+		}
+		enclosing, since := stored.Policy, computeReadsRecordedSince(removed, stored.Policy, tx.Time())
+		if since > enclosing.ReadsRecordedSince {
+			enclosing.ReadsRecordedSince = since
+			putRecord(tx, stored)
+		}
+		return
+	}
+}
+
+// computeReadsRecordedSince returns core.Policy.ReadsRecordedSince for paths that pass from the rule previous to next.
+func computeReadsRecordedSince(previous, next *core.Policy, now core.Timestamp) core.Timestamp {
+	switch {
+	case !next.IsSinceRead:
+		return 0
+	case !previous.IsSinceRead || next.GetReadResolution() < previous.GetReadResolution():
+		return now
+	}
+	return previous.ReadsRecordedSince
 }
 
 func (u *policyUpdate) mergeInto(policy core.Policy, now core.Timestamp) core.Policy {
 	values := &u.Values
 	if u.Parts&RetentionPart != 0 {
-		switch {
-		case !values.IsSinceRead:
-			policy.ReadsRecordedSince = 0
-		case !policy.IsSinceRead || values.GetReadResolution() < policy.GetReadResolution():
-			policy.ReadsRecordedSince = now
-		}
+		policy.ReadsRecordedSince = computeReadsRecordedSince(&policy, values, now)
 		policy.MaxAge = values.MaxAge
 		policy.IsSinceRead = values.IsSinceRead
 		policy.KeepLastCount = values.KeepLastCount

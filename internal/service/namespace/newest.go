@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -14,16 +15,18 @@ import (
 // means by "newest". A file added to an old build must not displace a newer build, and an old directory that is
 // still written must not be displaced by those created since. So the newest by either time are kept.
 //
-// The first time is not stored, so deleting a directory's oldest files would raise it. The files that give an older
-// directory its first time therefore stay for as long as its later ones could make it one of the newest.
+// The first time is the lowest core.File.GetFirstWrite, which an overwrite keeps, but deleting a directory's oldest
+// files would raise it. They therefore stay for as long as its later ones could make it one of the newest.
 
 // Newest holds the files under a prefix that core.Policy.KeepLastCount exempts.
 type Newest struct {
 	prefix core.Path
 	// children holds the directories and files directly under prefix that are exempt as a whole.
 	children childSet
-	// firstWrites holds the directories of which only the files written at Child.Modified are exempt.
+	// firstWrites holds the directories of which only the files first written at Child.Modified are exempt.
 	firstWrites childSet
+	// threshold is the oldest of the directories that are exempt by their first write.
+	threshold Child
 }
 
 // Contains reports whether file is exempt.
@@ -31,17 +34,35 @@ func (n Newest) Contains(file *core.File) bool {
 	child, _ := findChild(n.prefix, file.Path)
 	_, isNewest := n.children[child]
 	firstWrite, hasFirstWrite := n.firstWrites[child]
-	return isNewest || hasFirstWrite && file.Modified <= firstWrite.Modified
+	return isNewest || hasFirstWrite && file.GetFirstWrite() <= firstWrite.Modified
+}
+
+// FindOlderDirectory returns the directory of file, if only the first writes in that are exempt.
+func (n Newest) FindOlderDirectory(file *core.File) (core.Path, bool) {
+	child, _ := findChild(n.prefix, file.Path)
+	_, isNewest := n.children[child]
+	_, hasFirstWrite := n.firstWrites[child]
+	return child, hasFirstWrite && !isNewest
+}
+
+// IsLateAddition reports whether file alone would make its directory one of those that were created last.
+func (n Newest) IsLateAddition(file *core.File) bool {
+	child, _ := findChild(n.prefix, file.Path)
+	return compareNewestFirst(Child{Path: child, Modified: file.GetFirstWrite()}, n.threshold) < 0
 }
 
 // FindNewest selects the count newest files directly under prefix, and the count newest directories there by each
 // of their two times. Whatever is under one of excluded, which are sorted, is ignored.
 func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, excluded []core.Path) (Newest, error) {
 	newest := Newest{prefix: prefix, children: childSet{}, firstWrites: childSet{}}
-	firstWrites := childSet{}
+	firstWrites, ranges := childSet{}, listRangesExcept(prefix, excluded)
+	if strings.HasSuffix(string(prefix), "/") { // The marker of the directory prefix stays, and is not ranked.
+		newest.children.addParts(Child{Path: prefix})
+		ranges[0].start += "\x01"
+	}
 	// No directory's first write follows its last, so the search can end at one whose last write is too old.
 	for limit := count + 1; ; limit *= 4 {
-		directories, files, err := c.queryLastWritten(ctx, prefix, limit, excluded)
+		directories, files, err := c.queryLastWritten(ctx, prefix, limit, ranges)
 		if err == nil {
 			err = c.queryFirstWrites(ctx, directories, excluded, firstWrites)
 		}
@@ -58,6 +79,9 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 		newest.children.addParts(files[:min(count, len(files))]...)
 		newest.children.addParts(directories[:min(count, len(directories))]...)
 		newest.children.addParts(lastCreated...)
+		if len(lastCreated) == count {
+			newest.threshold = lastCreated[count-1]
+		}
 		for _, directory := range directories {
 			if isCandidate(directory) {
 				newest.firstWrites[directory.Path] = firstWrites[directory.Path]
@@ -82,10 +106,10 @@ func listRangesExcept(prefix core.Path, excluded []core.Path) (ranges []keyRange
 
 // queryLastWritten returns the limit directories and the limit files that were written last, newest first.
 func (c Client) queryLastWritten(
-	ctx context.Context, prefix core.Path, limit int, excluded []core.Path,
+	ctx context.Context, prefix core.Path, limit int, ranges []keyRange,
 ) (directories, files []Child, _ error) {
 	request := usageRequest{Prefix: prefix, Limit: limit}
-	responses, errs := c.queryUsage(ctx, newestQuery, request, listRangesExcept(prefix, excluded)...)
+	responses, errs := c.queryUsage(ctx, newestQuery, request, ranges...)
 	byKind := map[bool]childSet{false: {}, true: {}}
 	for _, response := range slices.Concat(responses...) {
 		for _, child := range response.Children {
@@ -146,8 +170,8 @@ func (u *usageIndexes) serveOldest(
 			break
 		}
 		for file := range scanRange(reader, next.keyRange) {
-			if file.Modified < oldest.Modified {
-				oldest = Child{Path: file.Path, Modified: file.Modified}
+			if file.GetFirstWrite() < oldest.Modified {
+				oldest = Child{Path: file.Path, Modified: file.GetFirstWrite()}
 			}
 		}
 	}

@@ -1,0 +1,141 @@
+package retention_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/background/retention"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+// saveInOrder gives each of paths a later time than the one before.
+func saveInOrder(t *testing.T, through *node.Node, paths ...core.Path) {
+	for _, path := range paths {
+		require.NoError(t, savePath(t.Context(), through, volume.Target{Path: path}))
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func listPaths(t *testing.T, through *node.Node, prefix core.Path) (paths []core.Path) {
+	listing, err := through.Volume.List(t.Context(), core.ListRequest{Prefix: prefix})
+	require.NoError(t, err)
+	for _, file := range listing.Files {
+		paths = append(paths, file.Path)
+	}
+	return paths
+}
+
+// previewRule returns what rule, if it were set now, would delete once delay has passed.
+func previewRule(t *testing.T, through *node.Node, rule core.Policy, delay time.Duration) (paths []core.Path) {
+	require.NoError(t, through.Mirror.Refresh(t.Context()))
+	now := core.NewTimestamp(time.Now())
+	scan := retention.Scan{
+		Namespace: namespace.NewClient(through.Router), Policies: through.Mirror.ListPolicies(),
+		Rule: through.Mirror.PreviewPolicy(control.RetentionPart, rule, now), Now: now.Add(delay), IsPreview: true,
+	}
+	for files, err := range scan.FindExpired(t.Context(), "", "") {
+		require.NoError(t, err)
+		for _, file := range files {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
+}
+
+func TestRemovalOfNestedRuleTreatsUnrecordedReadsAsRecent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		// Each nested rule leaves a read unrecorded: by its kind, by its resolution, or because it is set later.
+		nested := map[core.Path]core.Policy{
+			"kind/":       {Prefix: "kind/a/", MaxAge: time.Hour},
+			"resolution/": {Prefix: "resolution/a/", MaxAge: time.Hour, IsSinceRead: true},
+			"replaced/":   {Prefix: "replaced/a/", MaxAge: time.Hour},
+		}
+		for prefix, rule := range nested {
+			setRule(t, member, core.Policy{Prefix: prefix, MaxAge: 20 * time.Second, IsSinceRead: true})
+			setRule(t, member, rule)
+			saveInOrder(t, member, rule.Prefix+"file")
+		}
+		time.Sleep(30 * time.Second)
+		for _, rule := range nested {
+			readPath(t, member, rule.Prefix+"file")
+		}
+		setRule(t, member, core.Policy{Prefix: "replaced/a/", MaxAge: 20 * time.Second, IsSinceRead: true})
+		for _, rule := range nested {
+			setRule(t, member, core.Policy{Prefix: rule.Prefix})
+		}
+		time.Sleep(19 * time.Second)
+		require.Len(t, listPaths(t, member, ""), len(nested))
+		time.Sleep(15 * time.Second)
+		require.Empty(t, listPaths(t, member, ""))
+	})
+}
+
+func TestKeepLastRanksOverwrittenDirectoryByItsFirstWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		saveInOrder(t, member, "1/app", "2/app", "3/app", "4/app", "2/app", "1/app", "1/app")
+		setRule(t, member, core.Policy{MaxAge: time.Second, KeepLastCount: 1})
+		time.Sleep(20 * time.Second)
+		require.Equal(t, []core.Path{"1/app", "4/app"}, listPaths(t, member, ""))
+	})
+}
+
+func TestKeepLastDoesNotRankTheMarkerOfItsPrefix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		saveInOrder(t, member, "nightly/1", "nightly/2", "nightly/")
+		setRule(t, member, core.Policy{Prefix: "nightly/", MaxAge: time.Second, KeepLastCount: 1})
+		time.Sleep(15 * time.Second)
+		require.Equal(t, []core.Path{"nightly/", "nightly/2"}, listPaths(t, member, ""))
+	})
+}
+
+func TestPreviewIncludesTheFirstWritesThatTheSecondScanDeletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		saveInOrder(t, member, "1/app", "2/app", "3/app", "1/report")
+		time.Sleep(time.Minute)
+		saveInOrder(t, member, "2/report", "3/report")
+		rule := core.Policy{MaxAge: 50 * time.Second, KeepLastCount: 1}
+		require.Equal(t, []core.Path{"1/app", "1/report"}, previewRule(t, member, rule, 0))
+		setRule(t, member, rule)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, []core.Path{"2/app", "2/report", "3/app", "3/report"}, listPaths(t, member, ""))
+	})
+}
+
+func TestRestoredFileExpiresOneAgeAfterItsRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := nodetest.Start(t, 3).Nodes[1]
+		require.NoError(t, savePath(t.Context(), member, volume.Target{Path: "file", Modified: 1}))
+		setRule(t, member, core.Policy{MaxAge: 20 * time.Second})
+		time.Sleep(19 * time.Second)
+		require.Equal(t, 1, countPaths(t, member, ""))
+		time.Sleep(7 * time.Second)
+		require.Zero(t, countPaths(t, member, ""))
+	})
+}
+
+func TestFlushWritesDeferredReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		member, reader := cluster.Nodes[1], cluster.Nodes[2]
+		setRule(t, member, core.Policy{MaxAge: time.Minute, IsSinceRead: true})
+		saveInOrder(t, member, "file")
+		time.Sleep(25 * time.Second)
+		readPath(t, reader, "file")
+		reader.Volume.FlushReads(t.Context())
+		cluster.StopNode(2)
+		time.Sleep(59 * time.Second)
+		require.Equal(t, 1, countPaths(t, member, ""))
+	})
+}
