@@ -77,6 +77,7 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request, format *batc
 		}
 		h.applyWrites(r.Context(), runnable)
 	}
+	order.withholdCopies(writes)
 	for _, write := range writes {
 		recordItemError(w, write.Err)
 	}

@@ -74,7 +74,7 @@ func (o *batchOrder) checkPredecessors(writes []*batchWrite, index int) (err err
 func (o *batchOrder) findCopiedRef(writes []*batchWrite, index int) (copied core.RefID) {
 	for _, predecessor := range o.predecessors[index] {
 		write := writes[predecessor]
-		if write.kind != wire.Copy || write.source != writes[index].target.Path {
+		if !write.isCopyOf(writes[index].target.Path) {
 			continue
 		}
 		if write.SourceRef == (core.RefID{}) || copied != (core.RefID{}) && copied != write.SourceRef {
@@ -84,3 +84,21 @@ func (o *batchOrder) findCopiedRef(writes []*batchWrite, index int) (copied core
 	}
 	return copied
 }
+
+// withholdCopies makes a client repeat a keyed copy together with an unfinished write of its source. Alone, that write
+// would not depend on the copied version.
+func (o *batchOrder) withholdCopies(writes []*batchWrite) {
+	for index, write := range slices.Backward(writes) {
+		isUnfinished := write.Err != nil && (api.IsTransient(write.Err) || errors.Is(write.Err, core.ErrKeyExpired))
+		if !isUnfinished || write.target.Idempotency.Key == "" {
+			continue
+		}
+		for _, predecessor := range o.predecessors[index] {
+			if copied := writes[predecessor]; copied.Err == nil && copied.isCopyOf(write.target.Path) {
+				copied.Err = fmt.Errorf("%w: repeat the copy together with operation %d", core.ErrOutcomeUnknown, index+1)
+			}
+		}
+	}
+}
+
+func (w *batchWrite) isCopyOf(path core.Path) bool { return w.kind == wire.Copy && w.source == path }

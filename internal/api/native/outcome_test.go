@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,7 +23,7 @@ type interceptedVolume struct {
 	api.Volume
 	// afterCopy runs once, after the copies of the next batch.
 	afterCopy atomic.Pointer[func(context.Context)]
-	// refusal fails the next Link or Put.
+	// refusal fails the next Link, Put or DeleteAll.
 	refusal atomic.Pointer[error]
 }
 
@@ -45,6 +46,13 @@ func (v *interceptedVolume) Put(ctx context.Context, request volume.PutRequest) 
 		return volume.SaveResult{}, *refusal
 	}
 	return v.Volume.Put(ctx, request)
+}
+
+func (v *interceptedVolume) DeleteAll(ctx context.Context, requests []volume.DeleteRequest) []error {
+	if refusal := v.refusal.Swap(nil); refusal != nil {
+		return slices.Repeat([]error{*refusal}, len(requests))
+	}
+	return v.Volume.DeleteAll(ctx, requests)
 }
 
 func formatMove(source, target string) string {
@@ -75,8 +83,9 @@ func TestOutcomesOfInterleavedWrites(t *testing.T) {
 	})
 	runCase("a resumed move keeps a version that it did not copy", func(c caller, key []string) {
 		c.expectStatus(201, "PUT files/a", "old")
-		onlyCopy, _, _ := strings.Cut(formatMove("a", "b"), "\n")
-		require.Equal(c.t, []int{201}, c.applyBatch(onlyCopy, key...))
+		intercepted.refusal.Store(&core.ErrUnavailable)
+		// A client repeats only the operations that got 503.
+		require.Equal(c.t, []int{503, 503}, c.applyBatch(formatMove("a", "b"), key...))
 		c.expectStatus(201, "PUT files/a", "new")
 		require.Equal(c.t, []int{201, 424}, c.applyBatch(formatMove("a", "b"), key...))
 	})
