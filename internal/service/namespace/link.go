@@ -35,20 +35,21 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 	}
 	var protection core.Protection
 	isOverwrite := false
-	if current != nil && !isRewrite(current, file) {
+	if current != nil && !isRewrite(tx, current, file) {
 		protection, isOverwrite = findProtection(&tx.Reader, current), isNamedByUser(current)
 	}
 	// The registry names the ref of a signature tag only if the new manifest keeps all signatures.
-	if protection.ImmutablePolicy != nil && request.Precondition.Ref == current.Ref && current.Path.IsSignatureTag() {
+	if protection.ImmutablePolicy != nil && request.Precondition.Ref == current.Ref && current.Path.IsSignatureTag() &&
+		!tx.IsBeforeFormat3() {
 		protection = core.Protection{}
 	}
 	switch {
 	case current == nil:
 	case protection.ImmutablePolicy != nil && !current.Path.IsHidden() && current.Fingerprint == file.Fingerprint:
-		return keepImmutableLink(current, &file.Attributes, protection.ImmutablePolicy)
+		return keepImmutableLink(tx, current, &file.Attributes, protection.ImmutablePolicy)
 	case protection.ImmutablePolicy != nil:
 		return linkResult{}, newImmutableError(current.Path, protection.ImmutablePolicy)
-	case isIdentical(current, file):
+	case isIdentical(tx, current, file):
 		w.retireLink(tx, current, 0)
 	default:
 		w.retireLink(tx, current, cmp.Or(protection.TrashAge, request.FallbackTrashAge))
@@ -136,7 +137,11 @@ func (w linkWriter) retireLink(tx *shard.Transaction, file *core.File, trashAge 
 
 func releaseRef(tx *shard.Transaction, file *core.File) {
 	if file.Size > 0 {
-		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, &Release{file.Fingerprint, tx.LoggedEpoch()})
+		release := &Release{Fingerprint: file.Fingerprint}
+		if !tx.IsBeforeFormat3() {
+			release.Epoch = tx.LoggedEpoch()
+		}
+		Releases.Enqueue(tx, shard.Key(file.Path), file.Ref, release)
 		newSummedRef(file, tx.LoggedEpoch()).RecordRemoval(tx)
 	}
 }

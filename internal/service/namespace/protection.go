@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -125,22 +126,27 @@ func isNamedByUser(file *core.File) bool {
 	return !file.Path.IsHidden() || file.Attributes.Expires == 0 && file.Path.GetImageReference() != ""
 }
 
-// isIdentical reports whether two links differ only in their refs and times.
-func isIdentical(a, b *core.File) bool {
+// isIdentical reports whether two links differ only in their refs and times. Format 2 compared the local time too.
+func isIdentical(tx *shard.Transaction, a, b *core.File) bool {
+	if tx.IsBeforeFormat3() && !maps.Equal(a.Attributes.Metadata, b.Attributes.Metadata) {
+		return false
+	}
 	return a.Fingerprint == b.Fingerprint && a.Attributes.IsEquivalent(&b.Attributes)
 }
 
 // isRewrite reports whether next is the tag or manifest that current is. The registry writes those again to
 // fence their deletes, which no policy prevents. A tag is empty, and its metadata names the manifest.
-func isRewrite(current, next *core.File) bool {
+func isRewrite(tx *shard.Transaction, current, next *core.File) bool {
 	hasSameContent := current.Size > 0 && current.Fingerprint == next.Fingerprint
-	return current.Path.IsHidden() && (hasSameContent || isIdentical(current, next))
+	return current.Path.IsHidden() && (hasSameContent || isIdentical(tx, current, next))
 }
 
 // keepImmutableLink answers a save of the content that the immutable link current has. It succeeds only if a
-// read returns the requested attributes too.
-func keepImmutableLink(current *core.File, requested *core.Attributes, policy *core.Policy) (linkResult, error) {
-	if name := current.Attributes.FindConflict(requested); name != "" {
+// read returns the requested attributes too, which format 2 did not require.
+func keepImmutableLink(
+	tx *shard.Transaction, current *core.File, requested *core.Attributes, policy *core.Policy,
+) (linkResult, error) {
+	if name := current.Attributes.FindConflict(requested); name != "" && !tx.IsBeforeFormat3() {
 		return linkResult{}, fmt.Errorf("%w; the content is the same, but %.80q differs",
 			newImmutableError(current.Path, policy), name)
 	}

@@ -64,17 +64,25 @@ func (t *TrashedFile) makeExpiryRow() shard.Row {
 
 func moveToTrash(tx *shard.Transaction, file *core.File, age time.Duration) {
 	coverage.Mark("link moved to the trash")
-	var counter trashCounter
-	counterRow := shard.Row{Table: trashCounterTable, Key: shard.Key(file.Path)}
-	tx.Get(counterRow, &counter)
-	counter.LastSequence++
-	counter.LinkCount++
-	tx.Set(counterRow, &counter)
 	trashed := &TrashedFile{
-		File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age), Sequence: counter.LastSequence,
+		File: *file, Deleted: tx.Time(), Expires: tx.Time().Add(age), Sequence: countTrashed(tx, file.Path),
 	}
 	tx.Set(makeTrashRow(shard.Key(file.Path), file.Ref), trashed)
 	tx.Set(trashed.makeExpiryRow(), &codec.Empty{})
+}
+
+// countTrashed returns the TrashedFile.Sequence of the next trashed link of path.
+func countTrashed(tx *shard.Transaction, path core.Path) uint64 {
+	if tx.IsBeforeFormat3() {
+		return 0
+	}
+	var counter trashCounter
+	row := shard.Row{Table: trashCounterTable, Key: shard.Key(path)}
+	tx.Get(row, &counter)
+	counter.LastSequence++
+	counter.LinkCount++
+	tx.Set(row, &counter)
+	return counter.LastSequence
 }
 
 // applyPurge may be repeated at any time, because a ref enters the trash only once.
