@@ -79,13 +79,13 @@ func TestRemovalOfNestedRuleTreatsUnrecordedReadsAsRecent(t *testing.T) {
 	})
 }
 
-func TestKeepLastRanksOverwrittenDirectoryByItsFirstWrite(t *testing.T) {
+func TestKeepLastRanksOverwrittenPathsByTheirFirstWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
-		saveInOrder(t, member, "1/app", "2/app", "3/app", "4/app", "2/app", "1/app", "1/app")
+		saveInOrder(t, member, "1/app", "2/app", "3/app", "4/app", "2/app", "1/app", "1/app", "a", "ab", "b", "a")
 		setRule(t, member, core.Policy{MaxAge: time.Second, KeepLastCount: 1})
 		time.Sleep(20 * time.Second)
-		require.Equal(t, []core.Path{"1/app", "4/app"}, listPaths(t, member, ""))
+		require.Equal(t, []core.Path{"1/app", "4/app", "a", "b"}, listPaths(t, member, ""))
 	})
 }
 

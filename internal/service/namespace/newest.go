@@ -51,39 +51,42 @@ func (n Newest) IsLateAddition(file *core.File) bool {
 	return compareNewestFirst(Child{Path: child, Modified: file.GetFirstWrite()}, n.threshold) < 0
 }
 
-// FindNewest selects the count newest files directly under prefix, and the count newest directories there by each
+// FindNewest selects the count newest files directly under prefix, and the count newest directories there, by each
 // of their two times. Whatever is under one of excluded, which are sorted, is ignored.
 func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, excluded []core.Path) (Newest, error) {
 	newest := Newest{prefix: prefix, children: childSet{}, firstWrites: childSet{}}
-	firstWrites, ranges := childSet{}, listRangesExcept(prefix, excluded)
+	firstWrites, fileFirstWrites, ranges := childSet{}, childSet{}, listRangesExcept(prefix, excluded)
 	if strings.HasSuffix(string(prefix), "/") { // The marker of the directory prefix stays, and is not ranked.
 		newest.children.addParts(Child{Path: prefix})
 		ranges[0].start += "\x01"
 	}
-	// No directory's first write follows its last, so the search can end at one whose last write is too old.
+	// No first write follows the last, so the search can end at a child whose last write is too old.
+	isCandidate := func(child Child, lastCreated []Child) bool {
+		return len(lastCreated) < count || compareNewestFirst(child, lastCreated[count-1]) <= 0
+	}
 	for limit := count + 1; ; limit *= 4 {
 		directories, files, err := c.queryLastWritten(ctx, prefix, limit, ranges)
 		if err == nil {
-			err = c.queryFirstWrites(ctx, directories, excluded, firstWrites)
+			err = cmp.Or(c.queryFirstWrites(ctx, directories, excluded, firstWrites),
+				c.queryFirstWrites(ctx, files, excluded, fileFirstWrites))
 		}
 		if err != nil {
 			return Newest{}, err
 		}
 		lastCreated := firstWrites.listFirst(count, compareNewestFirst)
-		isCandidate := func(directory Child) bool {
-			return len(lastCreated) < count || compareNewestFirst(directory, lastCreated[count-1]) <= 0
-		}
-		if len(directories) == limit && isCandidate(directories[limit-1]) {
+		lastCreatedFiles := fileFirstWrites.listFirst(count, compareNewestFirst)
+		if len(directories) == limit && isCandidate(directories[limit-1], lastCreated) ||
+			len(files) == limit && isCandidate(files[limit-1], lastCreatedFiles) {
 			continue
 		}
-		newest.children.addParts(files[:min(count, len(files))]...)
-		newest.children.addParts(directories[:min(count, len(directories))]...)
-		newest.children.addParts(lastCreated...)
+		for _, ranked := range [][]Child{files, lastCreatedFiles, directories, lastCreated} {
+			newest.children.addParts(ranked[:min(count, len(ranked))]...)
+		}
 		if len(lastCreated) == count {
 			newest.threshold = lastCreated[count-1]
 		}
 		for _, directory := range directories {
-			if isCandidate(directory) {
+			if isCandidate(directory, lastCreated) {
 				newest.firstWrites[directory.Path] = firstWrites[directory.Path]
 			}
 		}
@@ -122,18 +125,23 @@ func (c Client) queryLastWritten(
 	return directories, files, cmp.Or(errs...)
 }
 
-// queryFirstWrites adds to firstWrites those of directories that it lacks and that still have a file.
+// queryFirstWrites adds to firstWrites those of children that it lacks and that still exist.
 func (c Client) queryFirstWrites(
-	ctx context.Context, directories []Child, excluded []core.Path, firstWrites childSet,
+	ctx context.Context, children []Child, excluded []core.Path, firstWrites childSet,
 ) error {
-	for chunk := range slices.Chunk(directories, core.MaxListLimit) {
+	for chunk := range slices.Chunk(children, core.MaxListLimit) {
 		var ranges []keyRange
 		var owners []core.Path
-		for _, directory := range chunk {
-			if _, isKnown := firstWrites[directory.Path]; !isKnown {
-				for _, keys := range listRangesExcept(directory.Path, excluded) {
-					ranges, owners = append(ranges, keys), append(owners, directory.Path)
-				}
+		for _, child := range chunk {
+			if _, isKnown := firstWrites[child.Path]; isKnown {
+				continue
+			}
+			childRanges := []keyRange{{shard.Key(child.Path), shard.Key(child.Path) + "\x01"}}
+			if strings.HasSuffix(string(child.Path), "/") {
+				childRanges = listRangesExcept(child.Path, excluded)
+			}
+			for _, keys := range childRanges {
+				ranges, owners = append(ranges, keys), append(owners, child.Path)
 			}
 		}
 		responses, errs := c.queryUsage(ctx, oldestQuery, usageRequest{}, ranges...)
