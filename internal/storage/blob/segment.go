@@ -213,14 +213,15 @@ func (t *transaction) insertLogRecord(key Key, row record) int64 {
 	return t.state.TailOffset
 }
 
-// isSegmentWritable reports whether an active segment is below SegmentSize and still exists: the fsync of a file
-// that was removed by another process would succeed and preserve nothing.
+// isSegmentWritable reports whether an active segment is below SegmentSize and still has its records. The fsync of a
+// file that another process has removed would succeed and preserve nothing. An append to a truncated one would leave
+// a hole, and the lost records would count as present.
 func (s *segmentSet) isSegmentWritable() bool {
 	if s.log.file == nil || s.log.offset >= s.config.SegmentSize {
 		return false
 	}
-	_, err := s.config.FS.Stat(s.mount.getExtentPath(s.log.segment))
-	return err == nil
+	info, err := s.config.FS.Stat(s.mount.getExtentPath(s.log.segment))
+	return err == nil && info.Size() >= s.log.offset
 }
 
 func (s *segmentSet) startSegment() (err error) {
