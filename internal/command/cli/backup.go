@@ -46,7 +46,7 @@ func newBackupCommand() *cli.Command {
 		command.Description = "TARGET is a directory or s3://BUCKET/PREFIX."
 		command.Flags = append(command.Flags, &cli.StringFlag{
 			Name: "s3-endpoint", Usage: "the `URL` of the service of an s3:// TARGET",
-			Sources: cli.EnvVars("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
+			Sources: newVariableChain("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
 		})
 	}
 	return &cli.Command{Name: "backup", Usage: "back up and restore a running cluster", Commands: commands}

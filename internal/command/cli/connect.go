@@ -21,23 +21,24 @@ const tokenVariable = "DEDUPVOL_TOKEN"
 func newConnectionFlags() []cli.Flag {
 	return []cli.Flag{
 		&cli.StringFlag{
-			Name: "endpoints", Usage: "comma-separated `URLS` of nodes", Sources: cli.EnvVars("DEDUPVOL_ENDPOINTS"),
+			Name: "endpoints", Usage: "comma-separated `URLS` of nodes",
+			Sources: newVariableChain("DEDUPVOL_ENDPOINTS"),
 		},
 		&cli.StringFlag{
 			Name: "token-file", Usage: "read the token from `FILE` instead of $" + tokenVariable,
-			Sources: cli.EnvVars("DEDUPVOL_TOKEN_FILE"), TakesFile: true,
+			Sources: newVariableChain("DEDUPVOL_TOKEN_FILE"), TakesFile: true,
 		},
 		&cli.StringFlag{
 			Name: "ca-file", Usage: "trust only the PEM certificates in `FILE`",
-			Sources: cli.EnvVars("DEDUPVOL_CA_FILE"), TakesFile: true,
+			Sources: newVariableChain("DEDUPVOL_CA_FILE"), TakesFile: true,
 		},
 		&cli.StringFlag{
 			Name: "prefer-zone", Usage: "discover the cluster's nodes and prefer those in `ZONE`",
-			Sources: cli.EnvVars("DEDUPVOL_PREFER_ZONE"),
+			Sources: newVariableChain("DEDUPVOL_PREFER_ZONE"),
 		},
 		&cli.DurationFlag{
 			Name: "retry-timeout", Value: time.Minute, Usage: "fail a request that makes no progress for `DURATION`",
-			Sources: cli.EnvVars("DEDUPVOL_RETRY_TIMEOUT"),
+			Sources: newVariableChain("DEDUPVOL_RETRY_TIMEOUT"),
 		},
 		newRequestIDFlag(),
 	}

@@ -18,7 +18,7 @@ var requestIDPattern = regexp.MustCompile(`^[!-~]{0,128}$`)
 func newRequestIDFlag() cli.Flag {
 	return &cli.StringFlag{
 		Name: "request-id", Usage: "`ID` of the command's requests in the nodes' logs; the default is random",
-		Sources: cli.EnvVars("DEDUPVOL_REQUEST_ID"), Config: cli.StringConfig{TrimSpace: true},
+		Sources: newVariableChain("DEDUPVOL_REQUEST_ID"), Config: cli.StringConfig{TrimSpace: true},
 		Validator: func(id string) error {
 			if !requestIDPattern.MatchString(id) {
 				return errors.New("a request ID has at most 128 visible ASCII characters")

@@ -17,7 +17,7 @@ import (
 // A setting is a flag that an environment variable or the configuration file can also set.
 
 func newVariableSource(name string) cli.ValueSourceChain {
-	return cli.EnvVars("DEDUPVOL_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_")))
+	return newVariableChain("DEDUPVOL_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_")))
 }
 
 func newStringSetting(name, value string, destination *string, usage string) cli.Flag {
