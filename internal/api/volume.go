@@ -37,6 +37,8 @@ type Volume interface {
 	Concatenate(ctx context.Context, target volume.Target, parts []core.File) (volume.SaveResult, error)
 	// CheckContent returns nil if a host confirms a replica, and core.ErrContentMissing if all are lost.
 	CheckContent(ctx context.Context, fingerprint core.Fingerprint) error
+	// VerifyContent is CheckContent in which the hosts hash their blobs.
+	VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error
 	// ResolveMD5 returns file, or the file that has replaced it, and the MD5 of its content. If no save
 	// supplied the MD5, the first call in the cluster reads the content, and concurrent calls wait for
 	// it. The next call resumes one that was canceled.

@@ -2,17 +2,23 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 )
 
 // ProbeTimeout bounds the wait for hosts of which too few answer.
-const ProbeTimeout = 2 * time.Second
+const ProbeTimeout = probe.SilenceTimeout
+
+// minVerificationRate, in bytes per second, is far below that of a busy hard disk.
+const minVerificationRate = 1 << 20
 
 // ProbeDurability asks the hosts of stored for their blobs, until the answers make it durable.
 func ProbeDurability(ctx context.Context, service *content.Service, stored core.Content) redundancy.ProbeResult {
@@ -38,14 +44,38 @@ func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgen
 	for position, location := range stored.ListLocations() {
 		member, _ := r.config.Members.GetMember(location.Node)
 		if member.Liveness == core.Alive && probed.Presence[position] == core.Unknown {
-			single := core.Content{
-				Fingerprint: stored.Fingerprint, Size: stored.Size, Replicas: []core.Location{location},
-			}
+			single := isolateBlob(stored, location)
 			probes.Go(func() { probed.Presence[position] = probeHosts(ctx, r.config.Content, single, 1).Presence[0] })
 		}
 	}
 	probes.Wait()
 	return probed
+}
+
+// verifyRemaining has the hosts hash the blobs that a trim leaves. The surplus may be an upload that a save has sealed
+// because it could not confirm them. It returns core.ErrPrecondition if one is damaged, so that the repair plans again.
+func (r *Repairer) verifyRemaining(ctx context.Context, remaining core.Content) error {
+	timeout := time.Minute + time.Duration(remaining.Size/minVerificationRate)*time.Second
+	var blobs []core.Content
+	for _, location := range remaining.ListLocations() {
+		blobs = append(blobs, isolateBlob(remaining, location))
+	}
+	for _, results := range r.config.Content.VerifyAll(ctx, blobs, 1, timeout) {
+		for _, verified := range results {
+			switch node := verified.Replicas[0].Node; {
+			case verified.Presence[0] == core.Missing:
+				return fmt.Errorf("%w: the blob on node %s is damaged", core.ErrPrecondition, node)
+			case verified.Presence[0] == core.Unknown || verified.IsUnverified:
+				return fmt.Errorf("%w: node %s has not verified its blob", core.ErrUnavailable, node)
+			}
+		}
+	}
+	return nil
+}
+
+// isolateBlob returns a content whose probe waits for the blob at location, however the others answer.
+func isolateBlob(stored core.Content, location core.Location) core.Content {
+	return core.Content{Fingerprint: stored.Fingerprint, Size: stored.Size, Replicas: []core.Location{location}}
 }
 
 // LocateContent returns the listed blobs of some content, and its size after compression. That is zero

@@ -138,6 +138,10 @@ func (s *step) executePlan(ctx context.Context, plan redundancy.Plan) (isDone bo
 		return s.addReplica(ctx, plan)
 	case redundancy.Rebuild, redundancy.Encode:
 		return s.addFragments(ctx, s.stored, plan)
+	case redundancy.Trim:
+		if err := s.verifyRemaining(ctx, plan.TrimContent(s.stored)); err != nil {
+			return false, err
+		}
 	}
 	if plan.Action == redundancy.None && s.measuredSize == 0 {
 		return true, nil

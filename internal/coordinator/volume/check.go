@@ -17,12 +17,26 @@ const presenceTimeout = time.Second
 // core.ErrContentMissing only if too few can exist. While that depends on a silent host,
 // it returns core.ErrUnavailable.
 func (v *Volume) CheckContent(ctx context.Context, fingerprint core.Fingerprint) error {
+	return v.checkContent(ctx, fingerprint, v.probeContent)
+}
+
+// VerifyContent is CheckContent for a caller that could upload the content. The hosts hash their blobs first, and
+// mark the damaged ones for repair.
+func (v *Volume) VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error {
+	return v.checkContent(ctx, fingerprint, func(ctx context.Context, stored core.Content) core.Presence {
+		return v.config.Content.Verify(ctx, stored, redundancy.MinReplicaCount, verificationTimeout).CombinePresence()
+	})
+}
+
+func (v *Volume) checkContent(
+	ctx context.Context, fingerprint core.Fingerprint, probe func(context.Context, core.Content) core.Presence,
+) error {
 	if fingerprint == core.EmptyFingerprint {
 		return nil
 	}
 	probed, _ := v.entries.Get(fingerprint)
 	for range maxAttempts {
-		presence := v.probeContent(ctx, probed.ToContent(fingerprint))
+		presence := probe(ctx, probed.ToContent(fingerprint))
 		if presence == core.Present {
 			return nil
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
-// stagedClaimTimeout bounds the wait of a small, staged body for another upload of its content.
+// stagedClaimTimeout is the time after which only one of a node's small, staged bodies still waits for a claim.
 const stagedClaimTimeout = time.Second
 
 // Put saves a body.
@@ -121,7 +121,7 @@ func (v *Volume) newStagedSave(target *Target, upload *content.Upload, hasClaim 
 	claim := index.Claim{Fingerprint: upload.Fingerprint()}
 	if isSmallSize(upload.Size()) && !hasClaim {
 		// Every blob that a save seals is listed. Without a claim, a burst of one new small file would
-		// list thousands. The wait is short, because this save could proceed at once.
+		// list thousands.
 		claim.Claimant, claim.MaxWait = string(target.Path), stagedClaimTimeout
 		claim.HasBody, claim.IsStaged = true, true
 	}
@@ -135,7 +135,7 @@ func (v *Volume) runStagedSaves(ctx context.Context, saves ...*save) {
 	v.runSaves(ctx, saves...)
 	var abandoned []index.Claim
 	for _, s := range saves {
-		wasToSeal := s.runCounts[stepSeal] > 0 || s.afterQuota == stepSeal
+		wasToSeal := s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal] > 0 || s.afterQuota == stepSeal
 		if s.err != nil && s.claim.Claimant != "" && wasToSeal && s.runCounts[stepCommit] == 0 {
 			abandoned = append(abandoned, s.claim)
 		}

@@ -19,8 +19,12 @@ import (
 // This file decides, and performs no I/O. Each method takes the answer to a step and returns the next step.
 // save_calls.go performs the steps for many saves at once, and scheduler.go forms those batches.
 
-// maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
-const maxAttempts = 8
+const (
+	// maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
+	maxAttempts = 8
+	// maxUnconfirmedReplicas is the number of replicas, not known to be lost, from which no save seals more.
+	maxUnconfirmedReplicas = 8
+)
 
 var (
 	// ErrUnconfirmed asks for the bytes of content that the index lists. They restore its replicas.
@@ -45,6 +49,7 @@ const (
 
 	// These steps wait for other work. A save takes them alone, so that it delays no other.
 	stepAwaitClaim   // wait for another upload of the content
+	stepAwaitSeal    // wait for another save of this node that seals the content
 	stepAwaitQuota   // wait for a measurement of the usage
 	stepAwaitRepair  // have the index leader copy a replica, before the link
 	stepAwaitListing // have it replace a sealed blob that it refused to list, after the link
@@ -62,6 +67,7 @@ var stepNames = [stepCount]string{
 	stepLookUp: "lookup", stepRefresh: "refresh", stepRenew: "renew", stepProbe: "probe", stepRecheck: "recheck",
 	stepSeal: "seal", stepLink: "link", stepCommit: "commit", stepAwaitClaim: "await_claim",
 	stepAwaitQuota: "await_quota", stepAwaitRepair: "await_repair", stepAwaitListing: "await_listing",
+	stepAwaitSeal: "await_seal",
 }
 
 // byteSource says where a save gets the bytes if they are not stored.
@@ -101,6 +107,8 @@ type save struct {
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
 	reservation *quota.Reservation
 	afterQuota  step
+	// turn is held from stepSeal until the commit ends. awaitedTurn belongs to stepAwaitSeal.
+	turn, awaitedTurn *sealTurn
 
 	// link and commit are the two calls that may run at once. The last of them to end continues the save.
 	link             namespace.LinkCall
@@ -148,7 +156,7 @@ func (s *save) enterStep(next step) {
 			next, s.afterQuota = stepAwaitQuota, next
 		}
 	}
-	if next < stepCount {
+	if next = s.applyTurns(next); next < stepCount {
 		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
 			next = s.fail(fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
 				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts))
@@ -158,13 +166,12 @@ func (s *save) enterStep(next step) {
 }
 
 func (s *save) acceptLookup(answer index.ClaimAnswer) step {
-	switch {
+	switch s.claimAnswer = answer; {
 	case answer.Err != nil:
 		return s.fail(answer.Err)
 	case answer.Entry != nil:
 		return s.acceptEntry(*answer.Entry, nil)
 	case answer.IsHeld:
-		s.claimAnswer = answer
 		return stepAwaitClaim
 	case s.source == bytesInBody || s.source == bytesStaged || s.acceptsStaleMiss:
 		return s.handleMiss()
@@ -214,10 +221,13 @@ func (s *save) acceptRenewal(answer index.Answer) step {
 // acceptProbe precedes the link, because that is a write too: it may replace a good file, and is
 // acknowledged as surviving the loss of any host.
 func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
-	if probed.IsDurable(s.config.Members) {
+	s.probed = probed
+	// Bytes that have arrived are discarded only in favor of blobs that were verified, or sealed meanwhile.
+	mustSeal := probed.IsUnverified && s.source == bytesStaged && s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal] == 0 &&
+		s.countPossibleReplicas() < maxUnconfirmedReplicas
+	if probed.IsDurable(s.config.Members) && !mustSeal {
 		return s.prepareStoredLink(probed.SelectLocations(core.Present))
 	}
-	s.probed = probed
 	return stepRecheck
 }
 
@@ -227,6 +237,7 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return stepLookUp // to take the claim
 	case !s.isUnchanged(current):
 		return s.acceptEntry(current.Entry, current.Err)
+	case s.countPossibleReplicas() >= maxUnconfirmedReplicas: // their hosts are slow, and more would not help
 	case s.source == bytesStaged:
 		coverage.Mark("duplicate upload healed its content")
 		return stepSeal
@@ -234,6 +245,16 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return unconfirmed
 	}
 	return stepAwaitRepair
+}
+
+// countPossibleReplicas returns the number of listed replicas that the last probe did not find missing.
+func (s *save) countPossibleReplicas() (count int) {
+	for _, presence := range s.probed.Presence[:len(s.probed.Replicas)] {
+		if presence != core.Missing {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *save) isUnchanged(current index.Answer) bool {

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -14,8 +15,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-// maxConcurrentWaits bounds the goroutines of one batch of waiting saves.
-const maxConcurrentWaits = 64
+const (
+	// maxConcurrentWaits bounds the goroutines of one batch of waiting saves.
+	maxConcurrentWaits = 64
+	// verificationTimeout bounds the wait for hosts that hash their blobs. Clients give up after 30 to 60 s.
+	verificationTimeout = 15 * time.Second
+)
 
 // performStep makes the call of one step for all of saves, and schedules their next steps. A save belongs to
 // another goroutine once it is scheduled.
@@ -32,7 +37,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)),
 			(*save).acceptRenewal)
 	case stepProbe:
-		v.probeSaves(ctx, saves)
+		v.probeSaves(ctx, saves, performed.verifiesBytes)
 	case stepRecheck:
 		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
 	case stepSeal:
@@ -44,6 +49,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 	case stepCommit:
 		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {
 			saves[position].commit = result
+			saves[position].endTurn(result.Outcome == index.Listed, refuseUnknown(result.Err))
 		}
 		v.joinCalls(ctx, performed.step, saves)
 	default:
@@ -69,11 +75,16 @@ func advanceSaves[Answer any](
 }
 
 // probeSaves advances the saves whose hosts have answered while others wait for a silent one.
-func (v *Volume) probeSaves(ctx context.Context, saves []*save) {
-	ctx, cancel := context.WithTimeout(ctx, repair.ProbeTimeout)
-	defer cancel()
+func (v *Volume) probeSaves(ctx context.Context, saves []*save, verifiesBytes bool) {
+	timeout := verificationTimeout
+	if !verifiesBytes {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, repair.ProbeTimeout)
+		defer cancel()
+		timeout = 0
+	}
 	contents := batching.Map(saves, func(s *save) core.Content { return s.entry.ToContent(s.claim.Fingerprint) })
-	for positions, results := range v.config.Content.ProbeAll(ctx, contents, redundancy.MinReplicaCount) {
+	for positions, results := range v.config.Content.VerifyAll(ctx, contents, redundancy.MinReplicaCount, timeout) {
 		probed := batching.Map(positions, func(position int) *save { return saves[position] })
 		advanceSaves(ctx, v, probed, results, (*save).acceptProbe)
 	}
@@ -112,6 +123,8 @@ func (s *save) performWait(ctx context.Context) step {
 	switch s.next {
 	case stepAwaitClaim:
 		return s.acceptLookup(s.index.AwaitClaim(ctx, s.claim, s.claimAnswer))
+	case stepAwaitSeal:
+		return s.awaitTurn(ctx)
 	case stepAwaitQuota:
 		reservation, err := s.config.Quotas.Reserve(ctx, s.target.buildCharge(s.size))
 		if err != nil {

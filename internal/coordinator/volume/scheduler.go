@@ -36,6 +36,8 @@ type lane struct {
 	shard shard.ID
 	// job, if not nil, keeps the call to one request.
 	job *saveJob
+	// verifiesBytes means that the hosts hash their blobs, because the clients could replace damaged ones.
+	verifiesBytes bool
 }
 
 func (s *save) getJob() *job { return &s.job.job }
@@ -100,7 +102,7 @@ func (s *save) chooseLane(next step) lane {
 	case stepLink:
 		return lane{step: next, shard: shards.FindID(shard.Namespace, shard.Key(s.target.Path))}
 	case stepProbe:
-		return lane{step: next}
+		return lane{step: next, verifiesBytes: s.source != bytesUnavailable}
 	case stepSeal:
 		if !s.job.isBatch && s.size <= maxSharedSealSize && s.config.Content.IsSmall(s.size) {
 			return lane{step: next}
@@ -110,6 +112,7 @@ func (s *save) chooseLane(next step) lane {
 }
 
 func (s *save) finish() {
+	s.endTurn(false, nil)
 	if s.reservation != nil {
 		s.reservation.Finish(s.next == linked || errors.Is(s.err, core.ErrOutcomeUnknown))
 	}

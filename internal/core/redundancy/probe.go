@@ -21,6 +21,8 @@ type ProbeResult struct {
 	core.Content
 	// Presence has the answer for each of Content.ListLocations.
 	Presence []core.Presence
+	// IsUnverified means that a host, which was asked to read its blob, has only confirmed that it exists.
+	IsUnverified bool
 }
 
 // NewProbeResult returns content with the answers that getPresence gives.

@@ -162,7 +162,7 @@ func TestSilentHostsAreNotLost(t *testing.T) {
 	content := core.Content{Encoding: &core.Encoding{Scheme: newCode(2, 1), Fragments: listLocations(1, 2, 3)}}
 	for _, answer := range []core.Presence{core.Present, core.Unknown, core.Missing} {
 		require.Equal(t, answer,
-			ProbeResult{content, []core.Presence{core.Present, core.Missing, answer}}.CombinePresence())
+			ProbeResult{Content: content, Presence: []core.Presence{core.Present, core.Missing, answer}}.CombinePresence())
 	}
 }
 

@@ -37,7 +37,9 @@ type ClaimAnswer struct {
 	Entry *Entry
 	// IsHeld means that another claimant uploads the content, for which AwaitClaim waits.
 	IsHeld bool
-	Err    error
+	// HasTimedOut means that Claim.MaxWait has passed, and another claimant still holds the claim.
+	HasTimedOut bool
+	Err         error
 
 	callID     uint64
 	receivedAt time.Time
@@ -98,7 +100,8 @@ func (c *Client) AwaitClaim(ctx context.Context, claim Claim, answer ClaimAnswer
 			response, answer.Err = claimQuery.Call(ctx, c.router, header, &request)
 		}
 		answer.Entry = response.Entry
-		answer.IsHeld = request.ShouldWait && answer.Err == nil && response == claimResponse{}
+		isHeld := answer.Err == nil && response == claimResponse{}
+		answer.IsHeld, answer.HasTimedOut = isHeld && request.ShouldWait, isHeld && !request.ShouldWait
 	}
 	return answer
 }

@@ -52,14 +52,19 @@ type entryCall = shard.Call[codec.Empty, Entry]
 func (c *Client) requestEntries(
 	ctx context.Context, callBatch func(context.Context, *shard.Router, []entryCall), fingerprints []core.Fingerprint,
 ) []Answer {
-	calls := make([]entryCall, len(fingerprints))
-	for index, fingerprint := range fingerprints {
-		calls[index].Key = EncodeKey(fingerprint)
+	// The saves of a popular content share one call, since each would decode the entry and may encode it.
+	calls, callIndexes := make([]entryCall, 0, len(fingerprints)), map[core.Fingerprint]int{}
+	for _, fingerprint := range fingerprints {
+		if _, isRequested := callIndexes[fingerprint]; !isRequested {
+			callIndexes[fingerprint] = len(calls)
+			calls = append(calls, entryCall{Header: shard.Header{Key: EncodeKey(fingerprint)}})
+		}
 	}
 	callBatch(ctx, c.router, calls)
-	answers := make([]Answer, len(calls))
-	for index := range calls {
-		answers[index] = Answer{Entry: calls[index].Response, Err: calls[index].Err}
+	answers := make([]Answer, len(fingerprints))
+	for index, fingerprint := range fingerprints {
+		call := &calls[callIndexes[fingerprint]]
+		answers[index] = Answer{Entry: call.Response, Err: call.Err}
 	}
 	return answers
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 // minScrubCost is the least number of bytes that a read is charged, which bounds reads per second.
@@ -110,24 +111,35 @@ func (m *mount) visitCopies(cursor *scrubCursor, visit func(storedBlob) error) e
 	return nil
 }
 
+// VerifyBlob reads every block of a blob for a caller that waits, and marks a damaged one as corrupt.
+func (t *mountTable) VerifyBlob(ctx context.Context, key Key) error {
+	_, err := t.accessBlob(key, func(m *mount, b storedBlob) error {
+		return m.verifyBlocks(ctx, b, disk.Foreground, func(int) error { return ctx.Err() })
+	})
+	return err
+}
+
 // verifyBlob reads every block of a blob, wherever it is now, and calls afterRead with the size of each.
 func (t *mountTable) verifyBlob(ctx context.Context, key Key, afterRead func(b storedBlob, size int) error) error {
 	_, err := t.accessBlob(key, func(m *mount, b storedBlob) error {
-		return m.verifyBlocks(ctx, b, func(size int) error { return afterRead(b, size) })
+		return m.verifyBlocks(ctx, b, disk.Background, func(size int) error { return afterRead(b, size) })
 	})
 	return err
 }
 
 // verifyCopy reads every block of one copy. If that is damaged and its row names it, the blob is marked as corrupt.
 func (m *mount) verifyCopy(ctx context.Context, b storedBlob) error {
-	err := m.verifyBlocks(ctx, b, func(int) error { return ctx.Err() })
+	err := m.verifyBlocks(ctx, b, disk.Background, func(int) error { return ctx.Err() })
 	if isMissing(err) {
 		return m.markMissing(b)
 	}
 	return m.checkRead(b, err)
 }
 
-func (m *mount) verifyBlocks(ctx context.Context, b storedBlob, afterRead func(size int) error) error {
+// verifyBlocks expects, in the background, that the blobs after b are read next.
+func (m *mount) verifyBlocks(
+	ctx context.Context, b storedBlob, priority disk.Priority, afterRead func(size int) error,
+) error {
 	reader, err := m.openCopy(b)
 	if err != nil {
 		return err
@@ -136,7 +148,11 @@ func (m *mount) verifyBlocks(ctx context.Context, b storedBlob, afterRead func(s
 	scratch := buffer.New(m.config.BlockSize)
 	defer scratch.Release()
 	for index := range reader.layout.CountBlocks() {
-		if err := reader.prefetchBlock(ctx, index, reader.describeScan()); err != nil {
+		load := disk.Load{Priority: priority, IsSequential: true}
+		if priority == disk.Background {
+			load = reader.describeScan()
+		}
+		if err := reader.prefetchBlock(ctx, index, load); err != nil {
 			return err
 		}
 		encoded, err := reader.ReadBlock(index, scratch.Data)

@@ -26,7 +26,7 @@ const (
 	maxBatchLength = 1024
 )
 
-var probeMethod = rpc.NewMethod[blobrpc.KeysRequest, probeResponse]("content.Probe")
+var probeMethod = rpc.NewMethod[probeRequest, probeResponse]("content.Probe")
 
 // IsProbeRequest reports whether frame, an encoded call to a peer, asks it to confirm its blobs.
 func IsProbeRequest(frame []byte) bool { return probeMethod.DecodeRequest(frame) != nil }
@@ -37,11 +37,12 @@ type Prober struct {
 	// expiredNodes has each core.NodeID from the timeout of a probe until the next answer to one.
 	expiredNodes sync.Map
 	queue        batching.Queue[probeQueue, probeWaiter]
+	verifier     *verifier
 }
 
 // New returns a prober and registers its handler.
 func New(local *blobrpc.Host) *Prober {
-	p := &Prober{Host: local}
+	p := &Prober{Host: local, verifier: newVerifier(local)}
 	p.queue = batching.Queue[probeQueue, probeWaiter]{
 		Process: p.sendBatch, MaxRunningCount: 1, MaxLength: maxBatchLength, GetStallTimeout: p.getBatchTimeout,
 	}
@@ -51,8 +52,9 @@ func New(local *blobrpc.Host) *Prober {
 
 // probeQueue identifies the probes that may share a batch. Those of small content never wait for a hung disk.
 type probeQueue struct {
-	node    core.NodeID
-	isLarge bool
+	node          core.NodeID
+	isLarge       bool
+	verifiesBytes bool
 }
 
 // probeWaiter asks for the blob at index of the content at position of a round.
@@ -66,6 +68,8 @@ type probeWaiter struct {
 type probeAnswer struct {
 	position, index int
 	presence        core.Presence
+	// isUnverified means that the host is still reading the blob, and must be asked again.
+	isUnverified bool
 }
 
 func (p *Prober) getBatchTimeout(queue probeQueue) time.Duration {
@@ -85,7 +89,8 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 	spans := batching.Map(traces, func(trace *tracing.Trace) tracing.Span {
 		return trace.StartSpan(tracing.Key{Method: probeMethod.GetName(), Node: queue.node})
 	})
-	response, err := probeMethod.Call(ctx, p.Endpoint, queue.node, &blobrpc.KeysRequest{Keys: keys})
+	request := &probeRequest{Keys: keys, VerifiesBytes: queue.verifiesBytes, IsLarge: queue.isLarge}
+	response, err := probeMethod.Call(ctx, p.Endpoint, queue.node, request)
 	for _, span := range spans {
 		span.EndCall(err)
 	}
@@ -101,10 +106,11 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 		if err == nil && len(response.Presence) == len(keys) {
 			rank, _ := slices.BinarySearchFunc(keys, waiter.key, blob.Key.Compare)
 			answer.presence = response.Presence[rank]
+			_, answer.isUnverified = slices.BinarySearch(response.Unverified, rank)
 		}
 		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
 		if answer.presence == core.Present && response.Host != registeredHost {
-			answer.presence = core.Unknown
+			answer.presence, answer.isUnverified = core.Unknown, false
 		}
 		select {
 		case waiter.answers <- answer:
@@ -113,14 +119,13 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 	}
 }
 
-func (p *Prober) serveProbe(_ context.Context, request *blobrpc.KeysRequest) (*probeResponse, error) {
+func (p *Prober) serveProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
 	response := &probeResponse{Presence: make([]core.Presence, len(request.Keys)), Host: p.Name}
 	for index, err := range p.Store.CheckPresences(request.Keys, diskTimeout) {
-		if err == nil {
-			response.Presence[index] = core.Present
-		} else if core.IsLost(err) {
-			response.Presence[index] = core.Missing
-		}
+		response.Presence[index] = classifyError(err)
+	}
+	if request.VerifiesBytes {
+		p.verifier.verifyPresent(ctx, request, response)
 	}
 	return response, nil
 }

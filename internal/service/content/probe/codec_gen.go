@@ -5,13 +5,100 @@ package probe
 import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *probeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.VerifiesBytes)
+	o = msgp.AppendBool(o, z.IsLarge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([]blob.Key, zb0002)
+		}
+		for za0001 := range z.Keys {
+			bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VerifiesBytes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VerifiesBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLarge, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLarge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *probeRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
 	for za0001 := range z.Presence {
 		o, err = z.Presence[za0001].MarshalMsg(o)
@@ -21,6 +108,10 @@ func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unverified)))
+	for za0002 := range z.Unverified {
+		o = msgp.AppendInt(o, z.Unverified[za0002])
+	}
 	return
 }
 
@@ -62,6 +153,27 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unverified")
+			return
+		}
+		if cap(z.Unverified) >= int(zb0003) {
+			z.Unverified = (z.Unverified)[:zb0003]
+		} else {
+			z.Unverified = make([]int, zb0003)
+		}
+		for za0002 := range z.Unverified {
+			z.Unverified[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unverified", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -80,6 +192,6 @@ func (z *probeResponse) Msgsize() (s int) {
 	for za0001 := range z.Presence {
 		s += z.Presence[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Host)
+	s += msgp.StringPrefixSize + len(z.Host) + msgp.ArrayHeaderSize + (len(z.Unverified) * (msgp.IntSize))
 	return
 }

@@ -21,6 +21,8 @@ const (
 	probeTimeout = 3 * ProbeRetryInterval
 	// copyDurationPerMiB estimates the cost of replacing a blob.
 	copyDurationPerMiB = 10 * time.Millisecond
+	// SilenceTimeout bounds the wait for hosts of which too few answer.
+	SilenceTimeout = 2 * time.Second
 )
 
 // contentProbe collects the answers about one content.
@@ -29,6 +31,8 @@ type contentProbe struct {
 	locations []core.Location
 	// silent holds the indexes of the locations without an answer.
 	silent []int
+	// unverified holds, for each location that its host is still reading, the round's time of the last such answer.
+	unverified map[int]time.Duration
 	// hostCount is the number of hosts whose failure would lose the Present blobs, or zero if they are not readable.
 	hostCount  int
 	isFinished bool
@@ -40,6 +44,10 @@ type round struct {
 	trace             *tracing.Trace
 	probes            []contentProbe
 	requiredHostCount int
+	// verificationTimeout is zero unless the hosts read their blobs.
+	verificationTimeout time.Duration
+	// waited counts ticks, which keeps a pause of this node from being attributed to its peers.
+	waited time.Duration
 	// answers has room for one answer per blob.
 	answers chan probeAnswer
 	// finished holds the positions in probes that are not yet yielded.
@@ -64,13 +72,32 @@ func (p *Prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 func (p *Prober) ProbeAll(
 	ctx context.Context, contents []core.Content, requiredHostCount int,
 ) iter.Seq2[[]int, []redundancy.ProbeResult] {
+	return p.VerifyAll(ctx, contents, requiredHostCount, 0)
+}
+
+// Verify is VerifyAll for one content.
+func (p *Prober) Verify(
+	ctx context.Context, content core.Content, requiredHostCount int, timeout time.Duration,
+) (result redundancy.ProbeResult) {
+	for _, results := range p.VerifyAll(ctx, []core.Content{content}, requiredHostCount, timeout) {
+		result = results[0]
+	}
+	return result
+}
+
+// VerifyAll is ProbeAll in which, if timeout is not zero, each host hashes its blob before it confirms it. A blob
+// that is still being read after timeout is Present, and sets IsUnverified. A host that does not answer gets
+// SilenceTimeout.
+func (p *Prober) VerifyAll(
+	ctx context.Context, contents []core.Content, requiredHostCount int, timeout time.Duration,
+) iter.Seq2[[]int, []redundancy.ProbeResult] {
 	return func(yield func([]int, []redundancy.ProbeResult) bool) {
 		r := p.newRound(contents, requiredHostCount)
-		r.trace = tracing.GetTrace(ctx)
+		r.trace, r.verificationTimeout = tracing.GetTrace(ctx), timeout
 		r.sendProbes()
 		ticker := time.NewTicker(rpc.SuspicionDelay)
 		defer ticker.Stop()
-		for waited := time.Duration(0); r.pendingCount > 0; {
+		for r.pendingCount > 0 {
 			select {
 			case <-ctx.Done():
 				r.finishAll()
@@ -79,9 +106,8 @@ func (p *Prober) ProbeAll(
 			case answer := <-r.answers:
 				r.recordAnswer(answer)
 			case <-ticker.C:
-				// Counting ticks keeps a pause of this node from being attributed to its peers.
-				waited += rpc.SuspicionDelay
-				r.handleTick(waited)
+				r.waited += rpc.SuspicionDelay
+				r.handleTick(r.waited)
 				if len(r.finished) > 0 && !yield(r.takeFinished()) {
 					return
 				}
@@ -132,10 +158,7 @@ func (r *round) sendProbes() {
 	waitersByQueue := map[probeQueue][]probeWaiter{}
 	for position, probe := range r.listPending {
 		for _, index := range probe.silent {
-			location := probe.locations[index]
-			queue := probeQueue{node: location.Node, isLarge: !r.IsSmall(probe.Size)}
-			key := blob.Key{Fingerprint: probe.Fingerprint, ID: location.Blob}
-			waiter := probeWaiter{key: key, position: position, index: index, answers: r.answers, trace: r.trace}
+			queue, waiter := r.newWaiter(position, index)
 			waitersByQueue[queue] = append(waitersByQueue[queue], waiter)
 		}
 	}
@@ -144,10 +167,56 @@ func (r *round) sendProbes() {
 	}
 }
 
+func (r *round) newWaiter(position, index int) (probeQueue, probeWaiter) {
+	probe := &r.probes[position]
+	location := probe.locations[index]
+	queue := probeQueue{node: location.Node, isLarge: !r.IsSmall(probe.Size), verifiesBytes: r.verificationTimeout > 0}
+	key := blob.Key{Fingerprint: probe.Fingerprint, ID: location.Blob}
+	return queue, probeWaiter{key: key, position: position, index: index, answers: r.answers, trace: r.trace}
+}
+
+// pollVerification asks again for a blob that its host is still reading. The answers to repeated probes arrive
+// together, and cause one poll.
+func (r *round) pollVerification(position, index int) {
+	probe := &r.probes[position]
+	if answeredAt, isPolled := probe.unverified[index]; isPolled && answeredAt == r.waited {
+		return
+	}
+	if probe.unverified == nil {
+		probe.unverified = map[int]time.Duration{}
+	}
+	probe.unverified[index] = r.waited
+	r.queue.Add(r.newWaiter(position, index))
+}
+
+// isVerifying reports whether the host of the blob at index has recently answered that it is reading it.
+func (r *round) isVerifying(probe *contentProbe, index int) bool {
+	answeredAt, isPolled := probe.unverified[index]
+	return isPolled && r.waited < answeredAt+SilenceTimeout
+}
+
+// awaitsVerification reports whether a host is reading a blob of probe. After the timeout, it accepts such blobs.
+func (r *round) awaitsVerification(probe *contentProbe) bool {
+	for _, index := range probe.silent {
+		if !r.isVerifying(probe, index) {
+			continue
+		}
+		if r.waited < r.verificationTimeout {
+			return true
+		}
+		probe.Presence[index], probe.IsUnverified = core.Present, true
+	}
+	return false
+}
+
 func (r *round) recordAnswer(answer probeAnswer) {
 	probe := &r.probes[answer.position]
 	rank := slices.Index(probe.silent, answer.index)
 	if probe.isFinished || rank < 0 {
+		return
+	}
+	if answer.isUnverified {
+		r.pollVerification(answer.position, answer.index)
 		return
 	}
 	probe.silent, probe.Presence[answer.index] = slices.Delete(probe.silent, rank, rank+1), answer.presence
@@ -163,6 +232,13 @@ func (r *round) recordAnswer(answer probeAnswer) {
 func (r *round) handleTick(waited time.Duration) {
 	isSuspicious := waited >= r.Endpoint.Silence().GetSuspicionDelay()
 	for position, probe := range r.listPending {
+		if r.awaitsVerification(probe) {
+			continue
+		}
+		if probe.IsUnverified || r.verificationTimeout > 0 && waited >= SilenceTimeout {
+			r.finishProbe(position)
+			continue
+		}
 		isAwaited := false
 		for _, index := range probe.silent {
 			node := probe.locations[index].Node

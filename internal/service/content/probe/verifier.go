@@ -1,0 +1,129 @@
+package probe
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
+
+const (
+	// maxConcurrentVerifications applies to small and to large blobs separately, since only the latter wait for disks.
+	maxConcurrentVerifications = 16
+	// verificationPollTimeout is how long a host delays a batch of answers for the blobs that it is still reading.
+	verificationPollTimeout = BatchTimeout
+	// verdictRetention is how long a verdict waits for the callers that were told to ask again.
+	verdictRetention = 2 * ProbeRetryInterval
+	// verificationQueueTimeout bounds the backlog of a host whose callers have stopped waiting.
+	verificationQueueTimeout = time.Minute
+)
+
+// verifier reads blobs for the probes that ask for it. All that ask for a blob meanwhile share one reading.
+type verifier struct {
+	*blobrpc.Host
+	smallSlots, largeSlots *semaphore.Weighted
+
+	mu      sync.Mutex
+	running map[blob.Key]*verification
+}
+
+type verification struct {
+	// presence is set before done is closed.
+	presence core.Presence
+	done     chan struct{}
+	// isPolled means that a caller will ask again. verifier.mu guards it.
+	isPolled bool
+}
+
+func newVerifier(local *blobrpc.Host) *verifier {
+	return &verifier{
+		Host: local, running: map[blob.Key]*verification{},
+		smallSlots: semaphore.NewWeighted(maxConcurrentVerifications),
+		largeSlots: semaphore.NewWeighted(maxConcurrentVerifications),
+	}
+}
+
+// verifyPresent replaces each core.Present in response with a verdict, or marks it as unverified.
+func (v *verifier) verifyPresent(ctx context.Context, request *probeRequest, response *probeResponse) {
+	ctx, cancel := context.WithTimeout(ctx, verificationPollTimeout)
+	defer cancel()
+	started := make([]*verification, len(request.Keys))
+	for index, key := range request.Keys {
+		if response.Presence[index] == core.Present {
+			started[index] = v.startVerification(key, request.IsLarge)
+		}
+	}
+	for index, current := range started {
+		if current == nil {
+			continue
+		}
+		select {
+		case <-current.done:
+		case <-ctx.Done():
+		}
+		v.mu.Lock()
+		if core.IsClosed(current.done) {
+			response.Presence[index] = current.presence
+		} else {
+			current.isPolled, response.Unverified = true, append(response.Unverified, index)
+		}
+		v.mu.Unlock()
+	}
+}
+
+func (v *verifier) startVerification(key blob.Key, isLarge bool) *verification {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.running[key] == nil {
+		started := &verification{done: make(chan struct{})}
+		v.running[key] = started
+		v.Group.Go(func() { v.recordVerdict(key, started, classifyError(v.readBlob(key, isLarge))) })
+	}
+	return v.running[key]
+}
+
+// readBlob outlasts its callers, so that damage is marked for repair however large the blob is.
+func (v *verifier) readBlob(key blob.Key, isLarge bool) error {
+	slots := v.smallSlots
+	if isLarge {
+		slots = v.largeSlots
+	}
+	queueCtx, cancel := context.WithTimeout(v.Group.Context(), verificationQueueTimeout)
+	defer cancel()
+	if err := slots.Acquire(queueCtx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return v.Store.VerifyBlob(v.Group.Context(), key)
+}
+
+func (v *verifier) recordVerdict(key blob.Key, ended *verification, presence core.Presence) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	ended.presence = presence
+	close(ended.done)
+	if !ended.isPolled {
+		delete(v.running, key)
+		return
+	}
+	time.AfterFunc(verdictRetention, func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		delete(v.running, key)
+	})
+}
+
+func classifyError(err error) core.Presence {
+	switch {
+	case err == nil:
+		return core.Present
+	case core.IsLost(err):
+		return core.Missing
+	}
+	return core.Unknown
+}
