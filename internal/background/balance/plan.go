@@ -90,14 +90,14 @@ func (p *planInput) planAction() action {
 	target := p.computeVoterTarget(len(voters))
 	kept := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return voter.NeedsReplacement() })
 	p.group = p.chooseGroup(kept, target)
-	candidate, hasCandidate := p.chooseCandidate(kept)
+	candidate, hasCandidate := p.chooseCandidate(kept, voters)
 	switch isShort := countHosts(kept) < target; {
 	case isShort && hasCandidate:
 		return action{operation: addLearner, node: candidate.ID}
 	case isShort:
 		return action{}
 	case len(voters) > target:
-		return p.planRemoval(voters)
+		return p.planRemoval(voters, p.chooseWorstVoter(voters).ID)
 	case !p.mayRebalance || slices.ContainsFunc(voters, func(voter core.Member) bool {
 		return !voter.AcceptsReplicas()
 	}):
@@ -116,20 +116,21 @@ func (p *planInput) planAction() action {
 func (p *planInput) planLearner(learner core.Member, voters []core.Member) action {
 	switch {
 	case p.isCurrent[learner.ID] && learner.Role == core.Active:
-		// A promotion may enlarge the quorum, so a voter that is gone, or that the learner replaces on
-		// its own host, leaves first. Any other dead voter may return, and stays until the promotion.
-		isGone := func(voter core.Member) bool {
-			isReplaced := voter.Liveness == core.Dead && voter.Host == learner.Host
-			return (voter.Role == core.Removed || isReplaced) && voter.ID != p.leader
+		// A promotion may enlarge the quorum, so a voter that is gone leaves first. So does one on the learner's
+		// host, whose crash would otherwise take two votes. Any other dead voter may return, and stays.
+		next := action{operation: promoteLearner, node: learner.ID}
+		for _, voter := range voters {
+			if voter.Host != learner.Host && (voter.Role != core.Removed || voter.ID == p.leader) {
+				continue
+			}
+			if len(voters) == 1 { // the host of one of the two has changed
+				return action{operation: removeReplica, node: learner.ID}
+			}
+			if next = p.planRemoval(voters, voter.ID); next.operation != wait {
+				break
+			}
 		}
-		isRemovable := func(voter core.Member) bool { return isGone(voter) && p.hasQuorumWithout(voters, voter.ID) }
-		if index := slices.IndexFunc(voters, isRemovable); index >= 0 {
-			return action{operation: removeReplica, node: voters[index].ID}
-		}
-		if slices.ContainsFunc(voters, isGone) {
-			return action{operation: wait}
-		}
-		return action{operation: promoteLearner, node: learner.ID}
+		return next
 	case p.isLearnerStuck || !learner.AcceptsReplicas():
 		return action{operation: removeReplica, node: learner.ID}
 	}
@@ -143,13 +144,12 @@ func (p *planInput) hasQuorumWithout(voters []core.Member, excluded core.NodeID)
 	return countFunc(voters, isCounted) > (len(voters)-1)/2
 }
 
-func (p *planInput) planRemoval(voters []core.Member) action {
-	worst := p.chooseWorstVoter(voters)
-	if !p.hasQuorumWithout(voters, worst.ID) {
+func (p *planInput) planRemoval(voters []core.Member, removed core.NodeID) action {
+	if !p.hasQuorumWithout(voters, removed) {
 		return action{operation: wait}
 	}
-	if worst.ID != p.leader {
-		return action{operation: removeReplica, node: worst.ID}
+	if removed != p.leader {
+		return action{operation: removeReplica, node: removed}
 	}
 	if successor, ok := p.chooseSuccessor(voters); ok {
 		return action{operation: transferLeadership, node: successor}
@@ -193,11 +193,13 @@ func (p *planInput) getLoad(member core.Member) int {
 	return max(p.replicaCounts[member.ID], p.meanCounts[member.Zone]-1)
 }
 
-// chooseCandidate returns the best node for a new replica, on a host that none of voters is on.
-func (p *planInput) chooseCandidate(voters []core.Member) (core.Member, bool) {
+// chooseCandidate returns the best node for a new replica, on a host that none of kept is on. It avoids the hosts of
+// the other voters that run, because a move within a host takes a vote away before it adds one.
+func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bool) {
+	running := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return !p.isAvailable(voter) })
 	var candidates []core.Member
 	for _, member := range p.members {
-		if member.AcceptsReplicas() && countSameHost(voters, member) == 0 {
+		if member.AcceptsReplicas() && countSameHost(kept, member) == 0 {
 			candidates = append(candidates, member)
 		}
 	}
@@ -206,8 +208,8 @@ func (p *planInput) chooseCandidate(voters []core.Member) (core.Member, bool) {
 	}
 	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
 		return rank{
-			toInt(member.ID == p.avoided), toInt(!p.isInGroup(member)), countSameZone(voters, member),
-			p.getLoad(member),
+			toInt(member.ID == p.avoided), countSameHost(running, member), toInt(!p.isInGroup(member)),
+			countSameZone(kept, member), p.getLoad(member),
 		}
 	})), true
 }

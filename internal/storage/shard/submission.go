@@ -127,6 +127,9 @@ func (r *replica) proposeBatch(batch []*submission) {
 	}
 	// With one voter, an acknowledged link would be on one host. Control must admit the second.
 	isReplicated := r.machine.Kind == Control || r.state.Descriptor.CountVoters() > 1
+	if r.machine.Kind == Namespace && r.state.Descriptor.HasQuorumOnOneHost(r.store.config.Members) {
+		isReplicated = false // the operator has corrected the host of a voter
+	}
 	r.trackProposal(batch, isReplicated && r.raft.Propose(codec.Encode(&proposed)) == nil)
 }
 
