@@ -121,12 +121,16 @@ func (h *Handler) addRoute(pattern string, grants auth.Grant, handler http.Handl
 		if err == nil && !token.HasGrant(grants) {
 			err = token.Authorize(grants, "")
 		}
+		isChange := grants == auth.Admin && r.Method != http.MethodGet && r.Method != http.MethodHead
+		if err == nil && isChange {
+			err = h.reauthenticate(w, r, token)
+		}
 		if err != nil {
 			api.WriteError(w, err)
 			return
 		}
 		w.Header().Set("Cache-Control", "no-store")
-		if grants == auth.Admin && r.Method != http.MethodGet {
+		if isChange {
 			// A failure is logged under the same request ID.
 			id := r.PathValue("id")
 			if strings.HasPrefix(r.URL.Path, "/v1/tokens/") {

@@ -22,7 +22,15 @@ func (h *Handler) listEndpoints(*http.Request) (any, error) {
 }
 
 func (h *Handler) listNodes(r *http.Request) (any, error) {
-	return schema.NodeList{Nodes: h.buildStatus(h.config.Control.CollectSurvey(r.Context())).Nodes}, nil
+	list := schema.NodeList{Nodes: h.buildStatus(h.config.Control.CollectSurvey(r.Context())).Nodes}
+	includesRemoved, err := parseFlag(r, "removed")
+	members, _ := h.config.Mirror.ListMembers()
+	for _, member := range members {
+		if includesRemoved && member.Role == core.Removed {
+			list.Removed = append(list.Removed, *describeMember(member))
+		}
+	}
+	return list, err
 }
 
 func withNodeID(operation func(context.Context, core.NodeID) error) func(*http.Request) (any, error) {

@@ -63,7 +63,7 @@ func (h *Handler) addOIDCRule(r *http.Request) (any, error) {
 	token.Created, token.Rule = core.NewTimestamp(time.Now()), rule
 	h.config.Logger.Info("adding OIDC rule", "token", getToken(r).ID, "target", token.ID, "name", token.Name,
 		"issuer", rule.Issuer, "claims", fmt.Sprintf("%q", rule.Conditions), "allow", fmt.Sprintf("%q", rule.Templates))
-	return describeOIDCRule(&token), h.config.Control.CreateToken(r.Context(), token)
+	return describeOIDCRule(&token), h.config.Control.IssueToken(r.Context(), getToken(r).GetStoredID(), token)
 }
 
 func describeOIDCRule(token *auth.Token) schema.OIDCRule {
@@ -84,14 +84,9 @@ func (h *Handler) listOIDCRules(r *http.Request) (any, error) {
 }
 
 func (h *Handler) removeOIDCRule(r *http.Request) (any, error) {
-	if err := h.config.Mirror.Refresh(r.Context()); err != nil {
-		return nil, err
-	}
 	name := r.PathValue("id")
-	for _, token := range h.config.Mirror.ListOIDCRules() {
-		if token.Name == name || token.ID == name {
-			return nil, h.config.Control.RevokeToken(r.Context(), token.ID)
-		}
+	if id, exists := h.config.Mirror.FindOIDCRuleID(name); exists {
+		return nil, h.config.Control.RevokeToken(r.Context(), id)
 	}
 	return nil, fmt.Errorf("%w: OIDC rule %.200q does not exist", core.ErrNotFound, name)
 }

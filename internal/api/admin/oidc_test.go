@@ -106,7 +106,8 @@ func TestExchange(t *testing.T) {
 	job.bearer = token.Bearer
 	job.requireCode(http.StatusOK, "GET /v1/token")
 	root.requireCode(http.StatusNoContent, "DELETE /v1/oidc/builds")
-	root.requireCode(http.StatusNotFound, "DELETE /v1/oidc/builds")
+	root.requireCode(http.StatusNoContent, "DELETE /v1/oidc/builds")
+	root.requireCode(http.StatusNotFound, "DELETE /v1/oidc/unknown")
 	job.requireCode(http.StatusUnauthorized, "GET /v1/token")
 	job.bearer = release.Bearer
 	job.requireCode(http.StatusOK, "GET /v1/token")

@@ -27,6 +27,7 @@ func (b *statusBuilder) diagnoseProblems() {
 	b.diagnoseShards()
 	b.diagnoseContent()
 	b.diagnosePlacement()
+	b.diagnoseLinks()
 	hosts := map[string]bool{}
 	for _, node := range b.Nodes {
 		b.diagnoseNode(&node)

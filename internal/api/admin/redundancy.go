@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -31,7 +32,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 			uncertainHosts[node.Host] = true
 		}
 	}
-	health.SubtractHosts(len(uncertainHosts))
+	health.SubtractHosts(len(uncertainHosts) + b.countCollocatedNodes())
 
 	shardTolerance := len(members)
 	for _, descriptor := range b.descriptors {
@@ -52,14 +53,23 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 	}
 }
 
+// countCollocatedNodes returns how many blobs of one content may be on a host that has another one.
+func (b *statusBuilder) countCollocatedNodes() (count int) {
+	isSeen := map[string]bool{}
+	for _, node := range b.Nodes {
+		if isSeen[node.Host] && slices.Contains(b.misplacedHosts, node.Host) {
+			count++
+		}
+		isSeen[node.Host] = true
+	}
+	return count
+}
+
 // countToleratedFailures returns the number of hosts that a shard can lose, and keep its quorum.
 func (b *statusBuilder) countToleratedFailures(descriptor shard.Descriptor) int {
 	var hosts []string
-	for _, replica := range descriptor.Replicas {
-		report, hasReported := b.replicas[descriptor.ID][replica.Node]
-		if hasReported && !replica.IsLearner && !report.IsRecovering {
-			hosts = append(hosts, b.nodes[replica.Node].Host)
-		}
+	for _, voter := range b.selectConnected(b.listReadyVoters(descriptor)) {
+		hosts = append(hosts, b.nodes[voter].Host)
 	}
 	return max(redundancy.CountFatalFailures(hosts, descriptor.CountVoters()/2+1)-1, 0)
 }

@@ -105,6 +105,8 @@ type statusBuilder struct {
 	certificateErrors map[string]string
 	// awaited holds the silent nodes that a shard needs in order to recover.
 	awaited map[core.NodeID]bool
+	// unreachable holds control.Report.UnreachableNodes for each node that is alive.
+	unreachable map[core.NodeID][]core.NodeID
 }
 
 func (h *Handler) newStatusBuilder(survey *control.Survey) *statusBuilder {
@@ -112,7 +114,7 @@ func (h *Handler) newStatusBuilder(survey *control.Survey) *statusBuilder {
 		Status: schema.Status{ClusterID: h.config.Router.Endpoint().Cluster().String(), Problems: []schema.Problem{}},
 		mirror: h.config.Mirror, nodes: map[core.NodeID]*schema.Node{}, dataFreePercents: map[string]int64{},
 		replicas: map[shard.ID]map[core.NodeID]control.ReplicaReport{}, awaited: map[core.NodeID]bool{},
-		certificateErrors: map[string]string{},
+		certificateErrors: map[string]string{}, unreachable: map[core.NodeID][]core.NodeID{},
 	}
 	members, _ := b.mirror.ListMembers()
 	for _, member := range members {
@@ -159,9 +161,14 @@ func (b *statusBuilder) addMember(member core.Member, isSilent bool) {
 	if isSilent {
 		liveness = max(member.Liveness, core.Suspect)
 	}
-	b.nodes[member.ID] = &schema.Node{
+	member.Liveness, member.IsSlow = liveness, member.IsSlow && !isSilent
+	b.nodes[member.ID] = describeMember(member)
+}
+
+func describeMember(member core.Member) *schema.Node {
+	return &schema.Node{
 		ID: member.ID.String(), Host: member.Host, Zone: member.Zone, Address: member.Address, URL: member.Endpoint,
-		Liveness: liveness.String(), Role: member.Role.String(), IsSlow: member.IsSlow && !isSilent,
+		Liveness: member.Liveness.String(), Role: member.Role.String(), IsSlow: member.IsSlow,
 	}
 }
 
@@ -191,6 +198,7 @@ func (b *statusBuilder) addReport(report *control.Report, shards *shard.Map) {
 		return
 	}
 	b.addConditions(node.Host, &usage)
+	b.unreachable[report.Node] = report.UnreachableNodes
 	b.certificateErrors[node.ID] = usage.CertificateError
 	b.ReclaimableBytes += usage.ReclaimableBytes
 	b.RepairQueuedCount += usage.RepairQueuedCount
@@ -262,14 +270,15 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) 
 		}
 	}
 	// An idle leader takes a while to notice that it has lost its quorum.
-	isLeaderless := described.Leader == "" && !hasAnswered || 2*len(silentVoters) >= len(described.Voters)
+	lacksQuorum := 2*len(silentVoters) >= len(described.Voters)
+	isLeaderless := described.Leader == "" && !hasAnswered || lacksQuorum
 	if isLeaderless {
 		b.leaderless = append(b.leaderless, descriptor)
 	} else if isDegraded {
 		b.degradedCount++
 	}
 	for _, node := range silentVoters {
-		if isLeaderless || slices.Contains(awaited, node) {
+		if lacksQuorum || slices.Contains(awaited, node) {
 			b.awaited[node] = true
 		}
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -8,7 +9,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/index"
-	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 const maxUnreadableExamples = 10
@@ -48,13 +48,7 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 		}
 	}
 
-	for _, kind := range []shard.Kind{shard.Control, shard.Namespace, shard.Index} {
-		for _, descriptor := range h.config.Router.Map().List(kind) {
-			if !status.hasQuorum(descriptor, canVote) {
-				check.UnavailableShards = append(check.UnavailableShards, descriptor.ID.String())
-			}
-		}
-	}
+	check.UnavailableShards = append(check.UnavailableShards, h.listShardsWithoutQuorum(r.Context(), status, canVote)...)
 	if len(check.UnavailableShards) > 0 {
 		return check, nil
 	}
@@ -86,14 +80,27 @@ func describeImpairment(node *schema.Node, report *control.Report) string {
 	return ""
 }
 
-// hasQuorum reports whether a majority of the voters of descriptor are in canVote, and have caught up.
-func (b *statusBuilder) hasQuorum(descriptor shard.Descriptor, canVote map[core.NodeID]bool) bool {
-	voterCount := 0
-	for _, replica := range descriptor.Replicas {
-		report, hasReported := b.replicas[descriptor.ID][replica.Node]
-		if canVote[replica.Node] && hasReported && !replica.IsLearner && !report.IsRecovering {
-			voterCount++
+// listShardsWithoutQuorum returns the IDs of the shards in which no majority of the voters are in canVote, have caught
+// up and reach each other. It tests the links of each shard that lacks a voter.
+func (h *Handler) listShardsWithoutQuorum(
+	ctx context.Context, status *statusBuilder, canVote map[core.NodeID]bool,
+) (ids []string) {
+	remaining, peersByNode := make([][]core.NodeID, len(status.descriptors)), map[core.NodeID][]core.NodeID{}
+	for position, descriptor := range status.descriptors {
+		voters := slices.DeleteFunc(status.listReadyVoters(descriptor), func(id core.NodeID) bool { return !canVote[id] })
+		if remaining[position] = voters; len(voters) < descriptor.CountVoters() {
+			for _, voter := range voters {
+				peersByNode[voter] = append(peersByNode[voter], voters...)
+			}
 		}
 	}
-	return 2*voterCount > descriptor.CountVoters()
+	for node, peers := range h.config.Control.CheckLinks(ctx, peersByNode) {
+		status.unreachable[node] = slices.Concat(status.unreachable[node], peers)
+	}
+	for position, descriptor := range status.descriptors {
+		if 2*len(status.selectConnected(remaining[position])) <= descriptor.CountVoters() {
+			ids = append(ids, descriptor.ID.String())
+		}
+	}
+	return ids
 }

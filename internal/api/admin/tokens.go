@@ -33,7 +33,7 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 	// The command may apply even if the call fails, so the log line precedes it.
 	h.config.Logger.Info("creating token", "token", creator.ID, "target", token.ID, "name", token.Name,
 		"grants", token.Grants.String(), "prefixes", token.Prefixes, "expires", formatExpiry(&token))
-	return describeNewToken(&token), h.config.Control.CreateToken(r.Context(), token)
+	return describeNewToken(&token), h.config.Control.IssueToken(r.Context(), creator.GetStoredID(), token)
 }
 
 func formatExpiry(token *auth.Token) string {

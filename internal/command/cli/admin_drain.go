@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -44,8 +45,9 @@ func (k drainableKind) newRemoveCommand(usage string) *cli.Command {
 func (k drainableKind) changeRoles(ctx context.Context, command *cli.Command, method, suffix, result string) error {
 	routes, err := k.resolveRoutes(ctx, command)
 	for _, route := range routes {
-		if err := callAPI(ctx, command, method, route+suffix, nil, nil); err != nil {
-			return err
+		if callErr := callAPI(ctx, command, method, route+suffix, nil, nil); callErr != nil {
+			err = errors.Join(err, callErr)
+			continue
 		}
 		fmt.Fprintln(command.Root().Writer, strings.ToUpper(k.noun[:1])+k.noun[1:], path.Base(route), result)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/urfave/cli/v3"
@@ -53,24 +54,35 @@ func resolveNodeRoutes(ctx context.Context, command *cli.Command) (routes []stri
 // resolveNodes returns the IDs of the nodes that the arguments name.
 func resolveNodes(ctx context.Context, command *cli.Command) ([]string, error) {
 	var list schema.NodeList
-	if err := callAPI(ctx, command, http.MethodGet, "/v1/nodes", nil, &list); err != nil {
+	// A removal can be repeated, so its arguments may name former members.
+	target := "/v1/nodes?removed=" + strconv.FormatBool(command.Name == "remove" || command.Name == "declare-lost")
+	if err := callAPI(ctx, command, http.MethodGet, target, nil, &list); err != nil {
 		return nil, err
 	}
 	var ids []string
 	for _, name := range command.Args().Slice() {
-		previousCount := len(ids)
 		if id, err := core.ParseNodeID(name); err == nil {
 			ids = append(ids, id.String())
 			continue
 		}
-		for _, node := range list.Nodes {
-			if strings.EqualFold(name, node.Host) || name == node.Address {
-				ids = append(ids, node.ID)
-			}
+		matches := matchNodes(list.Nodes, name)
+		if len(matches) == 0 {
+			matches = matchNodes(list.Removed, name)
 		}
-		if len(ids) == previousCount {
+		if len(matches) == 0 {
 			return nil, fmt.Errorf("no node has the ID, peer address or host name %q; see `dedupvol node ls`", name)
 		}
+		ids = append(ids, matches...)
 	}
 	return ids, nil
+}
+
+// matchNodes returns the IDs of those of nodes that have name as their host or peer address.
+func matchNodes(nodes []schema.Node, name string) (ids []string) {
+	for _, node := range nodes {
+		if name != "" && (strings.EqualFold(name, node.Host) || name == node.Address) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }

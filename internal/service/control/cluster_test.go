@@ -34,10 +34,12 @@ func TestTokenLifecycle(t *testing.T) {
 			token := cluster.CreateToken(auth.Read)
 			requireLookups(token.ID, nil)
 			require.NoError(t, service.RevokeToken(t.Context(), token.ID))
-			time.Sleep(200 * time.Millisecond)
 			requireLookups(token.ID, core.ErrUnauthenticated)
-			require.ErrorIs(t, service.RevokeToken(t.Context(), token.ID), core.ErrNotFound)
+			require.NoError(t, service.RevokeToken(t.Context(), token.ID), "a revocation can be repeated")
+			successor := auth.NewToken("successor", auth.Read)
+			require.ErrorIs(t, service.IssueToken(t.Context(), token.ID, successor), core.ErrUnauthenticated)
 		}
+		require.ErrorIs(t, service.RevokeToken(t.Context(), "never created"), core.ErrNotFound)
 		requireLookups("never created", core.ErrUnauthenticated)
 
 		expiring := auth.NewToken("expiring", auth.Admin)

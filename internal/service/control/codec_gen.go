@@ -343,8 +343,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -371,6 +371,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsReclaimSuspended)
 	o = msgp.AppendBool(o, z.IsStopping)
 	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachableNodes)))
+	for za0002 := range z.UnreachableNodes {
+		o, err = z.UnreachableNodes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreachableNodes", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -452,6 +460,27 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreachableNodes")
+			return
+		}
+		if cap(z.UnreachableNodes) >= int(zb0003) {
+			z.UnreachableNodes = (z.UnreachableNodes)[:zb0003]
+		} else {
+			z.UnreachableNodes = make([]core.NodeID, zb0003)
+		}
+		for za0002 := range z.UnreachableNodes {
+			bts, err = z.UnreachableNodes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreachableNodes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -470,7 +499,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.UnreachableNodes {
+		s += z.UnreachableNodes[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1347,8 +1379,8 @@ func (z *policyUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
 	if z.Member == nil {
@@ -1390,6 +1422,7 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsSet)
 	o = msgp.AppendUint64(o, z.DomainChangeCount)
+	o = msgp.AppendString(o, z.RuleName)
 	return
 }
 
@@ -1522,6 +1555,14 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RuleName, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RuleName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1558,15 +1599,15 @@ func (z *record) Msgsize() (s int) {
 	} else {
 		s += z.Policy.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RuleName)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *roleChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1577,6 +1618,7 @@ func (z *roleChange) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Role")
 		return
 	}
+	o = msgp.AppendBool(o, z.MergesDefaultHosts)
 	return
 }
 
@@ -1605,6 +1647,14 @@ func (z *roleChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MergesDefaultHosts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MergesDefaultHosts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1619,7 +1669,7 @@ func (z *roleChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *roleChange) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + z.Role.Msgsize()
+	s = 1 + z.Node.Msgsize() + z.Role.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2222,5 +2272,62 @@ func (z *syncResponse) Msgsize() (s int) {
 	for za0001 := range z.Hints {
 		s += 1 + z.Hints[za0001].Process.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Address)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *tokenIssue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.CreatorID)
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *tokenIssue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.CreatorID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatorID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Token.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *tokenIssue) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.CreatorID) + z.Token.Msgsize()
 	return
 }

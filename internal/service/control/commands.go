@@ -45,15 +45,10 @@ func (s *Service) CreateToken(ctx context.Context, token auth.Token) error {
 	return submitCommand(ctx, s, putCommand, &record{Name: tokenPrefix + token.ID, Token: &token})
 }
 
-// RevokeToken deletes a token, unless it is the last one with the admin grant and no expiry.
-func (s *Service) RevokeToken(ctx context.Context, id string) error {
-	return submitCommand(ctx, s, deleteCommand, &record{Name: tokenPrefix + id})
-}
-
 // SetRole changes the role of a member. The role core.Removed is final, and core.Draining fails with
 // core.ErrPrecondition if fewer than two usable hosts would remain.
 func (s *Service) SetRole(ctx context.Context, node core.NodeID, role core.Role) error {
-	return submitCommand(ctx, s, setRoleCommand, &roleChange{Node: node, Role: role})
+	return submitCommand(ctx, s, setRoleCommand, &roleChange{Node: node, Role: role, MergesDefaultHosts: true})
 }
 
 // RemoveDisplaced removes node, unless it is no longer displaced. Its disk may still return.

@@ -14,7 +14,7 @@ import (
 
 // This file declares everything that the package stores or sends.
 
-//msgp:vartuple record DirectoryEntry policyUpdate cursor changes memberList nodeList roleChange
+//msgp:vartuple record DirectoryEntry policyUpdate cursor changes memberList nodeList roleChange tokenIssue
 //msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
 //msgp:vartuple subtreeUpdate subtreeRequest addressHint SuspensionVersion
 
@@ -42,6 +42,8 @@ type record struct {
 	IsSet bool
 	// DomainChangeCount belongs to Member.
 	DomainChangeCount uint64
+	// RuleName is set in the tombstone of an OIDC rule, so that its removal can be repeated by name.
+	RuleName string
 }
 
 // DirectoryEntry is what the leader of a shard has published about it.
@@ -93,6 +95,13 @@ type nodeList struct {
 type roleChange struct {
 	Node core.NodeID
 	Role core.Role
+	// MergesDefaultHosts is false in the entries of disk formats 1 to 3, which counted each container as a host.
+	MergesDefaultHosts bool
+}
+
+type tokenIssue struct {
+	CreatorID string
+	Token     auth.Token
 }
 
 // Identity names the node that listens at an address.
@@ -163,6 +172,8 @@ type Report struct {
 	IsStopping         bool
 	// Version is set in heartbeats. It is random when a process starts, and grows with each change.
 	Version uint64
+	// UnreachableNodes lists the live nodes that share a shard with this one, and do not answer it.
+	UnreachableNodes []core.NodeID
 }
 
 // Usage holds the totals of a node's blob store, and of the repairs that the node directs.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -46,6 +47,7 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, publishCommand, applyPublish)
 	handleCommand(machine, initializeCommand, applyInitialize)
 	handleCommand(machine, putCommand, applyPut)
+	handleCommand(machine, issueTokenCommand, applyIssueToken)
 	handleCommand(machine, deleteCommand, applyDelete)
 	handleCommand(machine, updatePolicyCommand, applyUpdatePolicy)
 	changesQuery.Handle(machine,
@@ -148,7 +150,7 @@ func applySetRole(tx *shard.Transaction, change *roleChange) error {
 	case stored.Member.Role == core.Retiring && change.Role != core.Retiring:
 		return fmt.Errorf("%w: the removal of node %s has begun and cannot be undone",
 			core.ErrPrecondition, change.Node)
-	case change.Role == core.Draining && !hasTwoOtherHosts(tx, change.Node):
+	case change.Role == core.Draining && !hasTwoOtherHosts(tx, change):
 		return fmt.Errorf("%w: draining node %s would leave fewer than the 2 hosts that a file needs; add a host first",
 			core.ErrPrecondition, change.Node)
 	default:
@@ -158,18 +160,21 @@ func applySetRole(tx *shard.Transaction, change *roleChange) error {
 	return nil
 }
 
-// hasTwoOtherHosts reports whether two hosts have an active member, other than excluded, that is not dead.
-func hasTwoOtherHosts(tx *shard.Transaction, excluded core.NodeID) bool {
-	hosts := map[string]bool{}
+// hasTwoOtherHosts reports whether two hosts have an active member, other than change.Node, that is not dead.
+func hasTwoOtherHosts(tx *shard.Transaction, change *roleChange) bool {
+	var members []core.Member
 	for other := range scanRecords(&tx.Reader, makeNameRow(memberPrefix)) {
-		if other.Member == nil || len(hosts) == 2 {
+		if other.Member == nil {
 			break
 		}
-		if other.Member.ID != excluded && !other.Member.NeedsReplacement() {
-			hosts[other.Member.Host] = true
-		}
+		members = append(members, *other.Member)
 	}
-	return len(hosts) == 2
+	if change.MergesDefaultHosts {
+		mergeDefaultHosts(members)
+	}
+	return core.CountHosts(slices.Values(members), 2, func(member core.Member) bool {
+		return member.ID != change.Node && !member.NeedsReplacement()
+	}) == 2
 }
 
 // applyDeclareLost evicts nodes and suspends reclamation in one entry, on which Mirror.DeclareLost

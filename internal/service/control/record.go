@@ -34,7 +34,7 @@ func formatShardName(kind shard.Kind, start shard.Key) string {
 }
 
 func (r *record) isTombstone() bool {
-	return *r == record{Name: r.Name, Version: r.Version}
+	return *r == record{Name: r.Name, Version: r.Version, RuleName: r.RuleName}
 }
 
 // isEvicted reports whether r describes a member that must never return.

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -175,9 +176,14 @@ type loggingTransport struct {
 	rpc.Transport
 	address string
 	log     *callLog
+	// linkCheckLog gets the calls that test the links between the voters of a shard.
+	linkCheckLog *callLog
 }
 
 func (l loggingTransport) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
+	if bytes.Contains(request, []byte("control.identify")) {
+		l.log = l.linkCheckLog
+	}
 	l.log.mu.Lock()
 	l.log.byteCounts[[2]string{address, l.address}] += len(request)
 	l.log.mu.Unlock()
@@ -189,16 +195,20 @@ func TestBusiestIdleNodeIsIndependentOfClusterSize(t *testing.T) {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				log := &callLog{byteCounts: map[[2]string]int{}}
+				linkCheckLog := &callLog{byteCounts: map[[2]string]int{}}
 				f := startTree(t, nodeCount, func(config *node.Config) {
-					config.Transport = loggingTransport{config.Transport, config.Address, log}
+					config.Transport = loggingTransport{config.Transport, config.Address, log, linkCheckLog}
 				})
 				time.Sleep(3 * time.Minute) // Each node audits its blobs once, 3 minutes after its start.
 				log.takeMaximums()
+				linkCheckLog.takeMaximums()
 				time.Sleep(time.Minute)
 				callerCount, byteCount := log.takeMaximums()
 				require.LessOrEqual(t, callerCount, 4,
 					"the leader has the children of the root and of its own position")
-				require.Less(t, byteCount/60, 1200)
+				_, linkCheckBytes := linkCheckLog.takeMaximums()
+				require.Less(t, linkCheckBytes/60, 50)
+				require.Less(t, (byteCount+linkCheckBytes)/60, 1200)
 
 				survey := f.Nodes[f.leader].Control.CollectSurvey(t.Context())
 				require.Len(t, survey.Reports, nodeCount)

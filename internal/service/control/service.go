@@ -91,6 +91,7 @@ type Service struct {
 	reportVersion         atomic.Uint64
 	peerHasUnrecordedLoss atomic.Bool
 	isStopping            atomic.Bool
+	unreachable           atomic.Pointer[nodeList]
 }
 
 // NewService returns a Service and registers its handlers.
@@ -106,6 +107,7 @@ func NewService(config Config) *Service {
 	s.heartbeatTimeout = s.heartbeatInterval + max(s.heartbeatInterval, time.Second)
 	s.children = newChildTable(s.heartbeatTimeout - s.heartbeatInterval/2)
 	s.reportVersion.Store(rand.Uint64())
+	s.unreachable.Store(&nodeList{})
 	s.leader.Store(&leaderView{replaced: make(chan struct{})})
 	identifyMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Identity, error) {
 		return new(s.getIdentity()), nil
@@ -115,6 +117,8 @@ func NewService(config Config) *Service {
 	})
 	syncMethod.Handle(s.endpoint, s.serveSync)
 	trafficMethod.Handle(s.endpoint, s.serveTraffic)
+	awaitRevocationMethod.Handle(s.endpoint, s.mirror.awaitRevocation)
+	checkLinksMethod.Handle(s.endpoint, s.serveCheckLinks)
 	return s
 }
 
@@ -127,6 +131,7 @@ func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRefreshes(ctx) })
 	loops.Go(func() { s.runPeerSyncs(ctx, replicas) })
+	loops.Go(func() { s.runLinkChecks(ctx, replicas) })
 	s.runHeartbeats(ctx)
 	loops.Wait()
 }

@@ -29,6 +29,7 @@ func (s *Service) buildReport() *Report {
 	report := &Report{
 		Node: s.config.Self.ID, Usage: usage, Traffic: s.Traffic.GetCounters(),
 		IsReclaimSuspended: s.mirror.isReclaimSuspended(), IsStopping: s.isStopping.Load(),
+		UnreachableNodes: s.unreachable.Load().Nodes,
 	}
 	for _, status := range statuses {
 		descriptor := &status.Descriptor

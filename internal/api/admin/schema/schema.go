@@ -85,6 +85,8 @@ type Shard struct {
 // NodeList is the response to GET /v1/nodes.
 type NodeList struct {
 	Nodes []Node `json:"nodes"`
+	// Removed lists the former members, if the query has removed=true.
+	Removed []Node `json:"removed,omitempty"`
 }
 
 // Endpoint is a URL that clients can use.
