@@ -90,6 +90,9 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 	if s.isUrgent && isDurable {
 		return true, nil
 	}
+	if s.isUrgent && probed.HasMaxReplicas() {
+		return false, fmt.Errorf("%w: the hosts of %d replicas do not answer", core.ErrUnavailable, len(probed.Replicas))
+	}
 	if s.isConcurrent && isDurable {
 		return false, errDeferred
 	}

@@ -19,12 +19,8 @@ import (
 // This file decides, and performs no I/O. Each method takes the answer to a step and returns the next step.
 // save_calls.go performs the steps for many saves at once, and scheduler.go forms those batches.
 
-const (
-	// maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
-	maxAttempts = 8
-	// maxUnconfirmedReplicas is the number of replicas, not known to be lost, from which no save seals more.
-	maxUnconfirmedReplicas = 8
-)
+// maxAttempts bounds the repetitions of a step that was fenced or that lost a race.
+const maxAttempts = 8
 
 var (
 	// ErrUnconfirmed asks for the bytes of content that the index lists. They restore its replicas.
@@ -224,7 +220,7 @@ func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
 	s.probed = probed
 	// Bytes that have arrived are discarded only in favor of blobs that were verified, or sealed meanwhile.
 	mustSeal := probed.IsUnverified && s.source == bytesStaged && s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal] == 0 &&
-		s.countPossibleReplicas() < maxUnconfirmedReplicas
+		!probed.HasMaxReplicas()
 	if probed.IsDurable(s.config.Members) && !mustSeal {
 		return s.prepareStoredLink(probed.SelectLocations(core.Present))
 	}
@@ -237,7 +233,7 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return stepLookUp // to take the claim
 	case !s.isUnchanged(current):
 		return s.acceptEntry(current.Entry, current.Err)
-	case s.countPossibleReplicas() >= maxUnconfirmedReplicas: // their hosts are slow, and more would not help
+	case s.probed.HasMaxReplicas():
 	case s.source == bytesStaged:
 		coverage.Mark("duplicate upload healed its content")
 		return stepSeal
@@ -245,16 +241,6 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return unconfirmed
 	}
 	return stepAwaitRepair
-}
-
-// countPossibleReplicas returns the number of listed replicas that the last probe did not find missing.
-func (s *save) countPossibleReplicas() (count int) {
-	for _, presence := range s.probed.Presence[:len(s.probed.Replicas)] {
-		if presence != core.Missing {
-			count++
-		}
-	}
-	return count
 }
 
 func (s *save) isUnchanged(current index.Answer) bool {

@@ -79,6 +79,19 @@ func (r ProbeResult) isReadable(isUsable func(core.Presence) bool) bool {
 	return hasReplica || r.Encoding != nil && fragmentCount >= r.Encoding.Scheme.DataCount
 }
 
+// HasMaxReplicas reports whether so many replicas may exist that no save should cause another. If they are not
+// durable, their hosts are slow, and more copies would only add to the load and to the size of the entry.
+func (r ProbeResult) HasMaxReplicas() bool {
+	const maxReplicaCount = 8
+	count := 0
+	for _, presence := range r.Presence[:len(r.Replicas)] {
+		if presence != core.Missing {
+			count++
+		}
+	}
+	return count >= maxReplicaCount
+}
+
 // IsDurable reports whether the confirmed blobs survive the loss of any one host, which a link requires
 // (safety rule 7). That takes two replicas, or one fragment more than a read needs.
 func (r ProbeResult) IsDurable(members Members) bool { return r.CountToleratedFailures(members) >= 1 }

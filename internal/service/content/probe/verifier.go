@@ -2,6 +2,7 @@ package probe
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// maxConcurrentVerifications applies to small and to large blobs separately, since only the latter wait for disks.
 	maxConcurrentVerifications = 16
+	// smallSequenceLength is the number of small blobs that one goroutine reads.
+	smallSequenceLength = 32
 	// verificationPollTimeout is how long a host delays a batch of answers for the blobs that it is still reading.
 	verificationPollTimeout = BatchTimeout
 	// verdictRetention is how long a verdict waits for the callers that were told to ask again.
@@ -33,6 +36,7 @@ type verifier struct {
 }
 
 type verification struct {
+	key blob.Key
 	// presence is set before done is closed.
 	presence core.Presence
 	done     chan struct{}
@@ -52,13 +56,7 @@ func newVerifier(local *blobrpc.Host) *verifier {
 func (v *verifier) verifyPresent(ctx context.Context, request *probeRequest, response *probeResponse) {
 	ctx, cancel := context.WithTimeout(ctx, verificationPollTimeout)
 	defer cancel()
-	started := make([]*verification, len(request.Keys))
-	for index, key := range request.Keys {
-		if response.Presence[index] == core.Present {
-			started[index] = v.startVerification(key, request.IsLarge)
-		}
-	}
-	for index, current := range started {
+	for index, current := range v.startVerifications(request, response.Presence) {
 		if current == nil {
 			continue
 		}
@@ -76,15 +74,34 @@ func (v *verifier) verifyPresent(ctx context.Context, request *probeRequest, res
 	}
 }
 
-func (v *verifier) startVerification(key blob.Key, isLarge bool) *verification {
+// startVerifications returns the verification of each blob that is present. The small ones are read in sequence.
+func (v *verifier) startVerifications(request *probeRequest, presence []core.Presence) []*verification {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.running[key] == nil {
-		started := &verification{done: make(chan struct{})}
-		v.running[key] = started
-		v.Group.Go(func() { v.recordVerdict(key, started, classifyError(v.readBlob(key, isLarge))) })
+	verifications := make([]*verification, len(request.Keys))
+	var added []*verification
+	for index, key := range request.Keys {
+		if presence[index] != core.Present {
+			continue
+		}
+		if v.running[key] == nil {
+			v.running[key] = &verification{key: key, done: make(chan struct{})}
+			added = append(added, v.running[key])
+		}
+		verifications[index] = v.running[key]
 	}
-	return v.running[key]
+	sequenceLength := smallSequenceLength
+	if request.IsLarge {
+		sequenceLength = 1
+	}
+	for sequence := range slices.Chunk(added, sequenceLength) {
+		v.Group.Go(func() {
+			for _, current := range sequence {
+				v.recordVerdict(current, classifyError(v.readBlob(current.key, request.IsLarge)))
+			}
+		})
+	}
+	return verifications
 }
 
 // readBlob outlasts its callers, so that damage is marked for repair however large the blob is.
@@ -102,19 +119,19 @@ func (v *verifier) readBlob(key blob.Key, isLarge bool) error {
 	return v.Store.VerifyBlob(v.Group.Context(), key)
 }
 
-func (v *verifier) recordVerdict(key blob.Key, ended *verification, presence core.Presence) {
+func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	ended.presence = presence
 	close(ended.done)
 	if !ended.isPolled {
-		delete(v.running, key)
+		delete(v.running, ended.key)
 		return
 	}
 	time.AfterFunc(verdictRetention, func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		delete(v.running, key)
+		delete(v.running, ended.key)
 	})
 }
 
