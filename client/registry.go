@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
@@ -17,6 +19,14 @@ type Manifest struct {
 	Digest    string
 	MediaType string
 	Data      []byte
+
+	// Modified, if nonzero, makes PutManifest a restore. It is the modification time of the tags and of a manifest
+	// that is not stored yet, by which a retention rule ranks them. Their ages start with the call.
+	Modified time.Time
+	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest.
+	KeepsExistingTags bool
+	// AbsentChildren are digests that an index may list although the repository lacks them.
+	AbsentChildren []string
 }
 
 // GetManifest is Get for the manifest that a tag or a digest names.
@@ -54,10 +64,20 @@ func (c *Client) PutBlob(ctx context.Context, repository, digest string, source 
 // ErrContentMissing. The registry has no idempotency keys, so an abandoned attempt can still move the tags.
 func (c *Client) PutManifest(ctx context.Context, repository string, manifest Manifest, tags ...string) error {
 	route := formatRegistryRoute(repository, "manifests", manifest.Digest)
+	header := http.Header{"Content-Type": {manifest.MediaType}}
+	if !manifest.Modified.IsZero() {
+		header.Set(wire.ModifiedHeader, manifest.Modified.Format(time.RFC3339Nano))
+	}
+	if manifest.KeepsExistingTags {
+		header.Set("If-None-Match", "*")
+	}
+	if len(manifest.AbsentChildren) > 0 {
+		header.Set(wire.AbsentChildrenHeader, strings.Join(manifest.AbsentChildren, ","))
+	}
 	return wrapError("put", route, c.sendRegistryWrite(ctx, &request{
 		method: http.MethodPut,
 		route:  route + "?" + url.Values{"tag": tags}.Encode(),
-		header: http.Header{"Content-Type": {manifest.MediaType}},
+		header: header,
 		data:   manifest.Data,
 	}))
 }

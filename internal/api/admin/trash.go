@@ -86,19 +86,22 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	restore := restoreFile
-	if file.Path.IsHidden() {
-		restore = oci.RestoreImage
+	target := volume.Target{
+		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
 	}
-	if err := restore(r.Context(), h.config.Volume, file, core.Precondition{MustNotExist: needsAbsence}); err != nil {
+	if file.Path.IsHidden() {
+		err = oci.RestoreImage(r.Context(), h.config.Volume, h.config.Mirror.ListPolicies(), file, target)
+	} else {
+		err = restoreFile(r.Context(), h.config.Volume, file, target)
+	}
+	if err != nil {
 		return nil, err
 	}
 	_ = h.config.Volume.PurgeTrashed(r.Context(), file.Path, file.Ref) // the entry expires in any case
 	return nil, nil
 }
 
-func restoreFile(ctx context.Context, files api.Volume, file core.File, precondition core.Precondition) error {
-	target := volume.Target{Path: file.Path, Attributes: file.Attributes, Precondition: precondition}
+func restoreFile(ctx context.Context, files api.Volume, file core.File, target volume.Target) error {
 	_, err := files.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: file.Fingerprint, Size: file.Size})
 	return err
 }

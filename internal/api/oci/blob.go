@@ -18,9 +18,6 @@ import (
 // leaseLifetime is how long a blob that no manifest references stays in its repository.
 const leaseLifetime = 24 * time.Hour
 
-// unlessTombstone keeps a write of a lease from replacing a tombstone, which is an empty file.
-var unlessTombstone = core.Precondition{NoneMatch: []core.Fingerprint{core.EmptyFingerprint}}
-
 func (r repository) getLeasePath(blobDigest digest.Digest) core.Path {
 	return r.joinPath("blobs", blobDigest.String(), "lease")
 }
@@ -61,63 +58,124 @@ func (r repository) newLinkListing(blobDigest digest.Digest) core.ListRequest {
 
 // findBlob returns the lease or a pin of a blob, or errBlobUnknown.
 func (r repository) findBlob(ctx context.Context, blobDigest digest.Digest) (core.File, error) {
-	cause := errBlobUnknown
+	link, _, err := r.findBlobAndLease(ctx, blobDigest)
+	return link, err
+}
+
+// findBlobAndLease is findBlob that also returns the lease or the tombstone, or else the zero value.
+func (r repository) findBlobAndLease(ctx context.Context, blobDigest digest.Digest) (link, lease core.File, _ error) {
 	for link, err := range walkFiles(ctx, r.volume, r.newLinkListing(blobDigest)) {
-		if err != nil || !isPlaceholder(link) {
-			return link, err
-		}
 		if link.Path == r.getLeasePath(blobDigest) {
-			cause = errBlobDeleted
+			lease = link
+		}
+		if err != nil || !isPlaceholder(link) {
+			return link, lease, err
 		}
 	}
-	return core.File{}, fmt.Errorf("%w: %s in repository %s", cause, blobDigest, r.name)
+	cause := errBlobUnknown
+	if isPlaceholder(lease) {
+		cause = errBlobDeleted
+	}
+	return core.File{}, lease, fmt.Errorf("%w: %s in repository %s", cause, blobDigest, r.name)
 }
 
 // renewLease keeps a blob for at least half of leaseLifetime. A client that was told that the blob
-// exists can then push its manifest, even if every other manifest is deleted first.
+// exists can then push its manifest, even if every other manifest is deleted first. link and lease are
+// the results of findBlobAndLease. It returns errBlobUnknown if the blob was deleted since.
 //
 // Retention removes the leases that predate an expired manifest, so a shorter rule, if not nil, needs a
 // new lease each time. That one stays for the rule's MaxAge.
-func (r repository) renewLease(ctx context.Context, blobDigest digest.Digest, link core.File, rule *core.Policy) error {
+func (r repository) renewLease(
+	ctx context.Context, blobDigest digest.Digest, link, lease core.File, rule *core.Policy,
+) error {
 	hasShortRule := rule != nil && rule.MaxAge < leaseLifetime
 	if !hasShortRule && link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
 		return nil
 	}
-	err := r.linkContent(ctx, inheritUploadMark(r.newLeaseTarget(blobDigest, unlessTombstone), link), link)
-	if errors.Is(err, core.ErrPrecondition) {
-		return nil
+	// A lease that another request has renewed meanwhile is as good as an own one.
+	for firstModified := lease.Modified; isPlaceholder(lease) || lease.Modified <= firstModified; {
+		precondition := core.Precondition{Ref: lease.Ref, MustNotExist: lease.Path == ""}
+		err := r.linkContent(ctx, inheritUploadMark(r.newLeaseTarget(blobDigest, precondition), link), link)
+		if !errors.Is(err, core.ErrPrecondition) {
+			return err
+		}
+		if link, lease, err = r.findBlobAndLease(ctx, blobDigest); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // deleteBlob replaces the lease with a tombstone, which keeps HEAD from linking the content again.
 // It returns errBlobInUse if a manifest references the blob.
 func (r repository) deleteBlob(ctx context.Context, blobDigest digest.Digest) error {
-	if _, err := r.findBlob(ctx, blobDigest); err != nil {
+	for {
+		link, err := r.findBlob(ctx, blobDigest)
+		if err == nil {
+			err = r.checkNoPin(ctx, blobDigest)
+		}
+		if err != nil {
+			return err
+		}
+		if link.Path != r.getLeasePath(blobDigest) { // a pin that was deleted between the two listings
+			continue
+		}
+		if err := r.deleteLease(ctx, blobDigest, link); !errors.Is(err, core.ErrPrecondition) {
+			return err
+		}
+	}
+}
+
+// deleteLease writes the tombstone last, so that a refusal or a crash leaves the lease as it was.
+func (r repository) deleteLease(ctx context.Context, blobDigest digest.Digest, lease core.File) error {
+	marked, err := r.markLease(ctx, lease)
+	if err != nil {
 		return err
 	}
-	// The first pass refuses before anything has changed.
-	if err := r.checkNoPin(ctx, blobDigest); err != nil {
-		return err
-	}
-	if _, err := r.putPlaceholder(ctx, r.getLeasePath(blobDigest), core.Precondition{}); err != nil {
-		return err
-	}
-	// A push reserves its pin before it looks for the blob, so it either sees the tombstone or has
+	// A push reserves its pin before it looks for the blob, so it either removes the mark or has
 	// its placeholder listed here. The preconditions then let only one of the two succeed.
-	return r.visitReservedPins(ctx, blobDigest, func(pin core.File) error {
+	err = r.visitReservedPins(ctx, blobDigest, func(pin core.File) error {
 		if err := r.deleteIfCurrent(ctx, pin); err != nil {
 			return err
 		}
-		switch _, err := r.volume.Stat(ctx, pin.Path); {
-		case err == nil:
-			return fmt.Errorf("%w: %s is referenced by a concurrent push", errBlobInUse, blobDigest)
-		case errors.Is(err, core.ErrNotFound):
-			return nil
-		default:
-			return err
+		if _, err := r.volume.Stat(ctx, pin.Path); err != nil {
+			return api.IgnoreNotFound(err)
 		}
+		return fmt.Errorf("%w: %s is referenced by a concurrent push", errBlobInUse, blobDigest)
 	})
+	if err == nil {
+		_, err = r.putPlaceholder(ctx, lease.Path, core.Precondition{Ref: marked.Ref})
+	}
+	return err
+}
+
+// markLease returns a version of lease with keyIsDeleting. A lost blob needs none, because no push can pin it.
+func (r repository) markLease(ctx context.Context, lease core.File) (core.File, error) {
+	if lease.Attributes.Metadata[keyIsDeleting] != "" {
+		return lease, nil
+	}
+	target := newRewriteTarget(lease)
+	target.Attributes.Metadata[keyIsDeleting] = "true"
+	marked, err := r.saveLink(ctx, target, lease)
+	if errors.Is(err, core.ErrContentMissing) {
+		return lease, nil
+	}
+	return marked, err
+}
+
+// retainBlob is findBlob for a push that has reserved its pin. It fails a delete that has missed the reservation.
+func (r repository) retainBlob(ctx context.Context, blobDigest digest.Digest) (core.File, error) {
+	for {
+		link, err := r.findBlob(ctx, blobDigest)
+		if link.Attributes.Metadata[keyIsDeleting] == "" {
+			return link, err
+		}
+		target := newRewriteTarget(link)
+		delete(target.Attributes.Metadata, keyIsDeleting)
+		if err := r.linkContent(ctx, target, link); !errors.Is(err, core.ErrPrecondition) {
+			return link, wrapLostReference(err)
+		}
+	}
 }
 
 // checkNoPin returns errBlobInUse if a manifest references the blob.

@@ -97,7 +97,8 @@ func listCandidateNames(
 			name, _, _ := group.SplitRepository()
 			found = append(found, name)
 		}
-		if lastName, _, hasMore := listing.Next.SplitRepository(); hasMore {
+		if listing.Next != "" {
+			lastName, _, _ := listing.Next.SplitRepository() // empty for the paths that all repositories share
 			// The paths of "app" sort after those of "app-2", so any prefix of lastName may be still to come.
 			for length := range len(lastName) {
 				found = append(found, lastName[:length])

@@ -58,7 +58,7 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 	}
 	claimant := c.chooseClaimant()
 	result, err := c.volume.Link(ctx, volume.LinkRequest{
-		Target:      c.newLeaseTarget(blobDigest, unlessTombstone),
+		Target:      c.newLeaseTarget(blobDigest, core.Precondition{MustNotExist: true}),
 		Fingerprint: fingerprint,
 		Size:        core.UnknownSize,
 		Claimant:    claimant,

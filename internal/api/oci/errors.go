@@ -68,7 +68,8 @@ func writeError(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="dedupvol"`)
 	}
 	body := map[string]string{"code": code, "message": err.Error()}
-	if code == "UNAVAILABLE" || code == "DENIED" { // Each stands for several classes that clients distinguish.
+	// Each of these codes stands for several classes that clients distinguish.
+	if code == "UNAVAILABLE" || code == "DENIED" || class.Status == http.StatusPreconditionFailed {
 		body["detail"] = class.Code
 	}
 	api.WriteJSON(w, class.Status, map[string]any{"errors": []any{body}})

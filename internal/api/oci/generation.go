@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -20,7 +21,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
-const intentPrefix = rootPrefix + ":intents/"
+const (
+	intentPrefix = rootPrefix + ":intents/"
+	// maxReservationWait bounds the wait for another push of the same manifest, whose node may have died.
+	maxReservationWait      = 5 * time.Second
+	reservationPollInterval = 20 * time.Millisecond
+)
 
 // generation is one attempt to store a manifest. The package comment has its invariants.
 type generation struct {
@@ -29,6 +35,8 @@ type generation struct {
 	manifest *manifest
 	// isUntagged spares a delete the search for tags, which reads all of the repository's.
 	isUntagged bool
+	// isNew is set during the attempt to commit the generation, which changes no tag.
+	isNew bool
 }
 
 // loadGeneration returns the generation of a committed manifest or an intent, or core.ErrNotFound.
@@ -38,21 +46,29 @@ func (r repository) loadGeneration(
 	ctx context.Context, file core.File, memory *admission.Reservation,
 ) (generation, error) {
 	id := file.Attributes.Metadata[keyGeneration]
+	lost := generation{repository: r, id: id, manifest: &manifest{digest: getDigest(file)}}
 	if file.Size == 0 || r.isLost(ctx, file) {
-		return generation{repository: r, id: id, manifest: &manifest{digest: getDigest(file)}}, nil
+		return lost, nil
 	}
 	if err := memory.Grow(ctx, file.Size*api.DocumentMemoryFactor); err != nil {
 		return generation{}, err
 	}
 	m, err := r.readManifest(ctx, file)
+	if core.IsLost(err) { // Only a read detects new corruption.
+		return lost, nil
+	}
 	return generation{repository: r, id: id, manifest: m}, err
+}
+
+func (g generation) getPinPath(blobDigest digest.Digest) core.Path {
+	return g.joinPath("blobs", blobDigest.String(), "pin-"+g.id)
 }
 
 // mapOwnedPaths maps each pin to the descriptors of its blob, and the parent and referrer entries to nil.
 func (g generation) mapOwnedPaths() map[core.Path][]imagespec.Descriptor {
 	owned := map[core.Path][]imagespec.Descriptor{}
 	for _, blob := range g.manifest.listBlobs() {
-		path := g.joinPath("blobs", blob.Digest.String(), "pin-"+g.id)
+		path := g.getPinPath(blob.Digest)
 		owned[path] = append(owned[path], blob)
 	}
 	for _, child := range g.manifest.children {
@@ -64,11 +80,9 @@ func (g generation) mapOwnedPaths() map[core.Path][]imagespec.Descriptor {
 	return owned
 }
 
-func (g generation) visitOwnedPaths(visit func(core.Path, []imagespec.Descriptor) error) error {
-	owned := g.mapOwnedPaths()
-	return runParallel(slices.Collect(maps.Keys(owned)), func(_ int, path core.Path) error {
-		return visit(path, owned[path])
-	})
+func (g generation) visitOwnedPaths(visit func(core.Path) error) error {
+	paths := slices.Collect(maps.Keys(g.mapOwnedPaths()))
+	return runParallel(paths, func(_ int, path core.Path) error { return visit(path) })
 }
 
 // newTarget describes a file of the generation that does not expire.
@@ -81,42 +95,54 @@ func (g generation) newTarget(path core.Path, precondition core.Precondition) vo
 	}}
 }
 
-// storeManifest makes one attempt to commit m. It returns core.ErrPrecondition if a concurrent
-// push, delete or sweep interfered, in which case the caller looks again.
-func (r repository) storeManifest(ctx context.Context, m *manifest) error {
+// storeManifest makes one attempt to commit m, and returns its generation. It returns core.ErrPrecondition if a
+// concurrent push, delete or sweep interfered, in which case the caller looks again.
+func (r repository) storeManifest(ctx context.Context, m *manifest) (generation, error) {
 	m, err := r.classifyItems(ctx, m)
 	if err != nil {
-		return err
+		return generation{}, err
 	}
-	g := generation{repository: r, id: rand.Text(), manifest: m}
+	reservation, err := r.reserveManifest(ctx, m.digest)
+	if err == nil {
+		err = r.pruneTagsOfIntents(ctx, m.digest)
+	}
+	if err != nil {
+		return generation{}, err
+	}
+	g := generation{repository: r, id: rand.Text(), manifest: m, isNew: true}
+	err = g.writeOwnedPaths(ctx, g.mapOwnedPaths(), func(intent core.File) error {
+		return g.commitManifest(ctx, reservation, intent)
+	})
+	g.isNew = false
+	return g, err
+}
 
+// writeOwnedPaths writes a part of mapOwnedPaths and then calls commit, under one intent.
+func (g generation) writeOwnedPaths(
+	ctx context.Context, owned map[core.Path][]imagespec.Descriptor, commit func(intent core.File) error,
+) error {
 	// Every path starts as an expiring placeholder, and all later writes are conditional on it. So
 	// once resolveIntent has deleted a path, no delayed write can recreate it without an expiry.
-	reservation, err := r.reserveManifest(ctx, m.digest)
-	if err != nil || !isPlaceholder(reservation) {
-		return err
-	}
-	err = g.visitOwnedPaths(func(path core.Path, _ []imagespec.Descriptor) error {
-		_, err := r.putPlaceholder(ctx, path, core.Precondition{})
-		return err
+	paths := slices.Collect(maps.Keys(owned))
+	err := runParallel(paths, func(_ int, path core.Path) error {
+		_, err := g.putPlaceholder(ctx, path, core.Precondition{MustNotExist: true})
+		return ignoreConflict(err)
 	})
 	if err != nil {
 		return err
 	}
 	return g.runWithIntent(ctx, func(intent core.File) error {
-		err := g.visitOwnedPaths(func(path core.Path, blobs []imagespec.Descriptor) error {
-			return g.fillPath(ctx, path, blobs)
+		err := runParallel(paths, func(_ int, path core.Path) error { return g.fillPath(ctx, path, owned[path]) })
+		if err != nil {
+			return err
+		}
+		err = runParallel(g.manifest.children, func(_ int, child imagespec.Descriptor) error {
+			return g.retainChild(ctx, child)
 		})
 		if err != nil {
 			return err
 		}
-		err = runParallel(m.children, func(_ int, child imagespec.Descriptor) error {
-			return r.retainChild(ctx, child)
-		})
-		if err != nil {
-			return err
-		}
-		return g.commitManifest(ctx, reservation, intent)
+		return commit(intent)
 	})
 }
 
@@ -124,17 +150,29 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) error {
 func (g generation) commitManifest(ctx context.Context, previous, intent core.File) error {
 	target := g.newTarget(previous.Path, core.Precondition{Ref: previous.Ref})
 	target.Attributes.Metadata[keyHasParentEntries] = "true"
+	if g.manifest.isReferrer {
+		target.Attributes.Metadata[keyIsReferrer] = "true"
+	}
+	target.Modified = g.manifest.restoredTime
 	return g.linkContent(ctx, target, intent)
 }
 
-// reserveManifest returns the file at a manifest's path: either the committed manifest, or a
-// placeholder that concurrent pushes share and only one can replace.
+// reserveManifest returns the placeholder at a manifest's path, which concurrent pushes share and only one can
+// replace. It returns core.ErrPrecondition if the manifest is committed. The pins of each generation count in the
+// quotas, so it first lets the push that wrote the placeholder finish.
 func (r repository) reserveManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
-	path := r.getManifestPath(manifestDigest)
+	path, deadline := r.getManifestPath(manifestDigest), time.Now().Add(maxReservationWait)
 	for {
 		file, err := r.putPlaceholder(ctx, path, core.Precondition{MustNotExist: true})
-		if errors.Is(err, core.ErrPrecondition) {
+		if !errors.Is(err, core.ErrPrecondition) {
+			return file, err
+		}
+		file, err = r.volume.Stat(ctx, path)
+		for isPlaceholder(file) && time.Now().Before(deadline) && core.Sleep(ctx, reservationPollInterval) {
 			file, err = r.volume.Stat(ctx, path)
+		}
+		if err == nil && !isPlaceholder(file) {
+			err = fmt.Errorf("%w: another push has committed %s", core.ErrPrecondition, manifestDigest)
 		}
 		if !errors.Is(err, core.ErrNotFound) {
 			return file, err
@@ -150,7 +188,7 @@ func (g generation) fillPath(ctx context.Context, path core.Path, descriptors []
 		_, err := api.SaveMarker(ctx, g.volume, target)
 		return err
 	}
-	blob, findErr := g.findBlob(ctx, descriptors[0].Digest)
+	blob, findErr := g.retainBlob(ctx, descriptors[0].Digest)
 	for _, descriptor := range descriptors {
 		if err := checkReference(descriptor, blob, findErr); err != nil {
 			return err
@@ -212,13 +250,22 @@ func (r repository) deleteManifestVersion(ctx context.Context, file core.File) e
 	})
 }
 
+// getIntentPrefix returns the prefix of the intents for the committed generations of a manifest.
+func (r repository) getIntentPrefix(manifestDigest digest.Digest) core.Path {
+	return intentPrefix + core.Path(r.name+":"+manifestDigest.String()+"/")
+}
+
 // runWithIntent records an intent, runs change and resolves the intent whatever the result. The
 // intent holds the manifest's bytes, so a sweep can find the owned paths if this node dies.
 func (g generation) runWithIntent(ctx context.Context, change func(intent core.File) error) error {
 	// A client that disconnects must not leave its pins until the next sweep.
 	ctx = context.WithoutCancel(ctx)
+	prefix := g.getIntentPrefix(g.manifest.digest)
+	if g.isNew {
+		prefix = intentPrefix
+	}
 	intent, err := g.volume.Put(ctx, volume.PutRequest{
-		Target: g.newTarget(intentPrefix+core.Path(rand.Text()), core.Precondition{}),
+		Target: g.newTarget(prefix+core.Path(rand.Text()), core.Precondition{}),
 		Body:   bytes.NewReader(g.manifest.content),
 		Size:   int64(len(g.manifest.content)),
 	})
@@ -240,7 +287,7 @@ func (g generation) runWithIntent(ctx context.Context, change func(intent core.F
 // abortIntent resolves an intent whose change may still apply. A delete that applied afterwards
 // would leave owned paths that nothing names.
 func (g generation) abortIntent(ctx context.Context, intent core.File) error {
-	switch file, err := g.fenceDeletes(ctx, g.manifest.digest); {
+	switch file, err := g.fenceDeletes(ctx, g.manifest.digest, renewal{keepsRank: true}); {
 	case errors.Is(err, core.ErrContentMissing):
 		// A lost manifest cannot be rewritten, so its intent stays until it is restored or deleted.
 		if file.Attributes.Metadata[keyGeneration] == g.id {
@@ -263,6 +310,9 @@ func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 		if err := g.deleteOwnedPaths(ctx); err != nil {
 			return err
 		}
+		if err := g.purgeUnlessTrashed(ctx); err != nil {
+			return err
+		}
 	}
 	if !isLive && !g.isUntagged {
 		if err := g.pruneTags(ctx, g.manifest.digest); err != nil {
@@ -274,9 +324,7 @@ func (g generation) resolveIntent(ctx context.Context, intent core.File) error {
 
 // deleteOwnedPaths searches the whole repository if the manifest that names the paths is lost.
 func (g generation) deleteOwnedPaths(ctx context.Context) error {
-	deletePath := func(path core.Path, _ []imagespec.Descriptor) error {
-		return g.deleteIfCurrent(ctx, core.File{Path: path})
-	}
+	deletePath := func(path core.Path) error { return g.deleteIfCurrent(ctx, core.File{Path: path}) }
 	if g.manifest.content != nil {
 		return g.visitOwnedPaths(deletePath)
 	}
@@ -284,7 +332,7 @@ func (g generation) deleteOwnedPaths(ctx context.Context) error {
 	for directory, suffix := range suffixes {
 		for file, err := range walkFiles(ctx, g.volume, core.ListRequest{Prefix: g.joinPath(directory, "")}) {
 			if strings.HasSuffix(string(file.Path), suffix) {
-				err = deletePath(file.Path, nil)
+				err = deletePath(file.Path)
 			}
 			if err != nil {
 				return err
@@ -292,24 +340,6 @@ func (g generation) deleteOwnedPaths(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,
-// and restarts its age under a retention rule.
-func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
-	file, err := r.statManifest(ctx, manifestDigest)
-	if err != nil {
-		return file, err
-	}
-	target := volume.Target{
-		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{Ref: file.Ref},
-	}
-	err = r.linkContent(ctx, target, file)
-	if errors.Is(err, core.ErrPrecondition) {
-		// A version that another request has written since is an equally good fence.
-		return r.statManifest(ctx, manifestDigest)
-	}
-	return file, err
 }
 
 // fenceCommit reports whether the generation is live. After false, it never will be: its commit is

@@ -53,9 +53,14 @@ func ListImages(ctx context.Context, volume api.Volume, query ImageQuery) (schem
 	return page.ImageList, nil
 }
 
+// maxImagePageItemCount ends a page after the repository with which it reaches 16 MiB.
+const maxImagePageItemCount = 16 << 20 / inventoryItemSize
+
 type imagePage struct {
 	schema.ImageList
 	limit int
+	// itemCount estimates the memory of the page, in units of inventoryItemSize.
+	itemCount int
 }
 
 // addRepository sets Next if the manifests above after do not all fit.
@@ -72,8 +77,19 @@ func (p *imagePage) addRepository(ctx context.Context, r repository, after diges
 		}
 		return nodes[:capacity]
 	})
+	if err != nil {
+		return err
+	}
 	p.Images = append(p.Images, images...)
-	return err
+	itemCount := 0
+	for _, image := range images {
+		itemCount += responseCopyCount + len(image.Tags) + len(image.Parents)
+	}
+	if p.itemCount += itemCount; p.itemCount >= maxImagePageItemCount {
+		p.Next = cmp.Or(p.Next, r.name)
+	}
+	memory := admission.NewReservation(ctx) // The end of the request releases it.
+	return memory.Grow(ctx, int64(itemCount)*inventoryItemSize)
 }
 
 // describeImages returns the manifests that selectNodes chooses, apart from those deleted meanwhile.
@@ -107,6 +123,7 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 	image := schema.Image{
 		Repository: r.name, Digest: node.digest.String(), MediaType: file.Attributes.ContentType,
 		Size: file.Size, Modified: file.Modified.Time(), Tags: []schema.Tag{},
+		ManifestSHA256: file.Fingerprint.String(), ManifestSize: file.Size,
 	}
 	for _, tag := range node.tags {
 		image.Tags = append(image.Tags, schema.Tag{Name: tag.name, Modified: tag.file.Modified.Time()})

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -21,24 +23,26 @@ const (
 )
 
 // runWithTagClaims calls push, unless the repository is immutable and one of tags names another manifest than m.
-// It moves the signature tags that m extends itself, and passes the other tags to push.
-func (c *call) runWithTagClaims(ctx context.Context, tags []string, m *manifest, push func(tags []string) error) error {
-	policy := c.handler.config.Policies.ListPolicies().FindProtection(c.joinPath()).ImmutablePolicy
+// It permits the move of a signature tag that m extends, by setting its precondition in tags. tags must be sorted,
+// which prevents a deadlock of two pushes.
+func (r repository) runWithTagClaims(
+	ctx context.Context, policies core.Policies, tags []volume.Target, m *manifest, push func() error,
+) error {
+	policy := policies.FindProtection(r.joinPath()).ImmutablePolicy
 	if policy == nil {
-		return push(tags)
+		return push()
 	}
 	var claims []core.File
 	defer func() {
 		// A claim that remains expires.
 		api.DeleteConcurrently(claims, func(claim core.File) error {
-			return c.deleteIfCurrent(context.WithoutCancel(ctx), claim)
+			return r.deleteIfCurrent(context.WithoutCancel(ctx), claim)
 		})
 	}()
-	var plainTags []string
-	var extendedTags []core.File
-	// The order prevents a deadlock of two pushes.
-	for _, tag := range slices.Compact(slices.Sorted(slices.Values(tags))) {
-		claim, tagFile, err := c.claimTag(ctx, tag)
+	var extendedTags []string
+	for index := range tags {
+		tag := path.Base(string(tags[index].Path))
+		claim, tagFile, err := r.claimTag(ctx, tag)
 		if claim.Path != "" {
 			claims = append(claims, claim)
 		}
@@ -47,27 +51,26 @@ func (c *call) runWithTagClaims(ctx context.Context, tags []string, m *manifest,
 		}
 		switch current := getDigest(tagFile); {
 		case current == "" || current == m.digest:
-			plainTags = append(plainTags, tag)
 		case tagFile.Path.IsSignatureTag():
-			if err := c.checkSignaturesKept(ctx, tagFile, m); err != nil {
+			if err := r.checkSignaturesKept(ctx, tagFile, m); err != nil {
 				return err
 			}
-			extendedTags = append(extendedTags, tagFile)
+			tags[index].Precondition.Ref, extendedTags = tagFile.Ref, append(extendedTags, tag)
 		default:
 			return fmt.Errorf("%w: tag %s:%s names %s, and nothing under the prefix %q can be changed or deleted",
-				core.ErrImmutable, c.name, tag, current, policy.Prefix)
+				core.ErrImmutable, r.name, tag, current, policy.Prefix)
 		}
 	}
-	if err := push(plainTags); err != nil {
-		return err
+	err := push()
+	if errors.Is(err, core.ErrPrecondition) && len(extendedTags) > 0 {
+		return fmt.Errorf("%w: another push has changed tag %s:%s; sign again",
+			core.ErrImmutable, r.name, strings.Join(extendedTags, " or "))
 	}
-	return runParallel(extendedTags, func(_ int, tagFile core.File) error {
-		return c.extendSignatureTag(ctx, tagFile, m)
-	})
+	return err
 }
 
-// claimTag waits until it holds the claim on tag or the tag exists. It returns the claim, if it has taken it,
-// and the tag, if it exists.
+// claimTag waits until it holds the claim on tag or the tag can no longer change. It returns the claim, if it has
+// taken it, and the tag, if it exists.
 func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile core.File, _ error) {
 	claimPath := r.joinPath("claims", "tags", tag)
 	for deadline := time.Now().Add(tagClaimTimeout); time.Now().Before(deadline); {
@@ -81,7 +84,8 @@ func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile co
 		}
 		// A previous holder wrote the tag before it released the claim.
 		tagFile, err := r.volume.Stat(ctx, r.joinPath("tags", tag))
-		if !isHeldByOther || !errors.Is(err, core.ErrNotFound) {
+		mayChange := errors.Is(err, core.ErrNotFound) || tagFile.Path.IsSignatureTag()
+		if !isHeldByOther || !mayChange {
 			return claim, tagFile, api.IgnoreNotFound(err)
 		}
 		if !core.Sleep(ctx, tagClaimPollInterval) {

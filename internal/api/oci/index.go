@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -16,6 +17,10 @@ import (
 func (r repository) classifyItems(ctx context.Context, m *manifest) (*manifest, error) {
 	isChild, isBlob := make([]bool, len(m.Manifests)), make([]bool, len(m.Manifests))
 	err := runParallel(m.Manifests, func(index int, item imagespec.Descriptor) (err error) {
+		if slices.Contains(m.absentChildren, item.Digest) {
+			isChild[index] = true
+			return nil
+		}
 		isChild[index], isBlob[index], err = r.classifyItem(ctx, item)
 		return err
 	})
@@ -57,9 +62,17 @@ func (g generation) getParentEntryPath(childDigest digest.Digest) core.Path {
 
 // retainChild follows the write of a child's parent entry. A delete that missed the entry read the
 // child before that. So it has either happened, and the index is refused, or it is fenced here.
-func (r repository) retainChild(ctx context.Context, child imagespec.Descriptor) error {
-	file, err := r.fenceDeletes(ctx, child.Digest)
-	return wrapLostReference(checkReference(child, file, err))
+func (g generation) retainChild(ctx context.Context, child imagespec.Descriptor) error {
+	file, err := g.fenceDeletes(ctx, child.Digest, g.manifest.newRenewal())
+	return wrapLostReference(g.manifest.checkChild(child, file, err))
+}
+
+// checkChild is checkReference for a child of m.
+func (m *manifest) checkChild(child imagespec.Descriptor, file core.File, lookupErr error) error {
+	if errors.Is(lookupErr, errManifestUnknown) && slices.Contains(m.absentChildren, child.Digest) {
+		return nil
+	}
+	return checkReference(child, file, lookupErr)
 }
 
 // checkNoParent returns errManifestInUse if a manifest has a parent entry.

@@ -18,8 +18,17 @@ import (
 const inventoryItemSize = 512
 
 // referrerTagPattern matches the tags by which clients attach content to a subject without the referrers
-// API: the specification's "sha256-HEX", and cosign's "sha256-HEX.sig", ".att" and ".sbom".
-var referrerTagPattern = regexp.MustCompile(`^sha256-([0-9a-f]{64})(\.[a-z]+)?$`)
+// API: the specification's "sha256-HEX", and "sha256-HEX.SUFFIX" such as cosign's ".sig".
+var referrerTagPattern = regexp.MustCompile(`^sha256-([0-9a-f]{64})(\..+)?$`)
+
+// parseSubject returns the manifest to which tag attaches the manifest tagged, or "".
+func parseSubject(tag string, tagged digest.Digest) digest.Digest {
+	match := referrerTagPattern.FindStringSubmatch(tag)
+	if match == nil || match[1] == tagged.Encoded() {
+		return ""
+	}
+	return digest.NewDigestFromEncoded(digest.SHA256, match[1])
+}
 
 // inventory is the graph of a repository's manifests and tags. It is no snapshot, but each manifest was
 // read before all parent entries and tags.
@@ -35,6 +44,12 @@ type manifestNode struct {
 	subject           *manifestNode
 	referrers         []*manifestNode
 	referrerTags      []*tagNode
+	// subjectDigest is set even if the inventory lacks that manifest.
+	subjectDigest digest.Digest
+	// isReferrer is keyIsReferrer.
+	isReferrer bool
+	// hasUnknownChildren marks an index of disk format 1 whose bytes are lost.
+	hasUnknownChildren bool
 	// isRemoved marks the record that retention has left of a deleted manifest. Its file is zero.
 	isRemoved bool
 }
@@ -44,8 +59,9 @@ type tagNode struct {
 	name     string
 	file     core.File
 	manifest *manifestNode
-	// subject is set if name matches referrerTagPattern, and the inventory has that manifest, which is not the tag's.
-	subject *manifestNode
+	// subjectDigest is the result of parseSubject. subject is set if the inventory has that manifest.
+	subjectDigest digest.Digest
+	subject       *manifestNode
 }
 
 // loadInventory adds the inventory to memory.
@@ -71,6 +87,7 @@ func (r repository) loadInventory(ctx context.Context, memory *admission.Reserva
 	}
 	for _, file := range format1Indexes {
 		err := r.visitManifest(ctx, file, func(index *manifest) {
+			graph[index.digest].hasUnknownChildren = index.content == nil
 			for _, child := range index.children {
 				graph[index.digest].addChild(graph[child.Digest])
 			}
@@ -103,7 +120,7 @@ func splitPath(path core.Path) (directory, name string) {
 
 func (graph inventory) addFile(file core.File) {
 	directory, name := splitPath(file.Path)
-	ownerDigest := getDigest(file)
+	ownerDigest, isReferrer := getDigest(file), file.Attributes.Metadata[keyIsReferrer] != ""
 	file.Attributes = core.Attributes{}
 	if directory == "tags" && graph[ownerDigest] == nil {
 		// A tag that has moved to a new manifest during the listing must not be missing from it.
@@ -111,23 +128,21 @@ func (graph inventory) addFile(file core.File) {
 	}
 	switch owner := graph[ownerDigest]; {
 	case directory == "manifests":
-		graph[ownerDigest] = &manifestNode{digest: ownerDigest, file: file}
+		graph[ownerDigest] = &manifestNode{digest: ownerDigest, file: file, isReferrer: isReferrer}
 	case directory == "removed" && owner == nil:
 		graph[ownerDigest] = &manifestNode{digest: ownerDigest, isRemoved: true}
 	case owner == nil: // It was deleted, or pushed during the listing.
 	case directory == "parents":
 		owner.addChild(graph[digest.Digest(name)])
 	case directory == "referrers" && owner.subject == nil:
-		if owner.subject = graph[digest.Digest(name)]; owner.subject != nil {
+		owner.subjectDigest = digest.Digest(name)
+		if owner.subject = graph[owner.subjectDigest]; owner.subject != nil {
 			owner.subject.referrers = append(owner.subject.referrers, owner)
 		}
 	case directory == "tags":
-		tag := &tagNode{name: name, file: file, manifest: owner}
+		tag := &tagNode{name: name, file: file, manifest: owner, subjectDigest: parseSubject(name, ownerDigest)}
 		owner.tags, owner.isRemoved = append(owner.tags, tag), false
-		if match := referrerTagPattern.FindStringSubmatch(name); match != nil && match[1] != ownerDigest.Encoded() {
-			tag.subject = graph[digest.NewDigestFromEncoded(digest.SHA256, match[1])]
-		}
-		if tag.subject != nil {
+		if tag.subject = graph[tag.subjectDigest]; tag.subject != nil {
 			tag.subject.referrerTags = append(tag.subject.referrerTags, tag)
 		}
 	}

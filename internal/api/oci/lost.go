@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 // checkContent is Volume.CheckContent for a file that may come from a listing.
@@ -23,44 +25,85 @@ func (r repository) isLost(ctx context.Context, file core.File) bool {
 	return errors.Is(r.checkContent(ctx, file), core.ErrContentMissing)
 }
 
-// needsUpload reports whether a HEAD must miss file because its bytes are lost. A client skips
-// whatever a HEAD finds, so no push could otherwise restore them.
-func (c *call) needsUpload(ctx context.Context, file core.File) bool {
-	return c.hasGrant(auth.Write) && c.isLost(ctx, file)
+// findLostContent returns core.ErrContentMissing if the bytes of the manifest in file are lost, or those of a blob
+// or a manifest that it references at any depth. Content that cannot be checked now does not count as lost.
+func (r repository) findLostContent(ctx context.Context, file core.File) error {
+	isVisited := map[digest.Digest]bool{}
+	for level := []digest.Digest{getDigest(file)}; len(level) > 0; {
+		var mu sync.Mutex
+		var nextLevel []digest.Digest
+		err := runParallel(level, func(_ int, manifestDigest digest.Digest) error {
+			children, err := r.checkOwnContent(ctx, manifestDigest)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, child := range children {
+				if !isVisited[child.Digest] {
+					isVisited[child.Digest], nextLevel = true, append(nextLevel, child.Digest)
+				}
+			}
+			return err
+		})
+		if level = nextLevel; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// confirmManifest completes a repeated push of m, which is committed as file. It restores the bytes
-// of m if they are lost, and fails if those of a blob or a child are.
-func (r repository) confirmManifest(ctx context.Context, m *manifest, file core.File) error {
-	if r.volume.CheckContent(ctx, file.Fingerprint) != nil {
+// checkOwnContent is findLostContent for one manifest and its blobs. It returns the children.
+func (r repository) checkOwnContent(ctx context.Context, manifestDigest digest.Digest) ([]imagespec.Descriptor, error) {
+	file, err := r.statManifest(ctx, manifestDigest)
+	if err != nil {
+		return nil, nil
+	}
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	g, err := r.loadGeneration(ctx, file, &memory)
+	if err != nil {
+		return nil, nil
+	}
+	if g.manifest.content == nil {
+		return nil, newLostError(manifestDigest)
+	}
+	return g.manifest.children, runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
+		if link, err := r.findBlob(ctx, blob.Digest); err == nil && r.isLost(ctx, link) {
+			return newLostError(blob.Digest)
+		}
+		return nil
+	})
+}
+
+func newLostError(lost digest.Digest) error {
+	return fmt.Errorf("%w: the bytes of %s are lost", core.ErrContentMissing, lost)
+}
+
+// confirmManifest continues a repeated push of the manifest, which is committed as file. It restores the bytes
+// of the manifest if they are lost, and fails if those of a blob or a child are.
+func (g generation) confirmManifest(ctx context.Context, file core.File) error {
+	if g.volume.CheckContent(ctx, file.Fingerprint) != nil {
 		// The save of the intent replaces the replicas.
-		g := generation{repository: r, id: file.Attributes.Metadata[keyGeneration], manifest: m}
 		if err := g.runWithIntent(ctx, func(core.File) error { return nil }); err != nil {
 			return err
 		}
 	}
-	m, err := r.classifyItems(ctx, m)
-	if err != nil {
-		return err
-	}
-	err = runParallel(m.children, func(_ int, descriptor imagespec.Descriptor) error {
-		child, err := r.statManifest(ctx, descriptor.Digest)
-		if err := checkReference(descriptor, child, err); err != nil {
+	err := runParallel(g.manifest.children, func(_ int, descriptor imagespec.Descriptor) error {
+		child, lookupErr := g.statManifest(ctx, descriptor.Digest)
+		if err := g.manifest.checkChild(descriptor, child, lookupErr); err != nil || lookupErr != nil {
 			return err
 		}
-		return wrapLostReference(r.volume.CheckContent(ctx, child.Fingerprint))
+		return wrapLostReference(g.volume.CheckContent(ctx, child.Fingerprint))
 	})
 	if err != nil {
 		return err
 	}
-	return runParallel(m.listBlobs(), func(_ int, descriptor imagespec.Descriptor) error {
-		blob, err := r.findBlob(ctx, descriptor.Digest)
+	return runParallel(g.manifest.listBlobs(), func(_ int, descriptor imagespec.Descriptor) error {
+		blob, err := g.findBlob(ctx, descriptor.Digest)
 		if errors.Is(err, errBlobUnknown) { // an omitted foreign layer, or a delete that follows this push
 			return nil
 		} else if err != nil {
 			return err
 		}
-		return wrapLostReference(r.checkContent(ctx, blob))
+		return wrapLostReference(g.checkContent(ctx, blob))
 	})
 }
 

@@ -34,6 +34,14 @@ type manifest struct {
 	// children and indexedBlobs are the items of Manifests that may be manifests and that may be blobs.
 	// An item of unknown media type is in both until classifyItems has looked it up.
 	children, indexedBlobs []imagespec.Descriptor
+
+	// restoredTime, if nonzero, makes the push of the manifest a restore, which changes no rank under a retention
+	// rule. It is the modification time of the manifest if that is not stored yet.
+	restoredTime core.Timestamp
+	// absentChildren may be missing from the repository. Disk format 1 permitted the delete of a listed manifest.
+	absentChildren []digest.Digest
+	// isReferrer gives a new generation keyIsReferrer.
+	isReferrer bool
 }
 
 // elementCount sums the lengths of the JSON arrays that are decoded into it: a key may be repeated.
@@ -83,6 +91,7 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 	}
 	m.children = m.Manifests
 	m.indexedBlobs = slices.DeleteFunc(slices.Clone(m.Manifests), descriptor.HasManifestType)
+	m.isReferrer = slices.ContainsFunc(m.Layers, isSignatureLayer)
 	return m, nil
 }
 

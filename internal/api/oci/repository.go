@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"regexp"
 	"strings"
 	"time"
@@ -36,6 +37,10 @@ const (
 	keyRepository  = "repository"
 	// keyHasParentEntries marks a manifest that wrote the parent entries of its children, if it has any.
 	keyHasParentEntries = "has-parent-entries"
+	// keyIsReferrer marks a manifest that a tag attaches, or has attached, to another one, such as a signature.
+	keyIsReferrer = "is-referrer"
+	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
+	keyIsDeleting = "is-deleting"
 )
 
 var namePattern = regexp.MustCompile(`^[a-z0-9]+(([._/]|__|-+)[a-z0-9]+)*$`)
@@ -96,11 +101,31 @@ func computeExpiry(lifetime time.Duration) core.Timestamp {
 
 // linkContent saves the content of source at target.
 func (r repository) linkContent(ctx context.Context, target volume.Target, source core.File) error {
-	return api.UseListedContent(ctx, r.volume, []core.File{source}, func() error {
+	_, err := r.saveLink(ctx, target, source)
+	return err
+}
+
+// saveLink is linkContent that returns the new file.
+func (r repository) saveLink(ctx context.Context, target volume.Target, source core.File) (core.File, error) {
+	var result volume.SaveResult
+	err := api.UseListedContent(ctx, r.volume, []core.File{source}, func() (err error) {
 		request := volume.LinkRequest{Target: target, Fingerprint: source.Fingerprint, Size: source.Size}
-		_, err := r.volume.Link(ctx, request)
+		result, err = r.volume.Link(ctx, request)
 		return err
 	})
+	return result.File, err
+}
+
+// newRewriteTarget describes the next version of file, with the same modification time. Its save restarts the age
+// under a retention rule, and fails if file is no longer current.
+func newRewriteTarget(file core.File) volume.Target {
+	target := volume.Target{
+		Path: file.Path, Attributes: file.Attributes, Modified: file.Modified,
+		Precondition: core.Precondition{Ref: file.Ref},
+	}
+	target.Attributes.Metadata = map[string]string{}
+	maps.Copy(target.Attributes.Metadata, file.Attributes.Metadata)
+	return target
 }
 
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.

@@ -3,20 +3,25 @@ package oci
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 
+	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
 // deletesPerConfirmation bounds the deletes that can follow the removal of their rule.
 const deletesPerConfirmation = 256
+
+var errNewestChanged = errors.New("one of the newest tags or images was removed during a pass")
 
 // retentionPass applies a rule to one repository, once.
 type retentionPass struct {
@@ -27,6 +32,9 @@ type retentionPass struct {
 	confirmRule func(context.Context) error
 	logger      *slog.Logger
 
+	graph inventory
+	plan  retentionPlan
+
 	mu        sync.Mutex
 	isDeleted map[core.Path]bool
 }
@@ -35,44 +43,86 @@ type retentionPass struct {
 type expiredItem struct {
 	file       core.File
 	deleteFile func(context.Context, core.File) error
+	// holders are the other manifests whose push or pull would keep the item. They may be empty.
+	holders []digest.Digest
 }
 
-func (p *retentionPass) applyRule(ctx context.Context) error {
-	graph, err := p.loadInventory(ctx, &admission.Reservation{})
-	if err != nil {
+func (p *retentionPass) applyRule(ctx context.Context) (err error) {
+	if p.graph, err = p.loadInventory(ctx, &admission.Reservation{}); err != nil {
 		return err
 	}
-	plan := planRetention(graph, p.rule, p.now)
-	p.isDeleted = map[core.Path]bool{}
+	p.plan, p.isDeleted = planRetention(p.graph, p.rule, p.now), map[core.Path]bool{}
 	for {
-		ready := plan.takeReady(p.isDeleted)
+		ready := p.plan.takeReady(p.isDeleted)
 		var items []expiredItem
 		for _, tag := range ready.tags {
-			items = append(items, expiredItem{tag.file, p.deleteIfUnused})
+			holders := []digest.Digest{tag.subjectDigest}
+			if p.rule.IsSinceRead {
+				holders = append(holders, tag.manifest.digest)
+			}
+			items = append(items, expiredItem{tag.file, p.deleteIfUnused, holders})
 		}
 		for _, node := range ready.manifests {
-			items = append(items, expiredItem{node.file, p.chooseManifestDelete(node)})
+			items = append(items, expiredItem{node.file, p.chooseManifestDelete(node), []digest.Digest{node.subjectDigest}})
 		}
 		if len(items) == 0 {
 			return nil
 		}
 		for batch := range slices.Chunk(items, deletesPerConfirmation) {
-			if err := p.deleteItems(ctx, batch); err != nil {
+			if err := p.deleteItems(ctx, batch); errors.Is(err, errNewestChanged) {
+				return nil // The next pass plans again.
+			} else if err != nil {
 				return err
 			}
 		}
 	}
 }
 
+// confirmNewest returns errNewestChanged unless all of plan.newest still have their ranks. A manifest with a
+// later time may have gained a tag or a parent.
+func (p *retentionPass) confirmNewest(ctx context.Context) error {
+	paths := batching.Map(p.plan.newest, func(file core.File) core.Path { return file.Path })
+	for index, current := range p.volume.StatAll(ctx, paths) {
+		if err := api.IgnoreNotFound(current.Err); err != nil {
+			return err
+		}
+		if current.Err != nil || p.rule.IsUntaggedOnly && current.File.Modified != p.plan.newest[index].Modified {
+			return errNewestChanged
+		}
+	}
+	return nil
+}
+
+// deleteItem returns core.ErrPrecondition if item, or one of its holders, was written or read since the inventory.
+func (p *retentionPass) deleteItem(ctx context.Context, item expiredItem) error {
+	for _, holder := range item.holders {
+		if holder == "" {
+			continue
+		}
+		current, err := p.statManifest(ctx, holder)
+		if errors.Is(err, errManifestUnknown) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if listed := p.graph[holder]; listed == nil || listed.file.Ref != current.Ref ||
+			listed.file.GetLastUse() != current.GetLastUse() {
+			return fmt.Errorf("%w: manifest %s was used during the pass", core.ErrPrecondition, holder)
+		}
+	}
+	return item.deleteFile(ctx, item.file)
+}
+
 // chooseManifestDelete makes the delete of a manifest with referrer tags leave a record. If this pass then fails,
-// the next can tell those tags from the ones whose subject is in another repository.
+// or they are too young, a later one can tell those tags from the ones whose subject is in another repository.
 func (p *retentionPass) chooseManifestDelete(node *manifestNode) func(context.Context, core.File) error {
 	if !p.rule.IsUntaggedOnly || len(node.referrerTags) == 0 {
 		return p.expireManifest
 	}
 	return func(ctx context.Context, listed core.File) error {
 		record := volume.Target{Path: p.joinPath("removed", node.digest.String()), Attributes: core.Attributes{
-			Metadata: map[string]string{keyDigest: node.digest.String()}, Expires: computeExpiry(leaseLifetime),
+			Metadata: map[string]string{keyDigest: node.digest.String()},
+			Expires:  computeExpiry(leaseLifetime).Add(p.rule.MaxAge),
 		}}
 		if _, err := api.SaveMarker(ctx, p.volume, record); err != nil {
 			return err
@@ -85,8 +135,11 @@ func (p *retentionPass) deleteItems(ctx context.Context, items []expiredItem) er
 	if err := p.confirmRule(ctx); err != nil {
 		return err
 	}
+	if err := p.confirmNewest(ctx); err != nil {
+		return err
+	}
 	return runParallel(items, func(_ int, item expiredItem) error {
-		switch err := item.deleteFile(ctx, item.file); {
+		switch err := p.deleteItem(ctx, item); {
 		case isConflict(err), errors.Is(err, errManifestInUse), errors.Is(err, core.ErrImmutable):
 			return nil
 		case err != nil:
@@ -131,7 +184,7 @@ func (r repository) expireManifest(ctx context.Context, listed core.File) error 
 	return runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
 		// A lease that is newer than the manifest belongs to a later push.
 		lease, err := r.volume.Stat(ctx, r.getLeasePath(blob.Digest))
-		if err != nil || isPlaceholder(lease) || lease.Modified > file.Modified {
+		if err != nil || isPlaceholder(lease) || lease.Modified > file.GetLastWrite() {
 			return api.IgnoreNotFound(err)
 		}
 		return r.deleteIfCurrent(ctx, lease)

@@ -7,10 +7,18 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// maxRankingDelay bounds the time for which a new manifest is not ranked as an untagged image. Its push may still
+// continue with a tag, or with an index that lists it.
+const maxRankingDelay = leaseLifetime
+
 // retentionPlan lists what a rule deletes from one repository.
 type retentionPlan struct {
 	tags      []*tagNode
 	manifests []*manifestNode
+	// newest has the tags or manifests that core.Policy.KeepLastCount keeps.
+	newest []core.File
+	// reachesSubject has the paths of the referrers that would keep their own subjects, and so cannot wait for them.
+	reachesSubject map[core.Path]bool
 }
 
 // planRetention keeps the tags and manifests that rule exempts or that are too young, and all that they
@@ -23,15 +31,7 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 	}
 	kept := keptSet{}
 	for _, tag := range tags {
-		// Reads are recorded on the manifest, and a rewrite of it replaces that record with a later write.
-		file := tag.file
-		file.LastRead = tag.manifest.file.GetLastUse()
-		isKept := rule.ComputeExpiry(&file) > now
-		if rule.IsUntaggedOnly {
-			// A referrer tag stays only with its subject. One that has none may belong to another repository.
-			isKept = tag.subject == nil
-		}
-		if isKept {
+		if !tag.isExpired(rule, now) {
 			kept.addTag(tag)
 		}
 	}
@@ -41,16 +41,63 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 		}
 	}
 	if rule.IsUntaggedOnly {
-		for _, node := range selectNewest(nodes, rule.KeepLastCount, (*manifestNode).getRankedFile) {
+		settled := slices.DeleteFunc(slices.Clone(nodes), func(node *manifestNode) bool {
+			return node.file.GetLastWrite().Add(min(rule.MaxAge, maxRankingDelay)) > now
+		})
+		for _, node := range selectNewest(settled, rule.KeepLastCount, (*manifestNode).getRankedFile) {
+			kept.addManifest(node)
+			plan.newest = append(plan.newest, node.file)
+		}
+	} else {
+		for _, tag := range selectNewest(tags, rule.KeepLastCount, (*tagNode).getRankedFile) {
+			kept.addTag(tag)
+			plan.newest = append(plan.newest, tag.file)
+		}
+	}
+	if slices.ContainsFunc(nodes, func(node *manifestNode) bool { return node.hasUnknownChildren && kept[node.file.Path] }) {
+		for _, node := range nodes {
 			kept.addManifest(node)
 		}
 	}
-	for _, tag := range selectNewest(tags, rule.KeepLastCount, (*tagNode).getRankedFile) {
-		kept.addTag(tag)
-	}
 	plan.tags = slices.DeleteFunc(tags, func(tag *tagNode) bool { return kept[tag.file.Path] })
 	plan.manifests = slices.DeleteFunc(nodes, func(node *manifestNode) bool { return kept[node.file.Path] })
+	plan.findCycles()
 	return plan
+}
+
+// isExpired reports whether t is kept only if it is among the newest, or with its subject.
+func (t *tagNode) isExpired(rule *core.Policy, now core.Timestamp) bool {
+	// Reads by digest are recorded on the manifest, and a rewrite of it replaces that record with a later write.
+	file := t.file
+	file.LastRead = max(file.LastRead, t.manifest.file.GetLastUse())
+	if rule.ComputeExpiry(&file) > now {
+		return false
+	}
+	if !rule.IsUntaggedOnly {
+		return true
+	}
+	// A subject that was never seen here may be in another repository. The tag expires no earlier than its
+	// manifest, which could otherwise be taken for an image.
+	hasLocalSubject := t.subject != nil && (t.subject.isRemoved || t.subject.file.Path != "")
+	return hasLocalSubject && rule.ComputeExpiry(&t.manifest.file) <= now
+}
+
+// findCycles sets reachesSubject.
+func (p *retentionPlan) findCycles() {
+	p.reachesSubject = map[core.Path]bool{}
+	addReferrer := func(path core.Path, node, subject *manifestNode) {
+		if subject != nil {
+			reached := keptSet{}
+			reached.addManifest(node)
+			p.reachesSubject[path] = reached[subject.file.Path]
+		}
+	}
+	for _, tag := range p.tags {
+		addReferrer(tag.file.Path, tag.manifest, tag.subject)
+	}
+	for _, node := range p.manifests {
+		addReferrer(node.file.Path, node, node.subject)
+	}
 }
 
 // keptSet holds the paths of tags and manifests, and of all that they reach.
@@ -84,7 +131,7 @@ func (t *tagNode) getRankedFile() *core.File {
 
 // getRankedFile returns nil unless n is an untagged image that is part of no other.
 func (n *manifestNode) getRankedFile() *core.File {
-	if len(n.tags) > 0 || len(n.parents) > 0 || n.subject != nil {
+	if len(n.tags) > 0 || len(n.parents) > 0 || n.subjectDigest != "" || n.isReferrer {
 		return nil
 	}
 	return &n.file
@@ -101,12 +148,12 @@ func selectNewest[Item any](items []Item, count int, getFile func(Item) *core.Fi
 // refused, for example because of a concurrent push, everything that its item reaches stays too.
 func (p *retentionPlan) takeReady(isDeleted map[core.Path]bool) (ready retentionPlan) {
 	isManifestStored := func(node *manifestNode) bool {
-		return node != nil && !node.isRemoved && !isDeleted[node.file.Path]
+		return node != nil && node.file.Path != "" && !isDeleted[node.file.Path]
 	}
 	isTagStored := func(tag *tagNode) bool { return !isDeleted[tag.file.Path] }
 	var waiting retentionPlan
 	for _, tag := range p.tags {
-		if isManifestStored(tag.subject) {
+		if isManifestStored(tag.subject) && !p.reachesSubject[tag.file.Path] {
 			waiting.tags = append(waiting.tags, tag)
 		} else {
 			ready.tags = append(ready.tags, tag)
@@ -114,12 +161,13 @@ func (p *retentionPlan) takeReady(isDeleted map[core.Path]bool) (ready retention
 	}
 	for _, node := range p.manifests {
 		isListed := slices.ContainsFunc(node.parents, isManifestStored)
-		if isListed || isManifestStored(node.subject) || slices.ContainsFunc(node.tags, isTagStored) {
+		waitsForSubject := isManifestStored(node.subject) && !p.reachesSubject[node.file.Path]
+		if isListed || waitsForSubject || slices.ContainsFunc(node.tags, isTagStored) {
 			waiting.manifests = append(waiting.manifests, node)
 		} else {
 			ready.manifests = append(ready.manifests, node)
 		}
 	}
-	*p = waiting
+	p.tags, p.manifests = waiting.tags, waiting.manifests
 	return ready
 }

@@ -61,7 +61,7 @@ func TestPlanRetention(t *testing.T) {
 	}{
 		"age":             {expected: []string{"a b i U V", "A B I", "sha256-I.sig C", "R S"}},
 		"untagged":        {rule: core.Policy{IsUntaggedOnly: true}, expected: []string{"U V"}},
-		"last untagged":   {rule: core.Policy{IsUntaggedOnly: true, KeepLastCount: 2}, expected: []string{"U"}},
+		"last untagged":   {rule: core.Policy{IsUntaggedOnly: true, KeepLastCount: 1}, expected: []string{"U"}},
 		"last tags":       {rule: core.Policy{KeepLastCount: 2}, expected: []string{"a U V", "A"}},
 		"since read":      {rule: core.Policy{IsSinceRead: true, KeepLastCount: 1}, expected: []string{"a U V", "A"}},
 		"tag is moved":    {refused: "i", expected: []string{"a b U V", "A B"}},

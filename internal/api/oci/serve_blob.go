@@ -36,14 +36,17 @@ func (c *call) serveBlobHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	link, err := c.findBlob(ctx, blobDigest)
+	link, lease, err := c.findBlobAndLease(ctx, blobDigest)
 	switch {
-	case err == nil && c.needsUpload(ctx, link):
+	case err == nil && c.hasGrant(auth.Write) && c.isLost(ctx, link):
+		// A client skips whatever a HEAD finds, so no push could otherwise restore the bytes.
 		err = fmt.Errorf("%w: the bytes of %s are lost", errBlobUnknown, blobDigest)
 	case err == nil && c.hasGrant(auth.Write):
 		// Pulls send HEAD too, and must succeed while the volume refuses writes.
 		rule := c.findRule(c.handler.config.Policies.ListPolicies())
-		if err := c.renewLease(ctx, blobDigest, link, rule); err != nil {
+		if err := c.renewLease(ctx, blobDigest, link, lease, rule); errors.Is(err, errBlobUnknown) {
+			return err
+		} else if err != nil {
 			api.RecordError(c.response, err)
 		}
 	case errors.Is(err, errBlobUnknown) && !errors.Is(err, errBlobDeleted) && c.hasGrant(auth.Write|auth.Link):
@@ -63,6 +66,8 @@ func (c *call) serveBlobDelete(ctx context.Context) error {
 	if err := c.deleteBlob(ctx, blobDigest); err != nil {
 		return err
 	}
+	// The volume logs only the deletes of paths that users can name.
+	c.handler.config.Logger.InfoContext(ctx, "delete", "path", c.name+"@"+blobDigest.String(), "token", c.token.ID)
 	c.response.WriteHeader(http.StatusAccepted)
 	return nil
 }

@@ -16,8 +16,12 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
-// maxTagPageSize is the default and the largest number of tags in one response.
-const maxTagPageSize = 10_000
+const (
+	// maxTagPageSize is the default and the largest number of tags in one response.
+	maxTagPageSize = 10_000
+	// responseCopyCount covers the items of a response, and the growing buffer that encodes them.
+	responseCopyCount = 3
+)
 
 // parsePage returns the parameters last and n. maxLimit is the default and the largest limit.
 func (c *call) parsePage(maxLimit int) (last string, limit int, err error) {
@@ -39,7 +43,9 @@ func (c *call) serveTagList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tags, hasMore, err := c.listTags(ctx, last, limit)
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	tags, hasMore, err := c.listTags(ctx, last, limit, &memory)
 	if err != nil {
 		return err
 	}
@@ -64,6 +70,8 @@ func (c *call) serveReferrerList(ctx context.Context) error {
 	artifactType, prefix := query.Get("artifactType"), c.joinPath("referrers", subject.String(), "")
 	const envelopeSize = 256
 	descriptors, responseSize := []json.RawMessage{}, envelopeSize
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
 	for entry, err := range walkFiles(ctx, c.volume, core.ListRequest{Prefix: prefix, After: prefix + last}) {
 		if err != nil {
 			return err
@@ -77,6 +85,9 @@ func (c *call) serveReferrerList(ctx context.Context) error {
 		if responseSize += len(descriptor) + len(","); responseSize > maxManifestSize && len(descriptors) > 0 {
 			c.setNextLink(string(last))
 			break
+		}
+		if err := memory.Grow(ctx, responseCopyCount*int64(len(descriptor))); err != nil {
+			return err
 		}
 		descriptors, last = append(descriptors, descriptor), entry.Path[len(prefix):]
 	}
@@ -106,6 +117,10 @@ func (r repository) encodeReferrer(ctx context.Context, entry core.File, artifac
 	g, err := r.loadGeneration(ctx, file, &memory)
 	if err != nil || g.id != entry.Attributes.Metadata[keyGeneration] {
 		return nil, err
+	}
+	if g.manifest.content == nil {
+		return nil, fmt.Errorf("%w: the bytes of referrer %s are lost; push it again or delete it",
+			core.ErrCorrupt, g.manifest.digest)
 	}
 	descriptor := g.manifest.buildDescriptor()
 	if artifactType != "" && artifactType != descriptor.ArtifactType {

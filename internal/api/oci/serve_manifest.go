@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 const (
@@ -27,32 +32,44 @@ var manifestLimit = api.BodyLimit{
 
 func isDigest(reference string) bool { return strings.Contains(reference, ":") }
 
-// resolveManifest returns the manifest that the request names by tag or digest.
-func (c *call) resolveManifest(ctx context.Context) (core.File, error) {
+// resolveManifest returns the manifest that the request names, and the link that it names: a tag or that manifest.
+func (c *call) resolveManifest(ctx context.Context) (file, link core.File, _ error) {
 	if !isDigest(c.reference) {
 		return c.resolveTag(ctx, c.reference)
 	}
 	manifestDigest, err := parseDigest(c.reference)
-	if err != nil {
-		return core.File{}, err
+	if err == nil {
+		file, err = c.statManifest(ctx, manifestDigest)
 	}
-	return c.statManifest(ctx, manifestDigest)
+	return file, file, err
 }
 
 func (c *call) serveManifestGet(ctx context.Context) error {
-	for {
-		file, err := c.resolveManifest(ctx)
+	// A client may skip the push of whatever a HEAD finds, so such a HEAD has the duties of a repeated push.
+	mayBePush := c.request.Method == http.MethodHead && c.hasGrant(auth.Write)
+	for needsRenewal := mayBePush; ; {
+		file, link, err := c.resolveManifest(ctx)
 		if err != nil {
 			return err
 		}
-		if c.request.Method == http.MethodHead && c.needsUpload(ctx, file) {
-			// The bytes are also missing if the manifest was deleted since it was resolved.
-			if current, err := c.resolveManifest(ctx); err != nil || current.Ref == file.Ref {
-				return cmp.Or(err, fmt.Errorf("%w: the bytes of %s are lost", errManifestUnknown, getDigest(file)))
+		if mayBePush {
+			if lostErr := c.findLostContent(ctx, file); lostErr != nil {
+				// The bytes are also missing if the manifest was deleted since it was resolved.
+				if current, _, err := c.resolveManifest(ctx); err != nil || current.Ref == file.Ref {
+					return cmp.Or(err, fmt.Errorf("%w: %s", errManifestUnknown, lostErr.Error()))
+				}
+				continue
 			}
-			continue
 		}
-		if err = c.volume.RecordRead(ctx, file); err == nil {
+		if needsRenewal {
+			needsRenewal = false // After a conflict, the other write has restarted the age.
+			if err := c.renewAfterHead(ctx, link); errors.Is(err, core.ErrPrecondition) {
+				continue
+			} else if err != nil {
+				return err
+			}
+		}
+		if err = c.recordPull(ctx, file, link); err == nil {
 			err = c.serveFile(file, getDigest(file))
 		}
 		// If the manifest was deleted since it was resolved, a tag may name another by now.
@@ -62,8 +79,19 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 	}
 }
 
+// recordPull takes the results of resolveManifest. Retention deletes a tag on a condition of the tag's own link, so
+// that gets a record too.
+func (r repository) recordPull(ctx context.Context, file, link core.File) error {
+	if link.Path != file.Path {
+		if err := r.volume.RecordRead(ctx, link); err != nil {
+			return err
+		}
+	}
+	return r.volume.RecordRead(ctx, file)
+}
+
 func (c *call) serveManifestDelete(ctx context.Context) error {
-	file, err := c.resolveManifest(ctx)
+	file, _, err := c.resolveManifest(ctx)
 	if err != nil {
 		return err
 	}
@@ -98,14 +126,22 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = c.runWithTagClaims(ctx, tags, m, func(tags []string) error {
-		if err := c.ensureManifest(ctx, m); err != nil {
+	if err := m.parseRestoreHeaders(c.request.Header); err != nil {
+		return err
+	}
+	targets, err := c.buildTagTargets(ctx, tags, m)
+	if err != nil {
+		return err
+	}
+	err = c.runWithTagClaims(ctx, c.handler.config.Policies.ListPolicies(), targets, m, func() error {
+		g, err := c.ensureManifest(ctx, m)
+		if err != nil {
 			return err
 		}
 		if err := c.clearUploadMarks(ctx, m); err != nil {
 			api.RecordError(c.response, err) // the marks expire with their leases
 		}
-		return c.addTags(ctx, tags, m.digest)
+		return g.addTags(ctx, targets)
 	})
 	if err != nil {
 		return err
@@ -138,36 +174,37 @@ func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
 	return parseManifest(content, declared, contentType)
 }
 
-// renewManifest repeats the push of a stored manifest, or returns errManifestUnknown.
-func (r repository) renewManifest(ctx context.Context, m *manifest) error {
-	file, err := r.statManifest(ctx, m.digest)
-	if err != nil {
-		return err
+// parseRestoreHeaders sets restoredTime and absentChildren.
+func (m *manifest) parseRestoreHeaders(header http.Header) error {
+	if text := header.Get(wire.ModifiedHeader); text != "" {
+		modified, err := time.Parse(time.RFC3339, text)
+		if m.restoredTime = core.NewTimestamp(modified); err != nil || m.restoredTime <= 0 {
+			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970", core.ErrInvalid, wire.ModifiedHeader, text)
+		}
 	}
-	if err := r.confirmManifest(ctx, m, file); err != nil {
-		return err
+	isComma := func(character rune) bool { return character == ',' }
+	for text := range strings.FieldsFuncSeq(header.Get(wire.AbsentChildrenHeader), isComma) {
+		child, err := parseDigest(strings.TrimSpace(text))
+		if err != nil {
+			return fmt.Errorf("%s: %w", wire.AbsentChildrenHeader, err)
+		}
+		m.absentChildren = append(m.absentChildren, child)
 	}
-	_, err = r.fenceDeletes(ctx, m.digest)
-	return err
+	return nil
 }
 
-// ensureManifest returns once m was committed or renewed during this request.
-func (c *call) ensureManifest(ctx context.Context, m *manifest) error {
-	for attemptCount := 0; attemptCount < maxPushAttempts; {
-		if err := c.renewManifest(ctx, m); !errors.Is(err, errManifestUnknown) {
-			return err
-		}
-		// Another request's attempt may predate this request's blobs, so only an own result counts.
-		isOwnAttempt := false
-		_, err, _ := c.handler.manifestPushes.Do(string(c.getManifestPath(m.digest)), func() (any, error) {
-			isOwnAttempt = true
-			attemptCount++
-			return nil, c.storeManifest(ctx, m)
-		})
-		if isOwnAttempt && !errors.Is(err, core.ErrPrecondition) {
-			return err
+// buildTagTargets returns the distinct tags that a push of m writes, in order. "If-None-Match: *" keeps existing tags,
+// and refuses the push if one names another manifest.
+func (c *call) buildTagTargets(ctx context.Context, tags []string, m *manifest) (targets []volume.Target, _ error) {
+	for _, tag := range slices.Compact(slices.Sorted(slices.Values(tags))) {
+		target := newTagTarget(c.joinPath("tags", tag), m.digest)
+		target.Modified = m.restoredTime
+		target.Precondition.MustNotExist = api.ParsePrecondition(c.request.Header).MustNotExist
+		if existing, err := c.checkTagAbsence(ctx, target); err == nil {
+			targets = append(targets, target)
+		} else if existing != m.digest { // Otherwise an earlier attempt of this push may have written the tag.
+			return nil, err
 		}
 	}
-	return fmt.Errorf("%w: manifest %s conflicted with concurrent requests %d times",
-		core.ErrUnavailable, m.digest, maxPushAttempts)
+	return targets, nil
 }

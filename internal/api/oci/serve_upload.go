@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -35,7 +36,7 @@ func (c *call) serveUploadPost(ctx context.Context) error {
 	}
 	u := c.newUpload(claims)
 	if query.Has("digest") {
-		return c.completeUpload(ctx, u)
+		return c.receiveWholeBlob(ctx, u)
 	}
 	if err := u.saveSession(ctx); err != nil {
 		return err
@@ -43,6 +44,22 @@ func (c *call) serveUploadPost(ctx context.Context) error {
 	c.setUploadHeaders(u)
 	c.response.WriteHeader(http.StatusAccepted)
 	return nil
+}
+
+// receiveWholeBlob serves an upload in one request. A digest other than SHA-256 needs a chunk, which a sweep would
+// delete if it had no session.
+func (c *call) receiveWholeBlob(ctx context.Context, u *upload) error {
+	if strings.HasPrefix(c.request.URL.Query().Get("digest"), "sha256:") {
+		return c.completeUpload(ctx, u)
+	}
+	if err := u.saveSession(ctx); err != nil {
+		return err
+	}
+	err := c.completeUpload(ctx, u)
+	if err != nil {
+		_ = u.deleteSession(context.WithoutCancel(ctx), true) // No client can resume it, and it expires in any case.
+	}
+	return err
 }
 
 func (c *call) serveUploadGet(ctx context.Context) error {

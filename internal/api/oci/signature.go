@@ -2,14 +2,12 @@ package oci
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -38,14 +36,8 @@ func (r repository) checkSignaturesKept(ctx context.Context, tagFile core.File, 
 	return nil
 }
 
-// extendSignatureTag moves tagFile to next, unless the tag has moved since checkSignaturesKept.
-func (r repository) extendSignatureTag(ctx context.Context, tagFile core.File, next *manifest) error {
-	target := newTagTarget(tagFile.Path, next.digest)
-	target.Precondition.Ref = tagFile.Ref
-	_, err := api.SaveMarker(ctx, r.volume, target)
-	if errors.Is(err, core.ErrPrecondition) {
-		return fmt.Errorf("%w: another push has changed tag %s; sign again",
-			core.ErrImmutable, tagFile.Path.GetImageReference())
-	}
-	return err
+// isSignatureLayer reports whether layer is one of cosign's signatures or attestations.
+func isSignatureLayer(layer imagespec.Descriptor) bool {
+	return layer.MediaType == "application/vnd.dev.cosign.simplesigning.v1+json" ||
+		layer.MediaType == "application/vnd.dsse.envelope.v1+json"
 }

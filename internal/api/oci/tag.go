@@ -13,52 +13,94 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 var tagPattern = regexp.MustCompile(`^[a-zA-Z0-9_][a-zA-Z0-9._-]{0,127}$`)
 
-// addTags points tags at a manifest. A retention pass that missed them read the manifest before they
-// were written. So its delete has either happened, and the push fails, or it is fenced here.
-func (r repository) addTags(ctx context.Context, tags []string, manifestDigest digest.Digest) error {
+// addTags points tags at the manifest. A retention pass that missed them read the manifest before they
+// were written. So its delete has either happened, and the push fails, or it is fenced here. The intent
+// removes the tags that were written after a delete.
+func (g generation) addTags(ctx context.Context, tags []volume.Target) error {
 	if len(tags) == 0 {
 		return nil
 	}
-	err := runParallel(tags, func(_ int, tag string) error { return r.putTag(ctx, tag, manifestDigest) })
+	confirmLive := func(file core.File, readErr error) error {
+		if err := g.checkLive(file, readErr); err != nil {
+			return fmt.Errorf("%w: confirm manifest after writing its tags: %s", core.ErrOutcomeUnknown, err.Error())
+		}
+		return nil
+	}
+	cause := g.manifest.newRenewal()
+	for _, tag := range tags {
+		cause.tagPaths = append(cause.tagPaths, tag.Path)
+	}
+	err := g.runWithIntent(ctx, func(core.File) error {
+		if err := runParallel(tags, func(_ int, tag volume.Target) error { return g.putTag(ctx, tag) }); err != nil {
+			return err
+		}
+		return confirmLive(g.fenceDeletes(ctx, g.manifest.digest, cause))
+	})
 	if err != nil {
 		return err
 	}
-	if _, err := r.fenceDeletes(ctx, manifestDigest); err != nil {
-		return fmt.Errorf("%w: confirm manifest after writing its tags: %s", core.ErrOutcomeUnknown, err.Error())
-	}
-	return nil
+	return confirmLive(g.statManifest(ctx, g.manifest.digest))
 }
 
-// renewTaggedManifest restarts the age of the manifest that is about to lose tag to successor, if any.
-// Retention could otherwise delete an old image at once, during a pull or before a rollback.
-func (r repository) renewTaggedManifest(ctx context.Context, tag string, successor digest.Digest) error {
-	tagFile, err := r.volume.Stat(ctx, r.joinPath("tags", tag))
+// renewTaggedManifest restarts the age of the manifest that is about to lose a tag to successor, if any.
+// Retention could otherwise delete an old image at once, during a pull or before a rollback. It returns
+// the tag, or the zero value.
+//
+// The write that follows needs no condition: a manifest that gains the tag meanwhile is renewed by its own push.
+func (r repository) renewTaggedManifest(
+	ctx context.Context, tagPath core.Path, successor digest.Digest,
+) (core.File, error) {
+	tagFile, err := r.volume.Stat(ctx, tagPath)
 	if err == nil && getDigest(tagFile) != successor {
-		_, err = r.fenceDeletes(ctx, getDigest(tagFile))
+		_, err = r.fenceDeletes(ctx, getDigest(tagFile), renewal{tagPaths: []core.Path{tagPath}})
 	}
 	if errors.Is(err, core.ErrContentMissing) {
-		return nil
+		return tagFile, nil
 	}
-	return api.IgnoreNotFound(err)
+	return tagFile, api.IgnoreNotFound(err)
 }
 
 func (r repository) deleteTag(ctx context.Context, tag string) error {
-	if err := r.renewTaggedManifest(ctx, tag, ""); err != nil {
+	tagPath := r.joinPath("tags", tag)
+	if _, err := r.renewTaggedManifest(ctx, tagPath, ""); err != nil {
 		return err
 	}
-	return r.deleteIfCurrent(ctx, core.File{Path: r.joinPath("tags", tag)})
+	err := r.volume.Delete(ctx, volume.DeleteRequest{Path: tagPath})
+	if errors.Is(err, core.ErrNotFound) {
+		return r.newUnknownTagError(tag)
+	}
+	return err
 }
 
-func (r repository) putTag(ctx context.Context, tag string, manifestDigest digest.Digest) error {
-	if err := r.renewTaggedManifest(ctx, tag, manifestDigest); err != nil {
+func (r repository) putTag(ctx context.Context, tag volume.Target) error {
+	current, err := r.renewTaggedManifest(ctx, tag.Path, digest.Digest(tag.Attributes.Metadata[keyDigest]))
+	if err != nil {
 		return err
 	}
-	_, err := api.SaveMarker(ctx, r.volume, newTagTarget(r.joinPath("tags", tag), manifestDigest))
+	if tag.Modified != 0 { // A restore must not lower the rank of a tag that a retention rule keeps.
+		tag.Modified = max(tag.Modified, current.Modified)
+	}
+	_, err = api.SaveMarker(ctx, r.volume, tag)
 	return err
+}
+
+// checkTagAbsence evaluates the MustNotExist of tag before anything is stored. With core.ErrPrecondition, it returns
+// the manifest that the tag names.
+func (r repository) checkTagAbsence(ctx context.Context, tag volume.Target) (digest.Digest, error) {
+	if !tag.Precondition.MustNotExist {
+		return "", nil
+	}
+	file, _, err := r.resolveTag(ctx, path.Base(string(tag.Path)))
+	if err != nil {
+		return "", api.IgnoreNotFound(err)
+	}
+	return getDigest(file), fmt.Errorf("%w: tag %s exists and names %s",
+		core.ErrPrecondition, tag.Path.GetImageReference(), getDigest(file))
 }
 
 func newTagTarget(tagPath core.Path, manifestDigest digest.Digest) volume.Target {
@@ -66,28 +108,42 @@ func newTagTarget(tagPath core.Path, manifestDigest digest.Digest) volume.Target
 	return volume.Target{Path: tagPath, Attributes: core.Attributes{Metadata: metadata}}
 }
 
-// resolveTag returns the manifest that a tag names, or errManifestUnknown.
-func (r repository) resolveTag(ctx context.Context, tag string) (core.File, error) {
+// resolveTag returns the manifest that a tag names and the tag's own file, or errManifestUnknown.
+func (r repository) resolveTag(ctx context.Context, tag string) (file, tagFile core.File, _ error) {
 	for tagPattern.MatchString(tag) {
 		tagFile, err := r.volume.Stat(ctx, r.joinPath("tags", tag))
 		if errors.Is(err, core.ErrNotFound) {
 			break
 		} else if err != nil {
-			return core.File{}, err
+			return core.File{}, core.File{}, err
 		}
 		file, err := r.statManifest(ctx, getDigest(tagFile))
 		if !errors.Is(err, errManifestUnknown) {
-			return file, err
+			return file, tagFile, err
 		}
 		// Either the tag has moved since it was read, or it outlived its manifest. A push writes
 		// its tag after its manifest, so the version that was read is obsolete in both cases.
 		if err := r.deleteIfCurrent(ctx, tagFile); errors.Is(err, core.ErrImmutable) {
 			break
 		} else if err != nil {
-			return core.File{}, err
+			return core.File{}, core.File{}, err
 		}
 	}
-	return core.File{}, fmt.Errorf("%w: tag %.200q in repository %s", errManifestUnknown, tag, r.name)
+	return core.File{}, core.File{}, r.newUnknownTagError(tag)
+}
+
+func (r repository) newUnknownTagError(tag string) error {
+	return fmt.Errorf("%w: tag %.200q in repository %s", errManifestUnknown, tag, r.name)
+}
+
+// pruneTagsOfIntents follows the reservation of a manifest, so that its new generation does not revive the tags of a
+// deleted one. Such tags exist only as long as the intent of a request that would remove them.
+func (r repository) pruneTagsOfIntents(ctx context.Context, manifestDigest digest.Digest) error {
+	intents, err := r.volume.List(ctx, core.ListRequest{Prefix: r.getIntentPrefix(manifestDigest), Limit: 1})
+	if len(intents.Files) == 0 {
+		return err
+	}
+	return r.pruneTags(ctx, manifestDigest)
 }
 
 // pruneTags removes the tags of a manifest, unless the manifest exists.
@@ -97,7 +153,7 @@ func (r repository) pruneTags(ctx context.Context, manifestDigest digest.Digest)
 	}
 	for tagFile, err := range walkFiles(ctx, r.volume, core.ListRequest{Prefix: r.joinPath("tags", "")}) {
 		if getDigest(tagFile) == manifestDigest {
-			_, err = r.resolveTag(ctx, path.Base(string(tagFile.Path)))
+			_, _, err = r.resolveTag(ctx, path.Base(string(tagFile.Path)))
 		}
 		if err != nil && !errors.Is(err, errManifestUnknown) {
 			return err
@@ -106,13 +162,18 @@ func (r repository) pruneTags(ctx context.Context, manifestDigest digest.Digest)
 	return nil
 }
 
-// listTags returns up to limit tags that sort after last, and whether more may follow.
-func (r repository) listTags(ctx context.Context, last string, limit int) (tags []string, hasMore bool, err error) {
+// listTags returns up to limit tags that sort after last, and whether more may follow. It adds the tags to memory.
+func (r repository) listTags(
+	ctx context.Context, last string, limit int, memory *admission.Reservation,
+) (tags []string, hasMore bool, err error) {
 	tags = []string{}
 	request := core.ListRequest{Prefix: r.joinPath("tags", ""), After: r.joinPath("tags", last)}
 	for request.After != "" && len(tags) < limit {
 		request.Limit = min(limit-len(tags), core.MaxListLimit)
 		listing, err := r.volume.List(ctx, request)
+		if err == nil {
+			err = memory.Grow(ctx, int64(len(listing.Files))*inventoryItemSize)
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -121,7 +182,7 @@ func (r repository) listTags(ctx context.Context, last string, limit int) (tags 
 			tag := path.Base(string(tagFile.Path))
 			_, err := r.statManifest(ctx, getDigest(tagFile))
 			if errors.Is(err, errManifestUnknown) {
-				if _, err = r.resolveTag(ctx, tag); errors.Is(err, errManifestUnknown) {
+				if _, _, err = r.resolveTag(ctx, tag); errors.Is(err, errManifestUnknown) {
 					return nil
 				}
 			}

@@ -1,9 +1,11 @@
 package oci
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -18,73 +20,170 @@ import (
 // The namespace puts a repository's tags, manifests and pins in the trash as it does files. A restore is a push
 // that takes its bytes from there, so it keeps the invariants of a push.
 
-// RestoreImage restores a trashed manifest, or a trashed tag and its manifest. precondition applies to the tag.
-func RestoreImage(ctx context.Context, files api.Volume, trashed core.File, precondition core.Precondition) error {
+// RestoreImage restores a trashed manifest, or a trashed tag and its manifest. Both keep their ranks under a
+// retention rule. tag describes the save of a trashed tag.
+func RestoreImage(
+	ctx context.Context, files api.Volume, policies core.Policies, trashed core.File, tag volume.Target,
+) error {
 	name, _, _ := trashed.Path.SplitRepository()
 	r, manifestDigest := repository{volume: files, name: name}, getDigest(trashed)
-	if err := r.restoreManifest(ctx, manifestDigest); err != nil || trashed.Path == r.getManifestPath(manifestDigest) {
+	if trashed.Path == r.getManifestPath(manifestDigest) {
+		_, err := r.restoreManifest(ctx, manifestDigest)
 		return err
 	}
-	tag := volume.Target{Path: trashed.Path, Attributes: trashed.Attributes, Precondition: precondition}
-	if _, err := api.SaveMarker(ctx, files, tag); err != nil {
+	if _, err := r.checkTagAbsence(ctx, tag); err != nil {
 		return err
 	}
-	_, err := r.fenceDeletes(ctx, manifestDigest) // as in addTags
-	return err
+	tag.Modified = trashed.Modified
+	tags := []volume.Target{tag}
+	return r.runWithTagClaims(ctx, policies, tags, &manifest{digest: manifestDigest}, func() error {
+		file, err := r.restoreManifest(ctx, manifestDigest)
+		if err != nil {
+			return err
+		}
+		memory := admission.NewReservation(ctx)
+		defer memory.Release()
+		g, err := r.loadGeneration(ctx, file, &memory)
+		if err != nil {
+			return err
+		}
+		g.manifest.restoredTime = trashed.Modified
+		return g.addTags(ctx, tags)
+	})
 }
 
-// restoreManifest does nothing if the manifest exists.
-func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.Digest) error {
+// restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
+func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	for range maxPushAttempts {
 		// A concurrent restore stores the manifest and then purges it, so the reads need this order.
-		trashed, trashErr := r.volume.StatTrashed(ctx, r.getManifestPath(manifestDigest), core.RefID{})
-		_, err := r.statManifest(ctx, manifestDigest)
-		switch {
-		case err == nil && trashErr == nil:
-			return r.volume.PurgeTrashed(ctx, trashed.Path, trashed.Ref)
-		case !errors.Is(err, errManifestUnknown):
-			return err
-		case trashErr != nil:
-			return trashErr
+		versions, err := r.listTrashedVersions(ctx, manifestDigest)
+		if err != nil {
+			return core.File{}, err
 		}
-		if err := r.pushTrashed(ctx, trashed); err != nil && !errors.Is(err, core.ErrPrecondition) {
-			return err
+		file, err := r.fenceDeletes(ctx, manifestDigest, renewal{keepsRank: true})
+		switch {
+		case err == nil:
+			return file, r.purgeVersions(ctx, file, versions)
+		case !errors.Is(err, errManifestUnknown):
+			return file, err
+		case len(versions) == 0:
+			return file, fmt.Errorf("%w: %s@%s is neither stored nor in the trash", core.ErrNotFound, r.name, manifestDigest)
+		}
+		newest := slices.MaxFunc(versions, func(a, b core.File) int { return cmp.Compare(a.Modified, b.Modified) })
+		if err := r.pushTrashed(ctx, newest); err != nil && !errors.Is(err, core.ErrPrecondition) {
+			return file, err
 		}
 	}
-	return fmt.Errorf("%w: the restore of %s conflicted with other requests %d times",
+	return core.File{}, fmt.Errorf("%w: the restore of %s conflicted with other requests %d times",
 		core.ErrUnavailable, manifestDigest, maxPushAttempts)
 }
 
-// pushTrashed leaves it to storeManifest to report a blob or a child that is neither stored nor trashed.
-func (r repository) pushTrashed(ctx context.Context, trashed core.File) error {
+// listTrashedVersions returns one file for each generation of a manifest that is in the trash.
+func (r repository) listTrashedVersions(ctx context.Context, manifestDigest digest.Digest) ([]core.File, error) {
+	var versions []core.File
+	for cursor := (namespace.TrashCursor{}); ; {
+		page, next, err := r.volume.ListTrash(ctx, r.getManifestPath(manifestDigest), cursor)
+		if cursor = next; err != nil || len(page) == 0 {
+			return versions, err
+		}
+		for _, trashed := range page {
+			versions = append(versions, trashed.File)
+		}
+	}
+}
+
+// purgeVersions removes the trashed versions of the manifest that is stored as file, and their pins.
+func (r repository) purgeVersions(ctx context.Context, file core.File, versions []core.File) error {
+	if len(versions) == 0 {
+		return nil
+	}
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	g, err := r.loadGeneration(ctx, file, &memory)
+	for _, trashed := range versions {
+		if err == nil {
+			err = r.volume.PurgeTrashed(ctx, trashed.Path, trashed.Ref)
+		}
+		if g.id = trashed.Attributes.Metadata[keyGeneration]; err == nil {
+			err = g.purgePins(ctx)
+		}
+	}
+	return err
+}
+
+// purgeUnlessTrashed follows the delete of the generation's pins. Without their manifest in the trash, as after a
+// refused push, no listing would show them and no restore would use them.
+func (g generation) purgeUnlessTrashed(ctx context.Context) error {
+	versions, err := g.listTrashedVersions(ctx, g.manifest.digest)
+	isOwn := func(trashed core.File) bool { return trashed.Attributes.Metadata[keyGeneration] == g.id }
+	if err != nil || slices.ContainsFunc(versions, isOwn) {
+		return err
+	}
+	return g.purgePins(ctx)
+}
+
+func (g generation) purgePins(ctx context.Context) error {
+	return runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
+		pin, err := g.volume.StatTrashed(ctx, g.getPinPath(blob.Digest), core.RefID{})
+		if err != nil {
+			return api.IgnoreNotFound(err)
+		}
+		return g.volume.PurgeTrashed(ctx, pin.Path, pin.Ref)
+	})
+}
+
+// loadTrashed parses a trashed manifest for its restore, and adds it to memory.
+func (r repository) loadTrashed(
+	ctx context.Context, trashed core.File, memory *admission.Reservation,
+) (*manifest, error) {
 	staging := volume.Target{
 		Path: r.joinPath("restores", core.NewID[core.RefID]().String()), Attributes: trashed.Attributes,
 	}
 	staging.Attributes.Expires = computeExpiry(leaseLifetime)
-	staged, err := r.volume.Link(ctx, volume.LinkRequest{
-		Target: staging, Fingerprint: trashed.Fingerprint, Size: trashed.Size,
-	})
+	staged, err := r.linkTrashed(ctx, staging, trashed)
+	if err != nil {
+		return nil, err
+	}
+	g, err := r.loadGeneration(ctx, staged, memory)
+	if err := errors.Join(err, r.deleteIfCurrent(ctx, staged)); err != nil {
+		return nil, err
+	}
+	m := g.manifest
+	if m.content == nil {
+		return nil, newLostError(m.digest)
+	}
+	m.restoredTime, m.isReferrer = trashed.Modified, m.isReferrer || trashed.Attributes.Metadata[keyIsReferrer] != ""
+	return m, nil
+}
+
+// pushTrashed leaves it to storeManifest to report a blob or a child that is neither stored nor trashed.
+func (r repository) pushTrashed(ctx context.Context, trashed core.File) error {
+	memory := admission.NewReservation(ctx)
+	defer memory.Release()
+	m, err := r.loadTrashed(ctx, trashed, &memory)
 	if err != nil {
 		return err
 	}
-	memory := admission.NewReservation(ctx)
-	defer memory.Release()
-	g, err := r.loadGeneration(ctx, staged.File, &memory)
-	if err := errors.Join(err, r.deleteIfCurrent(ctx, staged.File)); err != nil {
-		return err
-	}
-	for _, child := range g.manifest.children {
-		if err := api.IgnoreNotFound(r.restoreManifest(ctx, child.Digest)); err != nil {
+	for _, child := range m.children {
+		if _, err := r.restoreManifest(ctx, child.Digest); api.IgnoreNotFound(err) != nil {
 			return err
 		}
 	}
-	err = runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
+	err = runParallel(m.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
 		return r.leaseTrashedBlob(ctx, blob.Digest)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = r.storeManifest(ctx, m)
 	}
-	return r.storeManifest(ctx, g.manifest)
+	return err
+}
+
+// linkTrashed saves the content of a file from a listing of the trash. StatTrashed makes it known to the index.
+func (r repository) linkTrashed(ctx context.Context, target volume.Target, trashed core.File) (core.File, error) {
+	if _, err := r.volume.StatTrashed(ctx, trashed.Path, trashed.Ref); api.IgnoreNotFound(err) != nil {
+		return core.File{}, err
+	}
+	return r.saveLink(ctx, target, trashed)
 }
 
 func (r repository) leaseTrashedBlob(ctx context.Context, blobDigest digest.Digest) error {
@@ -97,5 +196,6 @@ func (r repository) leaseTrashedBlob(ctx context.Context, blobDigest digest.Dige
 	if len(pins) == 0 {
 		return err
 	}
-	return r.linkContent(ctx, target, pins[0].File)
+	_, err = r.linkTrashed(ctx, target, pins[0].File)
+	return err
 }

@@ -13,6 +13,9 @@ type Image struct {
 	MediaType  string `json:"media_type"`
 	// Size counts the manifest, its config and its layers, but not the children of an index.
 	Size int64 `json:"size"`
+	// ManifestSHA256 and ManifestSize describe the manifest's own bytes, even if they are lost.
+	ManifestSHA256 string `json:"manifest_sha256"`
+	ManifestSize   int64  `json:"manifest_size"`
 	// Modified is when the manifest was last pushed, listed by a new index, tagged or untagged by a client.
 	Modified time.Time `json:"modified"`
 	Tags     []Tag     `json:"tags"`

@@ -1,0 +1,99 @@
+package oci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// ensureManifest returns the generation of m that was committed or renewed during this request.
+func (c *call) ensureManifest(ctx context.Context, m *manifest) (generation, error) {
+	for attemptCount := 0; attemptCount < maxPushAttempts; {
+		g, err := c.renewManifest(ctx, m)
+		if errors.Is(err, core.ErrPrecondition) {
+			attemptCount++
+			continue
+		} else if !errors.Is(err, errManifestUnknown) {
+			return g, err
+		}
+		// Another request's attempt may predate this request's blobs, so only an own result counts.
+		isOwnAttempt := false
+		_, err, _ = c.handler.manifestPushes.Do(string(c.getManifestPath(m.digest)), func() (_ any, err error) {
+			isOwnAttempt = true
+			attemptCount++
+			g, err = c.storeManifest(ctx, m)
+			return nil, err
+		})
+		if isOwnAttempt && !errors.Is(err, core.ErrPrecondition) {
+			return g, err
+		}
+	}
+	return generation{}, fmt.Errorf("%w: manifest %s conflicted with concurrent requests %d times",
+		core.ErrUnavailable, m.digest, maxPushAttempts)
+}
+
+// renewManifest repeats the push of a stored manifest. It returns errManifestUnknown for any other, and
+// core.ErrPrecondition if a concurrent request interfered.
+func (r repository) renewManifest(ctx context.Context, m *manifest) (generation, error) {
+	file, err := r.statManifest(ctx, m.digest)
+	if err == nil {
+		m, err = r.classifyItems(ctx, m)
+	}
+	if err != nil {
+		return generation{}, err
+	}
+	g := generation{repository: r, id: file.Attributes.Metadata[keyGeneration], manifest: m}
+	if err := g.confirmManifest(ctx, file); err != nil {
+		return g, err
+	}
+	missing, err := g.findMissingPaths(ctx)
+	if err != nil {
+		return g, err
+	}
+	fenceDeletes := func(core.File) error {
+		cause := m.newRenewal()
+		cause.content = m.content
+		return g.checkLive(r.fenceDeletes(ctx, m.digest, cause))
+	}
+	if len(missing) == 0 {
+		return g, fenceDeletes(core.File{})
+	}
+	return g, g.writeOwnedPaths(ctx, missing, fenceDeletes)
+}
+
+// checkLive takes the result of a read of the manifest. It returns core.ErrPrecondition for another generation.
+func (g generation) checkLive(file core.File, readErr error) error {
+	if readErr == nil && file.Attributes.Metadata[keyGeneration] != g.id {
+		return fmt.Errorf("%w: manifest %s was deleted and pushed again", core.ErrPrecondition, g.manifest.digest)
+	}
+	return readErr
+}
+
+// findMissingPaths returns the part of mapOwnedPaths that the earlier pushes of a live generation did not write,
+// because the repository lacked a foreign layer, or had an item of unknown media type only as a blob or as a manifest.
+func (g generation) findMissingPaths(ctx context.Context) (map[core.Path][]imagespec.Descriptor, error) {
+	hasUnknownType := func(item imagespec.Descriptor) bool { return !descriptor.HasManifestType(item) }
+	if !slices.ContainsFunc(g.manifest.listBlobs(), descriptor.IsForeign) &&
+		!slices.ContainsFunc(g.manifest.Manifests, hasUnknownType) {
+		return nil, nil
+	}
+	missing := g.mapOwnedPaths()
+	paths := slices.Collect(maps.Keys(missing))
+	for index, outcome := range g.volume.StatAll(ctx, paths) {
+		if err := api.IgnoreNotFound(outcome.Err); err != nil {
+			return nil, err
+		}
+		if outcome.Err == nil && !isPlaceholder(outcome.File) {
+			delete(missing, paths[index])
+		}
+	}
+	return missing, nil
+}

@@ -1,0 +1,117 @@
+package oci
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+const (
+	// A HEAD does not renew a tag or a manifest that was written within maxRenewalSpacing or, under a retention
+	// rule, within maxRuleRenewalSpacing.
+	maxRenewalSpacing     = time.Minute
+	maxRuleRenewalSpacing = time.Second
+	// optionalRenewalTimeout bounds the delay of a HEAD that is answered even if its renewal fails.
+	optionalRenewalTimeout = time.Second
+)
+
+// renewal describes why a manifest is rewritten.
+type renewal struct {
+	// keepsRank keeps the modification time, by which core.Policy.KeepLastCount ranks the manifest.
+	keepsRank bool
+	// tagPaths are the tags that the manifest gains or loses. If there are any, they decide keyIsReferrer.
+	tagPaths []core.Path
+	// content, if not nil, has the bytes of the manifest, which replace damaged replicas.
+	content []byte
+}
+
+func (m *manifest) newRenewal() renewal { return renewal{keepsRank: m.restoredTime != 0} }
+
+// newTarget describes the version that follows the manifest in file.
+func (n renewal) newTarget(file core.File) volume.Target {
+	target := newRewriteTarget(file)
+	if !n.keepsRank {
+		target.Modified = 0
+	}
+	isImageTag := func(tagPath core.Path) bool { return parseSubject(path.Base(string(tagPath)), getDigest(file)) == "" }
+	if slices.ContainsFunc(n.tagPaths, isImageTag) {
+		delete(target.Attributes.Metadata, keyIsReferrer)
+	} else if len(n.tagPaths) > 0 {
+		target.Attributes.Metadata[keyIsReferrer] = "true"
+	}
+	return target
+}
+
+// isAppliedIn reports whether the write that replaced previous with current had the effect of n.
+func (n renewal) isAppliedIn(previous, current core.File) bool {
+	expectedMark := n.newTarget(current).Attributes.Metadata[keyIsReferrer]
+	return current.Attributes.Metadata[keyIsReferrer] == expectedMark &&
+		(n.keepsRank || current.Modified > previous.Modified)
+}
+
+// fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,
+// and restarts its age under a retention rule.
+func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Digest, cause renewal) (core.File, error) {
+	file, err := r.statManifest(ctx, manifestDigest)
+	for err == nil {
+		if target := cause.newTarget(file); cause.content == nil {
+			err = r.linkContent(ctx, target, file)
+		} else {
+			body := bytes.NewReader(cause.content)
+			_, err = r.volume.Put(ctx, volume.PutRequest{Target: target, Body: body, Size: body.Size()})
+		}
+		if !errors.Is(err, core.ErrPrecondition) {
+			break
+		}
+		// A version that another request has written since is an equally good fence.
+		previous := file
+		if file, err = r.statManifest(ctx, manifestDigest); cause.isAppliedIn(previous, file) {
+			break
+		}
+	}
+	return file, err
+}
+
+// renewAfterHead restarts the age of the tag or manifest in link, because a client may skip its push after this HEAD.
+// Pulls send the same request, so the rank stays, and a failure is returned only if link is close to its expiry.
+// It returns core.ErrPrecondition if link is no longer current.
+func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
+	policies := c.handler.config.Policies.ListPolicies()
+	if policies.FindProtection(link.Path).ImmutablePolicy != nil {
+		return nil
+	}
+	rule, spacing := c.findRule(policies), maxRenewalSpacing
+	if rule != nil {
+		spacing = min(rule.MaxAge/passesPerMaxAge, maxRuleRenewalSpacing)
+	}
+	age := time.Since(link.GetLastWrite().Time()).Abs()
+	if age < spacing || c.request.Header.Get(wire.KeepLastReadHeader) == "true" {
+		return nil
+	}
+	isOptional := rule == nil || age < rule.MaxAge/2
+	if isOptional {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, optionalRenewalTimeout)
+		defer cancel()
+	}
+	target := newRewriteTarget(link)
+	if link.IsFromTrash {
+		target.FallbackTrashAge = leaseLifetime // Any age keeps that mark, and an identical link is never trashed.
+	}
+	err := c.linkContent(ctx, target, link)
+	if err != nil && isOptional && !errors.Is(err, core.ErrPrecondition) {
+		api.RecordError(c.response, err)
+		return nil
+	}
+	return err
+}
