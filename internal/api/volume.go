@@ -39,6 +39,8 @@ type Volume interface {
 	CheckContent(ctx context.Context, fingerprint core.Fingerprint) error
 	// VerifyContent is CheckContent in which the hosts hash their blobs.
 	VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error
+	// CheckQuota returns core.ErrQuotaExceeded unless a save of size bytes at path fits now. It reserves nothing.
+	CheckQuota(ctx context.Context, path core.Path, size int64) error
 	// ResolveMD5 returns file, or the file that has replaced it, and the MD5 of its content. If no save
 	// supplied the MD5, the first call in the cluster reads the content, and concurrent calls wait for
 	// it. The next call resumes one that was canceled.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,13 @@ import (
 
 // DefaultContentType is the type of a file that was saved without one.
 const DefaultContentType = "application/octet-stream"
+
+const (
+	// metadataEntryCost is the memory of a map entry beyond its text.
+	metadataEntryCost = 128
+	// MaxAttributesMemory bounds Attributes.EstimateMemory for user metadata, whose keys have at least 12 bytes.
+	MaxAttributesMemory = MaxAttributesSize + metadataEntryCost*(MaxAttributesSize/12)
+)
 
 // The names of the user metadata in which `put -r` keeps a local file's permissions and modification time.
 const (
@@ -73,4 +81,27 @@ func (a *Attributes) omitKeys(keys ...string) *Attributes {
 		delete(reduced.Metadata, key)
 	}
 	return &reduced
+}
+
+// GetSize returns the number of bytes that MaxAttributesSize limits.
+func (a *Attributes) GetSize() int {
+	size := len(a.ContentType)
+	for name, value := range a.Metadata {
+		size += len(name) + len(value)
+	}
+	return size
+}
+
+// ValidateSize returns ErrInvalid if a exceeds MaxAttributesSize.
+func (a *Attributes) ValidateSize() error {
+	if size := a.GetSize(); size > MaxAttributesSize {
+		return fmt.Errorf("%w: content type and metadata have %d bytes, the limit is %d",
+			ErrInvalid, size, MaxAttributesSize)
+	}
+	return nil
+}
+
+// EstimateMemory returns the number of bytes that one decoded copy of a occupies.
+func (a *Attributes) EstimateMemory() int64 {
+	return int64(a.GetSize() + metadataEntryCost*len(a.Metadata))
 }

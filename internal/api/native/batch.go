@@ -20,8 +20,8 @@ const (
 	batchItemCost = 3 << 10
 	// textMemoryFactor covers the copies of a path or an attribute in keys, commands and results.
 	textMemoryFactor = 4
-	// metadataEntryCost is the memory of a map entry beyond its text.
-	metadataEntryCost = 128
+	// recordedCopyCost covers the encoded attributes in the result of an earlier attempt, and in its frame.
+	recordedCopyCost = 2 * core.MaxAttributesSize
 	// maxUnreservedBytes bounds what a batch decodes before it reserves the memory.
 	maxUnreservedBytes = 4 << 20
 )
@@ -132,8 +132,11 @@ func (h handler) prepareBatch(
 
 // estimateMemory counts the data once more, for its compressed form.
 func (w *batchWrite) estimateMemory(encodedSize int) int64 {
-	textSize, entryCount := encodedSize-len(w.data), len(w.target.Attributes.Metadata)
-	return int64(batchItemCost + textMemoryFactor*textSize + metadataEntryCost*entryCount + len(w.data))
+	byteCount := batchItemCost + textMemoryFactor*(encodedSize-len(w.data)) + len(w.data)
+	if w.kind == wire.Copy && w.target.Idempotency.Key != "" {
+		byteCount += recordedCopyCost
+	}
+	return int64(byteCount) + w.target.Attributes.EstimateMemory()
 }
 
 // applyWrites makes one call of the volume for each kind among writes, which must be independent.

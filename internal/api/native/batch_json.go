@@ -7,11 +7,16 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 )
+
+// maxLineLength bounds the memory that a line is decoded to before its reservation. It allows for two paths and the
+// attributes, with an escape of 6 bytes for each of their bytes.
+const maxLineLength = 64 << 10
 
 var jsonFormat = batchFormat{
 	maxWriteCount: wire.MaxBatchOperations, parseWrite: parseJSONWrite, writeResults: handler.writeJSONResults,
@@ -57,6 +62,9 @@ func parseJSONWrite(body []byte, request *writeRequest) (remainder []byte, isFou
 }
 
 func decodeLine(line []byte, operation *wire.Operation) error {
+	if len(line) > maxLineLength {
+		return fmt.Errorf("line has %d bytes, the limit is %d", len(line), maxLineLength)
+	}
 	if !utf8.Valid(line) { // The JSON decoder would substitute U+FFFD, and so name another path.
 		return errors.New("line is not valid UTF-8")
 	}
@@ -85,12 +93,7 @@ func validateKind(kind string) error {
 var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
 
 func hasUnpairedSurrogate(line []byte) bool {
-	for bytes.Contains(line, []byte(`\u`)) {
-		match := escapePattern.FindSubmatchIndex(line)
-		if match[2] >= 0 {
-			return true
-		}
-		line = line[match[1]:]
-	}
-	return false
+	isUnpaired := func(match []int) bool { return match[2] >= 0 }
+	return bytes.Contains(line, []byte(`\u`)) &&
+		slices.ContainsFunc(escapePattern.FindAllSubmatchIndex(line, -1), isUnpaired)
 }

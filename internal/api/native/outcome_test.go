@@ -132,6 +132,9 @@ func TestOutcomesOfInterleavedWrites(t *testing.T) {
 	runCase("an expired key gets no other refusal", func(c caller, key []string) {
 		require.Equal(c.t, []int{400, 400}, c.applyBatch(formatMove("m", "n"), key[0], "Idempotency-Expires: 1"))
 	})
+	runCase("a trailer that a proxy has dropped is required", func(c caller, _ []string) {
+		require.Contains(c.t, c.sendPartialPut("p", 0, "Trailer: Other, x-checksum-sha256\r\n", ""), "428")
+	})
 	runCase("a failed condition reveals no hash", func(c caller, _ []string) {
 		c.expectStatus(201, "PUT files/o", "secret")
 		require.NotContains(c.t, c.expectStatus(412, "PUT files/o", "", "If-None-Match: *").body, hashText("secret"))

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -12,7 +14,7 @@ import (
 // amendForTrailer prepares put for a request r whose body may be followed by its hash. mayPredict reveals
 // whether similar content was uploaded before, so it requires the link grant.
 func amendForTrailer(put *volume.PutRequest, r *http.Request, mayPredict bool) error {
-	_, isRequired := r.Trailer[wire.ChecksumHeader] // The key of a declared trailer precedes its value.
+	isRequired := declaresHashTrailer(r)
 	if r.Header[wire.PrefixChecksumHeader] != nil {
 		prefixHash, err := core.ParseFingerprint(r.Header.Get(wire.PrefixChecksumHeader))
 		if err != nil {
@@ -37,6 +39,12 @@ func amendForTrailer(put *volume.PutRequest, r *http.Request, mayPredict bool) e
 		return declared, err
 	}
 	return nil
+}
+
+// declaresHashTrailer also finds a declaration that net/http has left in the header because the body is not chunked.
+func declaresHashTrailer(r *http.Request) bool {
+	_, isDeclared := r.Trailer[wire.ChecksumHeader] // The key of a declared trailer precedes its value.
+	return isDeclared || httpguts.HeaderValuesContainsToken(r.Header["Trailer"], wire.ChecksumHeader)
 }
 
 // mergeTrailingHashes returns the one hash that declared, unless it is zero, and all trailers name.

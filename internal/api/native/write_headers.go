@@ -93,7 +93,7 @@ func (request *writeRequest) parsePut(w http.ResponseWriter, r *http.Request) (e
 	default:
 		request.Kind, request.body = wire.Put, api.WrapBody(w, r)
 		request.expectsContinue = strings.EqualFold(r.Header.Get("Expect"), "100-continue")
-		if r.Trailer != nil || r.Header[wire.PrefixChecksumHeader] != nil {
+		if r.Trailer != nil || declaresHashTrailer(r) || r.Header[wire.PrefixChecksumHeader] != nil {
 			request.trailed = r
 		}
 		if r.ContentLength >= 0 {

@@ -59,7 +59,7 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 	for attempt := 0; attempt < maxAttempts && len(pending) > 0; attempt++ {
 		var resolved []*contentUse
 		pendingPaths := batching.Map(pending, func(current *contentUse) core.Path { return paths[current.position] })
-		for rank, outcome := range v.StatAll(ctx, pendingPaths) {
+		for rank, outcome := range v.statPaths(ctx, pendingPaths, copyMemoryFactor) {
 			current := pending[rank]
 			if errs[current.position] = outcome.Err; outcome.Err == nil {
 				current.file, current.err = outcome.File, nil

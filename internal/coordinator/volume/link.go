@@ -29,6 +29,7 @@ func (v *Volume) LinkAll(ctx context.Context, requests []LinkRequest) []SaveOutc
 	for rank, s := range saves {
 		outcomes[positions[rank]] = s.getOutcome()
 	}
+	decodeEarlierAttributes(ctx, outcomes)
 	return outcomes
 }
 

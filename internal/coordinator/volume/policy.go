@@ -7,7 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
 )
@@ -18,6 +18,11 @@ func (t *Target) buildCharge(size int64) quota.Charge {
 		size = 0 // any other temporary file repeats bytes that are counted elsewhere
 	}
 	return quota.Charge{Path: t.Path, Size: size, UploadOwner: t.UploadOwner}
+}
+
+// CheckQuota returns core.ErrQuotaExceeded unless a save of size bytes at path fits its quotas now.
+func (v *Volume) CheckQuota(ctx context.Context, path core.Path, size int64) error {
+	return v.checkQuota(ctx, &Target{Path: path}, size)
 }
 
 // checkQuota refuses an upload before its bytes are stored. size may be core.UnknownSize.
@@ -50,7 +55,7 @@ func (v *Volume) logDelete(ctx context.Context, request *DeleteRequest, err erro
 // logChange names the token of the request in ctx. It omits the hidden paths that users have no name for.
 func (v *Volume) logChange(ctx context.Context, action string, path core.Path) {
 	if name := path.GetDisplayName(); name != "" {
-		token := cmp.Or(admission.GetAccountName(ctx), "none")
+		token := cmp.Or(tracing.GetTrace(ctx).GetTokenID(), "none")
 		v.config.Logger.LogAttrs(ctx, slog.LevelInfo, action, slog.String("path", name), slog.String("token", token))
 	}
 }

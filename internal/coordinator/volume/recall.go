@@ -45,6 +45,7 @@ func (v *Volume) RecallAll(ctx context.Context, refusals []Refusal) []SaveOutcom
 			outcome.SaveResult = newSaveResult(&recorded)
 		}
 	}
+	decodeEarlierAttributes(ctx, outcomes)
 	return outcomes
 }
 

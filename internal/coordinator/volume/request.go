@@ -108,10 +108,15 @@ type SaveResult struct {
 	Deduplicated bool
 	// SourceRef is that of the file that a copy has read. It is zero in a result that disk format 3 recorded.
 	SourceRef core.RefID
+	// earlierAttributes is namespace.Linked.EarlierAttributes, until it is decoded.
+	earlierAttributes []byte
 }
 
 func newSaveResult(linked *namespace.Linked) SaveResult {
-	return SaveResult{File: linked.File, Deduplicated: linked.Origin.IsDeduplicated, SourceRef: linked.Origin.SourceRef}
+	return SaveResult{
+		File: linked.File, Deduplicated: linked.Origin.IsDeduplicated, SourceRef: linked.Origin.SourceRef,
+		earlierAttributes: linked.EarlierAttributes,
+	}
 }
 
 // DeleteRequest removes a path.

@@ -94,14 +94,19 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save, verifiesBytes bo
 func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
 	calls := batching.Map(saves, func(s *save) *namespace.LinkCall {
 		s.link.Caller = s.job.ctx
-		s.link.Origin = namespace.Origin{SourceRef: s.target.sourceRef, IsDeduplicated: s.result.Deduplicated}
+		s.link.Origin = namespace.Origin{
+			SourceRef: s.target.sourceRef, IsDeduplicated: s.result.Deduplicated,
+			HasCopiedAttributes: s.target.sourceRef != core.RefID{} && s.target.Idempotency.Key != "",
+		}
 		s.link.MayMiss = s.source == bytesOnRequest && !s.acceptsStaleMiss
 		s.link.Precondition.MinSize = s.reservation.ReplacedSize
 		return &s.link
 	})
 	for position, result := range v.namespace.LinkAll(ctx, calls) {
 		s := saves[position]
-		s.result, s.err = newSaveResult(&result), result.Err
+		if s.err = result.Err; s.err == nil {
+			s.result = newSaveResult(&result)
+		}
 		v.logSave(s.job.ctx, s.target.Path, &result)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // Stat returns the file at path. The index has an entry for its content by then.
@@ -21,6 +22,11 @@ func (v *Volume) Stat(ctx context.Context, path core.Path) (core.File, error) {
 
 // StatAll is Stat for each of paths.
 func (v *Volume) StatAll(ctx context.Context, paths []core.Path) []StatOutcome {
+	return v.statPaths(ctx, paths, 1)
+}
+
+// statPaths is StatAll for a caller that holds memoryFactor copies of the attributes.
+func (v *Volume) statPaths(ctx context.Context, paths []core.Path, memoryFactor int64) []StatOutcome {
 	outcomes := make([]StatOutcome, len(paths))
 	calls := make([]*pathCall[resolution], 0, len(paths))
 	for position, path := range paths {
@@ -30,7 +36,7 @@ func (v *Volume) StatAll(ctx context.Context, paths []core.Path) []StatOutcome {
 			})
 		}
 	}
-	v.resolutions.runCalls(ctx, calls)
+	v.resolvePaths(ctx, calls, memoryFactor)
 	for batch := range slices.Chunk(calls, maxBatchLength) {
 		links := batching.Map(batch, func(call *pathCall[resolution]) resolution { return call.state })
 		v.completeCommits(ctx, links)
@@ -43,11 +49,19 @@ func (v *Volume) StatAll(ctx context.Context, paths []core.Path) []StatOutcome {
 type resolution struct {
 	*StatOutcome
 	acquisition *namespace.Acquisition
+	// isBounded makes attributes above maxUnreservedMemory fail with core.ErrTooLarge.
+	isBounded bool
 }
 
 func (v *Volume) sendResolutions(ctx context.Context, calls []*pathCall[resolution]) {
-	paths := batching.Map(calls, func(call *pathCall[resolution]) core.Path { return call.path })
-	for position, answer := range v.namespace.ResolveEach(ctx, paths) {
+	queries := make([]namespace.ResolveCall, len(calls))
+	for position, call := range calls {
+		if queries[position].Key = shard.Key(call.path); call.state.isBounded {
+			queries[position].Request.MaxMemory = maxUnreservedMemory
+		}
+	}
+	v.namespace.ResolveEach(ctx, queries)
+	for position, answer := range queries {
 		link := &calls[position].state
 		link.File, link.acquisition, link.Err = answer.Response.File, answer.Response.Acquisition, answer.Err
 		if errors.Is(answer.Err, core.ErrNotFound) {

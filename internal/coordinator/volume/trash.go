@@ -22,7 +22,7 @@ func (v *Volume) StatTrashed(ctx context.Context, path core.Path, ref core.RefID
 		return resolved.File, err
 	}
 	outcome := &StatOutcome{File: resolved.File}
-	v.completeCommits(ctx, []resolution{{outcome, resolved.Acquisition}})
+	v.completeCommits(ctx, []resolution{{StatOutcome: outcome, acquisition: resolved.Acquisition}})
 	return outcome.File, outcome.Err
 }
 

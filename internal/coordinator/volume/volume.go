@@ -93,15 +93,7 @@ func (v *Volume) checkPeers() error {
 }
 
 func (v *Volume) validateTarget(target *Target) error {
-	size := len(target.Attributes.ContentType)
-	for name, value := range target.Attributes.Metadata {
-		size += len(name) + len(value)
-	}
-	if size > core.MaxAttributesSize {
-		return fmt.Errorf("%w: content type and metadata have %d bytes, the limit is %d",
-			core.ErrInvalid, size, core.MaxAttributesSize)
-	}
-	return cmp.Or(target.Path.Validate(), v.validateIdempotency(target.Idempotency))
+	return cmp.Or(target.Attributes.ValidateSize(), target.Path.Validate(), v.validateIdempotency(target.Idempotency))
 }
 
 // validateIdempotency refuses early what the namespace might refuse after an upload.

@@ -36,7 +36,10 @@ type Linked struct {
 	// IsOverwrite means that the link has replaced a user's file, or moved a tag.
 	IsOverwrite bool
 	Origin      Origin
-	Err         error
+	// EarlierAttributes, if not empty, replace File.Attributes with those of an earlier attempt. They are still encoded,
+	// so that the caller can reserve their memory.
+	EarlierAttributes []byte
+	Err               error
 }
 
 // Link is LinkAll for one call.
@@ -75,6 +78,9 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 			file.Attributes = *linked.KeptAttributes
 		}
 		results[index] = Linked{File: file, IsOverwrite: linked.IsOverwrite, Origin: linked.Origin, Err: call.Err}
+		if linked.Ref != sent.Ref {
+			results[index].EarlierAttributes = linked.CopiedAttributes
+		}
 	}
 	return results
 }
@@ -93,17 +99,20 @@ func (c Client) Resolve(ctx context.Context, path core.Path) (Resolution, error)
 	return statQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &codec.Empty{})
 }
 
-// ResolveEach is Resolve with one request for each shard.
-func (c Client) ResolveEach(ctx context.Context, paths []core.Path) []shard.Call[codec.Empty, Resolution] {
-	calls := make([]shard.Call[codec.Empty, Resolution], len(paths))
-	for index, path := range paths {
-		calls[index].Key = shard.Key(path)
-	}
-	statQuery.CallBatch(ctx, c.router, calls)
-	return calls
+// ResolveCall reads the link at the path Key.
+type ResolveCall = shard.Call[statRequest, Resolution]
+
+// ResolveEach performs calls with one request for each shard.
+func (c Client) ResolveEach(ctx context.Context, calls []ResolveCall) {
+	boundedStatQuery.CallBatch(ctx, c.router, calls)
 }
 
 // ResolveAll is ResolveEach that fails as a whole. An absent path gets the zero value.
 func (c Client) ResolveAll(ctx context.Context, paths []core.Path) ([]Resolution, error) {
-	return collectResolutions(c.ResolveEach(ctx, paths))
+	calls := make([]ResolveCall, len(paths))
+	for index, path := range paths {
+		calls[index].Key = shard.Key(path)
+	}
+	c.ResolveEach(ctx, calls)
+	return collectResolutions(calls)
 }

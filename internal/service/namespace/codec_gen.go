@@ -71,14 +71,15 @@ func (z *Acquisition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.SourceRef.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SourceRef")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsDeduplicated)
+	o = msgp.AppendBool(o, z.HasCopiedAttributes)
 	return
 }
 
@@ -107,6 +108,14 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasCopiedAttributes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCopiedAttributes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -121,7 +130,7 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Origin) Msgsize() (s int) {
-	s = 1 + z.SourceRef.Msgsize() + msgp.BoolSize
+	s = 1 + z.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -275,14 +284,15 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Refusal")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.SourceRef.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin", "SourceRef")
 		return
 	}
 	o = msgp.AppendBool(o, z.Origin.IsDeduplicated)
+	o = msgp.AppendBool(o, z.Origin.HasCopiedAttributes)
 	o = msgp.AppendBool(o, z.RecordsTimes)
 	o = msgp.AppendDuration(o, z.FallbackTrashAge)
 	return
@@ -386,6 +396,14 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0004--; zb0004 == 0 {
 				break
 			}
+			z.Origin.HasCopiedAttributes, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "HasCopiedAttributes")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
 			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -435,15 +453,15 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
-	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -475,14 +493,16 @@ func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Origin.SourceRef.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Origin", "SourceRef")
 		return
 	}
 	o = msgp.AppendBool(o, z.Origin.IsDeduplicated)
+	o = msgp.AppendBool(o, z.Origin.HasCopiedAttributes)
+	o = msgp.AppendBytes(o, z.CopiedAttributes)
 	return
 }
 
@@ -585,6 +605,14 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Origin.HasCopiedAttributes, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin", "HasCopiedAttributes")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -592,6 +620,14 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopiedAttributes, bts, err = msgp.ReadBytesBytes(bts, z.CopiedAttributes)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiedAttributes")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -616,7 +652,7 @@ func (z *linkResult) Msgsize() (s int) {
 	} else {
 		s += z.KeptAttributes.Msgsize()
 	}
-	s += 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize
+	s += 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.CopiedAttributes)
 	return
 }
 
@@ -806,6 +842,50 @@ func (z *listResponse) Msgsize() (s int) {
 		s += z.Prefixes[za0002].Msgsize()
 	}
 	s += z.Resume.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z statRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.MaxMemory)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *statRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MaxMemory, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxMemory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z statRequest) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 

@@ -19,6 +19,7 @@ import (
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple linkRequest linkResult Origin Acquisition Resolution watermarkReport listRequest listResponse
+//msgp:vartuple statRequest
 
 const (
 	// linkTable maps a path to a core.File without its Path.
@@ -40,6 +41,9 @@ var (
 	raiseFloorCommand = shard.NewCommand[core.Epoch, codec.Empty](shard.Namespace, 7)
 	reportQuery       = shard.NewQuery[codec.Empty, watermarkReport](shard.Namespace, 8).AllowStale()
 	watermarkQuery    = shard.NewQuery[core.Epoch, core.Epoch](shard.Namespace, 9).AllowStale()
+
+	// boundedStatQuery is statQuery with a limit on the attributes.
+	boundedStatQuery = shard.NewQuery[statRequest, Resolution](shard.Namespace, 10)
 
 	markTemporaryCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
 
@@ -74,6 +78,8 @@ type Origin struct {
 	SourceRef core.RefID
 	// IsDeduplicated means that the content was stored already.
 	IsDeduplicated bool
+	// HasCopiedAttributes means that other attempts may send other attributes.
+	HasCopiedAttributes bool
 }
 
 // Acquisition is what the index must learn of a link.
@@ -82,6 +88,11 @@ type Acquisition struct {
 	Content core.Content
 	// Epoch is that of the link's command. It holds the watermark back.
 	Epoch core.Epoch
+}
+
+type statRequest struct {
+	// MaxMemory, if nonzero, makes the result core.ErrTooLarge if core.Attributes.EstimateMemory exceeds it.
+	MaxMemory int64
 }
 
 // Resolution is a link, and its Acquisition until the index has acknowledged that.
@@ -105,9 +116,11 @@ type linkResult struct {
 	Modified    core.Timestamp
 	MD5         core.MD5
 	IsOverwrite bool
-	// KeptAttributes are those of a copy, or of an immutable link that the command has left in place.
+	// KeptAttributes are those of an immutable link that the command has left in place.
 	KeptAttributes *core.Attributes
 	Origin         Origin
+	// CopiedAttributes are the encoded attributes of a copy with an idempotency key.
+	CopiedAttributes []byte
 }
 
 // listRequest lists from the operation's key to the end of the prefix or of the shard.

@@ -19,8 +19,8 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	}
 	result, err := w.replaceLink(tx, key, request)
 	result.Origin = request.Origin
-	if request.Origin.SourceRef != (core.RefID{}) && result.KeptAttributes == nil {
-		result.KeptAttributes = &request.File.Attributes
+	if request.Origin.HasCopiedAttributes && result.KeptAttributes == nil {
+		result.CopiedAttributes = codec.Encode(&request.File.Attributes)
 	}
 	return result, err
 }

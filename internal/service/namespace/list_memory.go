@@ -13,9 +13,8 @@ const (
 	queryCostFactor = 4
 	maxRowSize      = core.MaxHiddenPathLength + core.MaxAttributesSize
 	// A front end converts each item to a struct of its own, and may escape its path.
-	itemCost          = 512
-	pathCostFactor    = 4
-	metadataEntryCost = 192
+	itemCost       = 512
+	pathCostFactor = 4
 )
 
 // pageMemory reserves the memory of a page while its queries add to it.
@@ -31,17 +30,16 @@ func (m *pageMemory) reserveQueries(ctx context.Context, query *listRequest, que
 }
 
 func (m *pageMemory) addResponse(response *listResponse) {
-	cost := 0
 	for _, prefix := range response.Prefixes {
-		cost += itemCost + pathCostFactor*len(prefix)
+		m.addFile(&core.File{Path: prefix})
 	}
 	for _, file := range response.Files {
-		cost += itemCost + pathCostFactor*len(file.Path) + len(file.Attributes.ContentType)
-		for name, value := range file.Attributes.Metadata {
-			cost += metadataEntryCost + len(name) + len(value)
-		}
+		m.addFile(&file)
 	}
-	m.usedBytes += int64(cost)
+}
+
+func (m *pageMemory) addFile(file *core.File) {
+	m.usedBytes += int64(itemCost+pathCostFactor*len(file.Path)) + file.Attributes.EstimateMemory()
 }
 
 // keepUsed leaves the memory of the complete page with the request.

@@ -43,6 +43,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	reportQuery.Handle(machine, serveReport)
 	watermarkQuery.Handle(machine, collector.serveWatermark)
 	statQuery.Handle(machine, serveStat)
+	boundedStatQuery.Handle(machine, serveBoundedStat)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, hasRef)
 	RefScanner.Handle(machine, scanRefs)
@@ -76,6 +77,16 @@ func serveStat(_ context.Context, reader *shard.Reader, key shard.Key, _ *codec.
 		return Resolution{}, newNotFoundError(key)
 	}
 	return Resolution{File: *current, Acquisition: Acquisitions.Get(reader, key, current.Ref)}, nil
+}
+
+func serveBoundedStat(
+	ctx context.Context, reader *shard.Reader, key shard.Key, request *statRequest,
+) (Resolution, error) {
+	resolution, err := serveStat(ctx, reader, key, nil)
+	if request.MaxMemory != 0 && resolution.File.Attributes.EstimateMemory() > request.MaxMemory {
+		return Resolution{}, core.ErrTooLarge
+	}
+	return resolution, err
 }
 
 // getLink returns nil for an absent path.

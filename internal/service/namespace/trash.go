@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -23,7 +24,26 @@ type TrashCursor struct {
 }
 
 // ListTrash returns a page of the trashed links of the files and repositories under prefix, in path order.
+// It holds memory as List does.
 func (c Client) ListTrash(
+	ctx context.Context, prefix core.Path, cursor TrashCursor,
+) ([]TrashedFile, TrashCursor, error) {
+	memory := pageMemory{Reservation: admission.NewReservation(ctx)}
+	defer memory.Release()
+	if err := memory.resize(ctx, queryCostFactor*maxListResponseSize); err != nil {
+		return nil, cursor, err
+	}
+	files, next, err := c.queryTrashPage(ctx, prefix, cursor)
+	if err != nil || len(files) == 0 {
+		return nil, next, err
+	}
+	for index := range files {
+		memory.addFile(&files[index].File)
+	}
+	return files, next, memory.keepUsed(ctx)
+}
+
+func (c Client) queryTrashPage(
 	ctx context.Context, prefix core.Path, cursor TrashCursor,
 ) ([]TrashedFile, TrashCursor, error) {
 	for _, keys := range listCoveredRanges(prefix) {
