@@ -30,6 +30,14 @@ func WrapBufferedBody(w http.ResponseWriter, r *http.Request) io.Reader {
 	return wrapBody(w, r, time.Now().Add(BufferedBodyTimeout))
 }
 
+// CheckBodyLength refuses an upload whose body net/http takes for empty, because HTTP/1.0 has no chunked encoding.
+func CheckBodyLength(r *http.Request) error {
+	if !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil {
+		return fmt.Errorf("%w: an upload with %s requires Content-Length", core.ErrInvalid, r.Proto)
+	}
+	return nil
+}
+
 func wrapBody(w http.ResponseWriter, r *http.Request, totalDeadline time.Time) io.Reader {
 	if r.Body == http.NoBody {
 		return r.Body

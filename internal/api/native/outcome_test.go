@@ -1,8 +1,10 @@
 package native_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -134,6 +136,21 @@ func TestOutcomesOfInterleavedWrites(t *testing.T) {
 	})
 	runCase("a trailer that a proxy has dropped is required", func(c caller, _ []string) {
 		require.Contains(c.t, c.sendPartialPut("p", 0, "Trailer: Other, x-checksum-sha256\r\n", ""), "428")
+	})
+	runCase("a copy ignores no declared hash or size", func(c caller, _ []string) {
+		c.expectStatus(201, "PUT files/q", "old")
+		c.expectStatus(400, "PUT files/r", "", "X-Copy-Source: q", "X-Content-Size: 4")
+		c.expectStatus(201, "PUT files/r", "", "X-Copy-Source: q", "X-Content-Size: 3")
+		require.Equal(c.t, []int{400}, c.applyBatch(`{"op":"copy","path":"r","source":"q","sha256":"`+hashText("")+`"}`))
+	})
+	runCase("an upload with HTTP 1.0 needs a length", func(c caller, _ []string) {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(c.t, err)
+		defer connection.Close()
+		fmt.Fprintf(connection, "PUT /v1/files/s HTTP/1.0\r\nAuthorization: Bearer %s\r\n"+
+			"Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n", c.token)
+		line, _ := bufio.NewReader(connection).ReadString('\n')
+		require.Contains(c.t, line, "400")
 	})
 	runCase("a failed condition reveals no hash", func(c caller, _ []string) {
 		c.expectStatus(201, "PUT files/o", "secret")

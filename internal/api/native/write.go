@@ -67,7 +67,15 @@ func (h handler) prepareWrite(request *writeRequest) (write preparedWrite, err e
 	if err := request.restored.amendTarget(&write.target, h.token); err != nil {
 		return write, err
 	}
+	if request.Size != nil {
+		if write.size = *request.Size; write.size < 0 {
+			return write, fmt.Errorf("%w: size %d is negative", core.ErrInvalid, write.size)
+		}
+	}
 	if write.kind == wire.Copy {
+		if request.SHA256 != "" {
+			return write, fmt.Errorf("%w: a copy takes no sha256", core.ErrInvalid)
+		}
 		if _, err := h.authorizePath(auth.Read, request.Source); err != nil {
 			return write, fmt.Errorf("copy source: %w", err)
 		}
@@ -76,11 +84,6 @@ func (h handler) prepareWrite(request *writeRequest) (write preparedWrite, err e
 	if request.SHA256 != "" || write.kind != wire.Put {
 		if write.fingerprint, err = core.ParseFingerprint(request.SHA256); err != nil {
 			return write, err
-		}
-	}
-	if request.Size != nil {
-		if write.size = *request.Size; write.size < 0 {
-			return write, fmt.Errorf("%w: size %d is negative", core.ErrInvalid, write.size)
 		}
 	}
 	if write.isByHash() {
@@ -120,6 +123,10 @@ func (w *preparedWrite) buildLink() volume.LinkRequest {
 // chooseCopyTarget keeps the content type and the metadata of source, each unless the request sets it.
 func (w *preparedWrite) chooseCopyTarget(source core.File) (volume.Target, error) {
 	chosen := w.target
+	if w.size != core.UnknownSize && w.size != source.Size {
+		return chosen, fmt.Errorf("%w: declared size %d, but the source has %d bytes",
+			core.ErrSizeMismatch, w.size, source.Size)
+	}
 	if chosen.Attributes.ContentType == "" {
 		chosen.Attributes.ContentType = source.Attributes.ContentType
 	}

@@ -99,6 +99,7 @@ func (request *writeRequest) parsePut(w http.ResponseWriter, r *http.Request) (e
 		if r.ContentLength >= 0 {
 			request.Size = &r.ContentLength
 		}
+		return api.CheckBodyLength(r)
 	}
 	return nil
 }

@@ -25,12 +25,33 @@ func (v *Volume) LinkAll(ctx context.Context, requests []LinkRequest) []SaveOutc
 			saves, positions = append(saves, v.newLinkSave(request)), append(positions, position)
 		}
 	}
-	v.runSaves(ctx, saves...)
+	claiming, following := separateClaims(saves)
+	v.runSaves(ctx, claiming...)
+	if len(following) > 0 {
+		v.runSaves(ctx, following...)
+	}
 	for rank, s := range saves {
 		outcomes[positions[rank]] = s.getOutcome()
 	}
 	decodeEarlierAttributes(ctx, outcomes)
 	return outcomes
+}
+
+// separateClaims leaves the claim on each content to its first save. The others would wait for that claim, although no
+// upload follows before the batch has ended.
+func separateClaims(saves []*save) (claiming, following []*save) {
+	isClaimed := map[core.Fingerprint]bool{}
+	for _, s := range saves {
+		switch {
+		case s.claim.Claimant == "":
+			claiming = append(claiming, s)
+		case isClaimed[s.claim.Fingerprint]:
+			s.claim.Claimant, following = "", append(following, s)
+		default:
+			isClaimed[s.claim.Fingerprint], claiming = true, append(claiming, s)
+		}
+	}
+	return claiming, following
 }
 
 func (v *Volume) newLinkSave(request *LinkRequest) *save {
