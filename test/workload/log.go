@@ -37,7 +37,7 @@ func (l *operationLog) beginOperation(driver string, operation Operation) (finis
 	start, record := time.Now(), l.BeginOperation(operation.Request)
 	return func(received reply, observed history.Value) {
 		record(received.outcome, observed)
-		if received.outcome == history.Succeeded && operation.Kind != history.Get {
+		if received.outcome == history.Succeeded && operation.Kind != history.Get && !operation.isUncounted {
 			l.acknowledgedCount.Add(1)
 		}
 		l.recordEvent(driver+" "+string(received.outcome), "start", start, "operation", operation, "observed", observed,

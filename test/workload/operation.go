@@ -36,6 +36,8 @@ type Operation struct {
 	Variant int
 	// Timeout applies to the drivers without retries. The default is testcluster.WaitTimeout.
 	Timeout time.Duration
+	// isUncounted keeps a write from counting for WaitForWrites.
+	isUncounted bool
 }
 
 // NewPut returns an unconditional save.
@@ -72,10 +74,18 @@ type reply struct {
 // ExecuteOperation runs and records one operation. A read that returns wrong bytes fails the test.
 func (w *Workload) ExecuteOperation(driver Driver, operation Operation) history.Outcome {
 	if number := w.operationCount.Add(1); operation.Kind == history.Put {
-		content := operation.Content
-		tag := fmt.Sprintf(tagFormat, number, content.Seed, content.Size, content.IsCompressible)
-		operation.Value = history.Value{Fingerprint: content.Hash().String(), Tag: tag}
+		operation.Value = operation.Content.newValue(number)
 	}
+	return w.recordOperation(driver, operation)
+}
+
+func (c Content) newValue(number int64) history.Value {
+	tag := fmt.Sprintf(tagFormat, number, c.Seed, c.Size, c.IsCompressible)
+	return history.Value{Fingerprint: c.Hash().String(), Tag: tag}
+}
+
+// recordOperation is ExecuteOperation for an operation that has its Value.
+func (w *Workload) recordOperation(driver Driver, operation Operation) history.Outcome {
 	driver.adaptOperation(&operation)
 	ctx, cancel := context.WithTimeout(w.t.Context(), cmp.Or(operation.Timeout, testcluster.WaitTimeout))
 	defer cancel()

@@ -36,6 +36,8 @@ type Config struct {
 	Delay time.Duration
 	// LogDirectory receives history.jsonl.
 	LogDirectory string
+	// ChecksCopies adds copies onto themselves, moves and refused keyed copies. Releases up to format 3 fail them.
+	ChecksCopies bool
 }
 
 // Workload is a running load and its record.
@@ -67,6 +69,9 @@ func Start(t testing.TB, config Config) *Workload {
 		for range 4 {
 			steps = append(steps, func(random *rand.Rand) { w.ExecuteOperation(driver, w.chooseOperation(random)) })
 		}
+	}
+	if config.ChecksCopies {
+		steps = append(steps, w.checkCopy)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
