@@ -3,7 +3,7 @@ package core
 import "encoding/hex"
 
 const (
-	// ETagKey, of Attributes.Metadata, holds the S3 ETag of an upload with Content-MD5, or of one whose parts all had
+	// ETagKey is the metadata key of the S3 ETag of an upload with Content-MD5, or of one whose parts all had
 	// that header.
 	ETagKey = "etag"
 	// FingerprintETagSuffix follows the SHA-256 in the S3 ETag of a file that was saved without an MD5.

@@ -161,6 +161,9 @@ func (h handler) applyWrites(ctx context.Context, writes []*batchWrite) {
 			refused = append(refused, write)
 		}
 	}
+	if len(refused) == 0 {
+		return
+	}
 	refusals := batching.Map(refused, func(write *batchWrite) volume.Refusal { return write.buildRefusal(write.Err) })
 	for index, outcome := range h.volume.RecallAll(ctx, refusals) {
 		refused[index].SaveOutcome = outcome
