@@ -26,6 +26,9 @@ type request struct {
 	write *writeState
 	// isLong means that a healthy node may be silent for long, or that a hedge is expensive.
 	isLong bool
+	// mayWait marks a long request whose silence is progress while its node is ready, as in a wait for a claim.
+	// isScan marks one that is also too expensive to repeat for that silence alone.
+	mayWait, isScan bool
 	// isBatch marks a long request that may use the connection of the affinity, and that is repeatable.
 	isBatch bool
 	// isStateless marks a POST that changes nothing, and so is repeatable.
@@ -34,6 +37,8 @@ type request struct {
 	isStreamed bool
 	// firstEndpoint, if not nil, receives the first attempt.
 	firstEndpoint *endpoint
+	// earlierFailures are the responses to earlier requests that broke off. Their endpoints are tried last.
+	earlierFailures []*attempt
 	// checkReply, if not nil, may fail an attempt by the body of its successful response.
 	checkReply func([]byte) error
 	// attemptCount is the number of attempts that sendRequest has started.
@@ -46,15 +51,23 @@ type attempt struct {
 	start     time.Time
 	cancel    context.CancelFunc
 	isPending bool
-	upload    uploadBody
-	response  *http.Response
-	data      []byte
-	err       error
+	// isSuperseded means that the exchange has canceled the attempt, because another is further ahead.
+	isSuperseded bool
+	// lastProgress is zero until traffic was first sampled.
+	lastProgress time.Time
+	traffic      trafficMeter
+	upload       uploadBody
+	response     *http.Response
+	data         []byte
+	err          error
 }
 
-func (a *attempt) mayBeAnswered() bool { return a.isPending && !a.endpoint.isStalled.Load() }
+func (a *attempt) mayBeAnswered() bool {
+	return a.isPending && !a.isSuperseded && !a.endpoint.isStalled.Load()
+}
 
 func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) error {
+	ctx = a.traffic.attachTrace(ctx)
 	message, err := http.NewRequestWithContext(ctx, call.method, a.endpoint.url+call.route, bytes.NewReader(call.data))
 	if err != nil {
 		return sourceError{err}
@@ -74,7 +87,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 		if failure := a.upload.failure.Load(); failure != nil {
 			return *failure
 		}
-		return fmt.Errorf("%s: %w", a.endpoint.url, explainHandshakeError(err))
+		return fmt.Errorf("%s: %w", a.endpoint.url, hideEOF(explainHandshakeError(err)))
 	}
 	a.endpoint.lastResponse.Store(new(time.Now()))
 	isSuccess := a.response.StatusCode/100 == 2
@@ -83,7 +96,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	}
 	defer a.response.Body.Close()
 	if a.data, err = io.ReadAll(a.response.Body); err != nil {
-		return fmt.Errorf("%s: %w", a.endpoint.url, err)
+		return fmt.Errorf("%s: %w", a.endpoint.url, hideEOF(err))
 	}
 	if !isSuccess {
 		return decodeError(a.response, a.data)
@@ -106,9 +119,9 @@ type uploadBody struct {
 	section    *io.SectionReader
 	offset     int64
 	onProgress func(int64)
-	// newOffset is offset if it has advanced since the exchange last reset this field, or else zero.
-	newOffset atomic.Int64
-	failure   atomic.Pointer[sourceError]
+	// isPartlySent means that offset is inside section.
+	isPartlySent atomic.Bool
+	failure      atomic.Pointer[sourceError]
 }
 
 func (b *uploadBody) Read(buffer []byte) (int, error) {
@@ -119,7 +132,7 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.section.ReadAt(buffer, b.offset)
 	b.offset += int64(count)
-	b.newOffset.Store(b.offset)
+	b.isPartlySent.Store(b.offset < b.section.Size())
 	if b.onProgress != nil {
 		b.onProgress(b.offset)
 	}

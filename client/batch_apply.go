@@ -26,6 +26,10 @@ type batchRun struct {
 	unlinked, unsent []int
 	// isIndivisible keeps the writes in one request, in which the server orders them.
 	isIndivisible bool
+	// maxRequestSize shrinks if a request takes longer to arrive than the server allows.
+	maxRequestSize int64
+	// postponed, if not nil, takes the writes that must be repeated, so that they block no others.
+	postponed *[]int
 }
 
 // ApplyBatch returns one result per write, in order, and the first error among them. If the batch has much content, it
@@ -33,6 +37,7 @@ type batchRun struct {
 func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, error) {
 	run := batchRun{
 		client: c, writes: batch.writes, results: make([]BatchResult, len(batch.writes)), isIndivisible: batch.hasCopy,
+		maxRequestSize: fullBatchSize,
 	}
 	indexes := make([]int, len(batch.writes))
 	for index := range indexes {
@@ -58,12 +63,28 @@ func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, e
 
 // sendWrites repeats only unfinished writes, because the others would deepen an overload.
 func (r *batchRun) sendWrites(ctx context.Context, write *writeState) (err error) {
-	for len(r.unlinked) > 0 && err == nil {
-		err = r.sendRequest(ctx, write, &r.unlinked, false)
+	if !r.isIndivisible {
+		if err = r.sendEachOnce(ctx, write, &r.unlinked, false); err == nil {
+			err = r.sendEachOnce(ctx, write, &r.unsent, true)
+		}
 	}
-	for len(r.unsent) > 0 && err == nil {
-		err = r.sendRequest(ctx, write, &r.unsent, true)
+	for len(r.unlinked)+len(r.unsent) > 0 && err == nil {
+		if len(r.unsent) > 0 {
+			err = r.sendRequest(ctx, write, &r.unsent, true)
+		} else {
+			err = r.sendRequest(ctx, write, &r.unlinked, false)
+		}
 	}
+	return err
+}
+
+// sendEachOnce leaves in queue the writes that must be repeated, such as those of an unavailable shard.
+func (r *batchRun) sendEachOnce(ctx context.Context, write *writeState, queue *[]int, hasContent bool) (err error) {
+	r.postponed = new([]int)
+	for len(*queue) > 0 && err == nil {
+		err = r.sendRequest(ctx, write, queue, hasContent)
+	}
+	*queue, r.postponed = append(*queue, *r.postponed...), nil
 	return err
 }
 
@@ -81,8 +102,24 @@ func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]
 	}
 	call := write.newRequest(http.MethodPost, wire.PackedWriteRoute, nil)
 	call.data, call.checkReply = encoded.body, checkBatchReply
+	if r.postponed != nil && len(r.unlinked)+len(r.unsent) > len(sent) {
+		call.checkReply = func(data []byte) error {
+			_, err := decodeResults(data, len(sent))
+			return err
+		}
+	}
 	reply, err := r.client.sendBatchRequest(ctx, call)
-	if err != nil {
+	switch failure, _ := errors.AsType[*Error](err); {
+	case errors.Is(err, errIncompleteBody) && len(sent) > 1 && !r.isIndivisible:
+		r.maxRequestSize = size / 4
+		return nil
+	case failure != nil && failure.Status == http.StatusRequestEntityTooLarge:
+		for _, index := range sent {
+			r.results[index].Err = write.qualifyError(wire.Put, err)
+		}
+		*queue = remaining
+		return nil
+	case err != nil:
 		return err
 	}
 	if call.attemptCount == 1 { // Otherwise the transport may still read the body for an abandoned attempt.
@@ -100,6 +137,12 @@ func (r *batchRun) sendRequest(ctx context.Context, write *writeState, queue *[]
 			isOverloaded = isOverloaded || results[position].Status == http.StatusTooManyRequests
 		}
 	}
+	if len(repeated) == len(sent) {
+		reply.endpoint.startQuarantine()
+	}
+	if r.postponed != nil {
+		*r.postponed, repeated = append(*r.postponed, repeated...), nil
+	}
 	repeated = append(repeated, remaining...)
 	if *queue = repeated; isOverloaded {
 		return sleep(ctx, batchRetryDelay)
@@ -114,7 +157,7 @@ func (r *batchRun) countFitting(indexes []int, hasContent bool) (count int, size
 		if !hasContent {
 			writeSize -= r.writes[index].Size
 		}
-		isFull := count == MaxBatchLength || count > 0 && size+writeSize > fullBatchSize
+		isFull := count == MaxBatchLength || count > 0 && size+writeSize > r.maxRequestSize
 		if isFull && !r.isIndivisible {
 			break
 		}
@@ -168,6 +211,8 @@ func (w *batchWrite) prepareContent(hasContent bool, secret string, buffer *byte
 		w.Kind, w.Data = wire.AdvisoryLink, nil
 		w.Proof = wire.MaskProof(w.Proof, secret, strings.ToLower(w.SHA256))
 		return nil
+	case len(w.Data) > wire.MaxBatchBytes:
+		return fmt.Errorf("%d bytes are too large for a batch, whose limit is %d", len(w.Data), wire.MaxBatchBytes)
 	case w.localName != "":
 		if err := readLocalFile(w.localName, buffer); err != nil {
 			return err

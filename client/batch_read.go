@@ -57,6 +57,7 @@ type readRun struct {
 	pending, large []int
 	yield          func(int, ReadResult) bool
 	isStopped      bool
+	failures       streamFailures
 }
 
 func (r *readRun) yieldResult(index int, result ReadResult) {
@@ -71,6 +72,7 @@ func (r *readRun) yieldError(index int, err error) {
 // readSmallFiles empties r.pending.
 func (r *readRun) readSmallFiles(ctx context.Context) {
 	var err error
+	var maxByteCount int64
 	for lastProgress, failureCount := time.Now(), 0; len(r.pending) > 0 && !r.isStopped && err == nil; {
 		var response *stream
 		if response, err = r.openResponse(ctx); err != nil {
@@ -81,12 +83,18 @@ func (r *readRun) readSmallFiles(ctx context.Context) {
 		if failure == nil {
 			break
 		}
-		if response.reply.endpoint.startQuarantine(); len(r.pending) < sentCount {
-			lastProgress, failureCount = time.Now(), 0
+		if r.failures.addFailure(response); len(r.pending) < sentCount {
+			failureCount, maxByteCount = 0, 0
+		}
+		// Getting further into a file than before is progress too.
+		if len(r.pending) < sentCount || response.byteCount > maxByteCount+resultBufferSize {
+			lastProgress = time.Now()
+		}
+		if len(r.pending) == sentCount {
+			maxByteCount = max(maxByteCount, response.byteCount)
 		}
 		if failureCount++; time.Since(lastProgress) >= r.client.retryTimeout {
-			// The cause is not wrapped, so that no caller takes it for the end of a file.
-			err = fmt.Errorf("no progress for %s: %s", r.client.retryTimeout, failure.Error())
+			err = fmt.Errorf("%w for %s: %w", ErrNoProgress, r.client.retryTimeout, hideEOF(failure))
 		} else if failureCount >= min(r.client.countEndpoints(), maxImmediateAttempts) && len(r.pending) == sentCount {
 			err = sleep(ctx, batchRetryDelay)
 		}
@@ -99,6 +107,7 @@ func (r *readRun) readSmallFiles(ctx context.Context) {
 
 func (r *readRun) openResponse(ctx context.Context) (_ *stream, err error) {
 	call := &request{method: http.MethodPost, route: wire.PackedReadRoute, header: http.Header{}, isStreamed: true}
+	call.earlierFailures = r.failures.recent
 	for _, index := range r.pending {
 		item := wire.PackedRead(r.requests[index])
 		if call.data, err = item.MarshalMsg(call.data); err != nil {
@@ -109,7 +118,7 @@ func (r *readRun) openResponse(ctx context.Context) (_ *stream, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.client.newStream(reply), nil
+	return r.client.newStream(reply, &r.failures), nil
 }
 
 // receiveResults leaves in r.pending the files that another request may get, and returns the last such failure.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -102,6 +103,7 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 // output, unless nil. A request other than GET is repeated only if it definitely had no effect.
 func (c *Client) CallJSON(ctx context.Context, method, route string, input, output any) (err error) {
 	call := &request{method: method, route: route, header: http.Header{}, isLong: true}
+	call.isScan, call.mayWait = findUnboundedRoute(method, route)
 	if input != nil {
 		call.header.Set("Content-Type", "application/json")
 		if call.data, err = json.Marshal(input); err != nil {
@@ -119,10 +121,37 @@ func (c *Client) CallJSON(ctx context.Context, method, route string, input, outp
 	return c.exchangeJSON(ctx, call, output)
 }
 
+// findUnboundedRoute reports whether the duration of a route grows with the stored data, and whether it is a scan.
+func findUnboundedRoute(method, route string) (isScan, isUnbounded bool) {
+	switch path, _, _ := strings.Cut(route, "?"); method + " " + path {
+	case "GET /v1/fsck", "GET /v1/retention/preview", "POST /v1/recovery", "POST /v1/reclamation/resume",
+		"DELETE /v1/trash", "GET /v1/debug/pprof/profile", "GET /v1/debug/pprof/trace":
+		return true, true
+	case "GET /v1/find", "GET /v1/images", "GET /v1/nodes/ok-to-stop":
+		return false, true
+	}
+	return false, false
+}
+
 func (c *Client) exchangeJSON(ctx context.Context, call *request, output any) error {
+	isWrite := call.method != http.MethodGet && !call.isStateless
+	if isWrite && output != nil {
+		call.checkReply = checkJSON
+	}
 	reply, err := c.sendRequest(ctx, call)
 	if err != nil || output == nil {
 		return err
 	}
-	return json.Unmarshal(reply.data, output)
+	if err = json.Unmarshal(reply.data, output); err != nil && isWrite {
+		return markOutcomeUnknown(err)
+	}
+	return err
+}
+
+// checkJSON detects a response that a proxy has truncated.
+func checkJSON(data []byte) error {
+	if !json.Valid(data) {
+		return fmt.Errorf("the response of %d bytes is not valid JSON", len(data))
+	}
+	return nil
 }

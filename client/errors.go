@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -34,9 +35,10 @@ var (
 	// ErrOutcomeUnknown means that a write may have taken effect. After any other error it has not.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 
-	errHashRequired  = errors.New("hash required")
-	errKeyExpired    = errors.New("idempotency key expired")
-	errWrongProtocol = errors.New("wrong protocol")
+	errHashRequired   = errors.New("hash required")
+	errIncompleteBody = errors.New("incomplete body")
+	errKeyExpired     = errors.New("idempotency key expired")
+	errWrongProtocol  = errors.New("wrong protocol")
 )
 
 var errorsByCode = map[string]error{
@@ -44,6 +46,7 @@ var errorsByCode = map[string]error{
 	"forbidden": ErrForbidden, "hash_mismatch": ErrHashMismatch, "outcome_unknown": ErrOutcomeUnknown,
 	"key_expired": errKeyExpired, "immutable": ErrImmutable, "quota_exceeded": ErrQuotaExceeded,
 	"corrupt": ErrCorrupt, "hash_required": errHashRequired, "failed_dependency": ErrFailedDependency,
+	"incomplete_body": errIncompleteBody,
 }
 
 // codesByStatus classifies the responses to HEAD, which have no body.
@@ -90,8 +93,21 @@ func isRetryable(err error) bool {
 				failure.Code != "corrupt"
 	}
 	_, isSourceError := errors.AsType[sourceError](err)
+	return !isSourceError && !isMisconfigured(err)
+}
+
+// isMisconfigured reports whether err is the fault of either one endpoint or the client's configuration.
+func isMisconfigured(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isSourceError && !isUntrusted && !errors.Is(err, errWrongProtocol)
+	return isUntrusted || errors.Is(err, errWrongProtocol) || isUnauthenticated(err)
+}
+
+// hideEOF keeps callers from taking a broken connection for the end of a file.
+func hideEOF(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("connection closed: " + err.Error())
+	}
+	return err
 }
 
 func isKeyExpired(err error) bool { return errors.Is(err, errKeyExpired) }

@@ -18,6 +18,8 @@ import (
 const (
 	maxPendingAttempts   = 3
 	maxImmediateAttempts = 4
+	// minLeadingBytes exceeds the headers of a request, so an attempt that has sent as much is uploading.
+	minLeadingBytes = 32 << 10
 	// stallTimeout exceeds the 15 s in which a node fails a request that makes no progress.
 	stallTimeout = 20 * time.Second
 	// tokenRefusalTimeout is how long a request that has got a 401 retries the endpoints that fail.
@@ -32,10 +34,13 @@ type exchange struct {
 	pendingCount int
 	finished     chan *attempt
 	lastProgress time.Time
-	// lastActivity is the later of the last attempt's start and the last uploaded byte.
+	// lastActivity is the later of the last attempt's start and the last transferred byte.
 	lastActivity time.Time
 	firstFailure time.Time
-	lastError    error
+	failureCount int
+	// supersededCount is the number of needless hedges.
+	supersededCount int
+	lastError       error
 	// suspicion fires when the endpoint of the last attempt should be checked for a stall.
 	suspicion *time.Timer
 }
@@ -60,11 +65,12 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	e.startAttempt(ctx)
 	timer := time.NewTimer(c.getHedgeDelay())
 	defer timer.Stop()
+	var probed *attempt
 	var probe, stallCheck, hedgeRequest <-chan singleflight.Result
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, e.qualifyAbandonment(context.Cause(ctx))
 		case a := <-e.finished:
 			if e.finishAttempt(a) {
 				return a, a.err
@@ -73,6 +79,7 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			timer.Reset(e.computeRetryDelay())
 			continue
 		case <-e.suspicion.C:
+			e.startSampling()
 			if !e.hedgeIfStalled(ctx) {
 				stallCheck = e.startStallCheck()
 				continue
@@ -87,24 +94,16 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 			}
 			e.startAttempt(ctx)
 		case result := <-probe:
-			if result.Err == nil {
-				e.lastProgress = time.Now()
-			} else {
-				e.getLastAttempt().endpoint.markStalled()
-			}
-			// A ready node does not prove that this request's connection works.
-			if result.Err != nil || call.write != nil && time.Since(e.lastActivity) > stallTimeout {
-				e.startAttempt(ctx)
-			}
+			e.acceptProbe(ctx, probed, result.Err)
 		case <-timer.C:
-			switch {
+			switch awaited := e.findAwaitedAttempt(); {
 			case e.collectProgress():
 			case time.Since(e.lastProgress) >= c.retryTimeout:
-				return nil, fmt.Errorf("%w for %s: %w", ErrNoProgress, c.retryTimeout, e.lastError)
-			case call.isLong && e.getLastAttempt().isPending:
-				probe = c.probeEndpoint(e.getLastAttempt().endpoint)
+				return nil, e.qualifyAbandonment(fmt.Errorf("%w for %s: %w", ErrNoProgress, c.retryTimeout, e.lastError))
+			case call.isLong && awaited != nil:
+				probed, probe = awaited, c.probeEndpoint(awaited.endpoint)
 				continue
-			case slices.ContainsFunc(e.attempts, (*attempt).mayBeAnswered) && time.Since(e.lastActivity) < stallTimeout:
+			case slices.ContainsFunc(e.attempts, (*attempt).mayBeAnswered) && !e.isSilent():
 				hedgeRequest = c.requestHedge(e.attempts)
 			default:
 				e.startAttempt(ctx)
@@ -115,6 +114,52 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 }
 
 func (e *exchange) getLastAttempt() *attempt { return e.attempts[len(e.attempts)-1] }
+
+// findAwaitedAttempt returns the last attempt if it is pending, or else the last that may be answered, or nil.
+func (e *exchange) findAwaitedAttempt() *attempt {
+	for _, a := range slices.Backward(e.attempts) {
+		if a.mayBeAnswered() || a.isPending && a == e.getLastAttempt() {
+			return a
+		}
+	}
+	return nil
+}
+
+// isSilent reports whether the pending attempts may be lost. It leaves time for another before the timeout.
+func (e *exchange) isSilent() bool {
+	return time.Since(e.lastActivity) >= min(stallTimeout, e.client.retryTimeout/2)
+}
+
+// acceptProbe continues after a probe of the endpoint of the silent attempt probed.
+func (e *exchange) acceptProbe(ctx context.Context, probed *attempt, probeErr error) {
+	switch {
+	case e.collectProgress():
+	case probeErr == nil:
+		if e.call.mayWait && !probed.upload.isPartlySent.Load() {
+			e.lastProgress, probed.lastProgress = time.Now(), time.Now()
+		}
+		if e.isSilent() && !e.call.isScan { // A ready node does not prove that this request's connection works.
+			e.startAttempt(ctx)
+		}
+	case e.isSilent() || time.Since(e.lastActivity) >= computeSilenceLimit(e.supersededCount):
+		probed.endpoint.markStalled()
+		e.startAttempt(ctx)
+	}
+}
+
+// computeSilenceLimit returns how long a transfer must be silent before a failed probe counts against it. On a
+// congested link probes time out too, so the limit grows with each suspicion.
+func computeSilenceLimit(suspicionCount int) time.Duration {
+	return min(2*probeTimeout*(1<<min(suspicionCount, 4)-1), stallTimeout)
+}
+
+// qualifyAbandonment marks err if it leaves a write unanswered that has no writeState to record that.
+func (e *exchange) qualifyAbandonment(err error) error {
+	if e.pendingCount > 0 && !e.call.isRepeatable() {
+		return markOutcomeUnknown(err)
+	}
+	return err
+}
 
 func (e *exchange) canHedgeEarly() bool {
 	return e.getLastAttempt().isPending && !e.call.isLong && e.call.isRepeatable() && e.client.countEndpoints() > 1
@@ -146,8 +191,13 @@ func (e *exchange) startAttempt(ctx context.Context) {
 		return
 	}
 	target := cmp.Or(e.call.firstEndpoint, e.client.getAffinity(e.call))
-	if target == nil || len(e.attempts) > 0 {
-		target = e.client.selectEndpoint(e.attempts)
+	if target == nil || len(e.attempts)+len(e.call.earlierFailures) > 0 {
+		// After a long silence, a new connection to the same endpoint is worth a try. It may be a load balancer.
+		used, mayRepeat := slices.Clone(e.call.earlierFailures), e.isSilent() && !e.call.isScan
+		for _, a := range e.attempts {
+			used = append(used, &attempt{endpoint: a.endpoint, isPending: a.isPending && !mayRepeat})
+		}
+		target = e.client.selectEndpoint(used)
 	}
 	if target == nil {
 		return
@@ -171,43 +221,61 @@ func (r *request) isRepeatable() bool {
 	return r.write != nil || r.isBatch || r.isStateless || r.method == http.MethodGet || r.method == http.MethodHead
 }
 
-// collectProgress reports whether any attempt has uploaded bytes since the last call. If several
-// have, a hedge was needless, and only the one that is furthest ahead keeps the bandwidth.
+// startSampling skips the bytes that a new attempt sends at once, which a paused node accepts too.
+func (e *exchange) startSampling() {
+	if a := e.getLastAttempt(); a.isPending && a.lastProgress.IsZero() {
+		a.traffic.sampleProgress()
+		a.lastProgress = a.start
+	}
+}
+
+// collectProgress reports whether any attempt has moved bytes since the last call. An upload that has
+// done so takes the bandwidth of the attempts that are behind it.
 func (e *exchange) collectProgress() bool {
 	var leader *attempt
-	var leaderOffset int64
 	for _, a := range e.attempts {
-		offset := a.upload.newOffset.Swap(0)
-		if offset == 0 || !a.isPending {
+		if !a.isPending || a.isSuperseded || !a.traffic.sampleProgress() {
 			continue
 		}
-		e.lastProgress, e.lastActivity = time.Now(), time.Now()
-		trailing := a
-		if offset > leaderOffset {
-			trailing, leader, leaderOffset = leader, a, offset
-		}
-		if trailing != nil {
-			trailing.cancel()
+		e.lastProgress, e.lastActivity, a.lastProgress = time.Now(), time.Now(), time.Now()
+		if leader == nil || a.traffic.countSentBytes() > leader.traffic.countSentBytes() {
+			leader = a
 		}
 	}
-	return leader != nil
+	if leader == nil || leader.traffic.countSentBytes() < minLeadingBytes {
+		return leader != nil
+	}
+	leader.endpoint.isStalled.Store(false)
+	for _, a := range e.attempts {
+		if a.isPending && !a.isSuperseded && a != leader && a.traffic.countSentBytes() <= leader.traffic.countSentBytes() {
+			a.isSuperseded = true
+			e.supersededCount++
+			a.cancel()
+		}
+	}
+	return true
 }
 
 // finishAttempt records the result of a and reports whether it is final.
 func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
-	a.isPending, e.lastError = false, a.err
+	a.isPending = false
 	e.pendingCount--
 	if a.err != nil || !e.call.isStreamed {
 		a.cancel()
 	}
-	mayHaveApplied := a.err != nil && !isRefusal(a.err)
+	isTruncatedBatch := e.call.isBatch && a.isSuperseded && a.traffic.countSentBytes() < int64(len(e.call.data))
+	mayHaveApplied := a.err != nil && !isRefusal(a.err) && !isTruncatedBatch
 	if mayHaveApplied && e.call.write != nil {
 		e.call.write.mayHaveApplied = true
 	}
+	if a.isSuperseded && (a.err != nil || e.call.isStreamed) {
+		return false
+	}
+	e.lastError = a.err
 	if a.response != nil {
 		a.endpoint.isStalled.Store(false)
 	}
-	if isUnauthenticated(a.err) {
+	if isMisconfigured(a.err) {
 		a.endpoint.startQuarantine()
 		e.firstFailure = cmp.Or(e.firstFailure, time.Now())
 		return e.isTokenRefused()
@@ -225,7 +293,12 @@ func (e *exchange) finishAttempt(a *attempt) (isFinal bool) {
 		}
 		// Attempts that progress and then fail would never trip the timeout on progress.
 		e.firstFailure = cmp.Or(e.firstFailure, time.Now())
-		return len(e.attempts) >= maxImmediateAttempts && time.Since(e.firstFailure) >= e.client.retryTimeout
+		isProgressing := func(other *attempt) bool {
+			return other.isPending && time.Since(other.lastProgress) < e.client.retryTimeout
+		}
+		e.failureCount++
+		return e.failureCount >= maxImmediateAttempts && time.Since(e.firstFailure) >= e.client.retryTimeout &&
+			!slices.ContainsFunc(e.attempts, isProgressing)
 	}
 	e.recordAnswer(a)
 	return true
@@ -252,12 +325,13 @@ func (e *exchange) recordAnswer(a *attempt) {
 	}
 }
 
-// isTokenRefused tells a wrong token from an endpoint that belongs to another cluster.
+// isTokenRefused tells a wrong token, CA or scheme from an endpoint that belongs to another cluster, or whose
+// certificate has expired.
 func (e *exchange) isTokenRefused() bool {
 	if slices.ContainsFunc(e.attempts, (*attempt).mayBeAnswered) {
 		return false
 	}
-	fraction, elapsed := e.computeRefusingFraction(isUnauthenticated), time.Since(e.firstFailure)
+	fraction, elapsed := e.computeRefusingFraction(isMisconfigured), time.Since(e.firstFailure)
 	return fraction >= 1 || fraction >= 0.5 && elapsed >= tokenRefusalTimeout || elapsed >= e.client.retryTimeout
 }
 

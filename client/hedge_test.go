@@ -49,7 +49,7 @@ func newSimulatedClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 		}
 		clientEnd, serverEnd := net.Pipe()
 		_ = http.Serve(&pipeListener{serverEnd}, handlers[index]) // returns once the connection has a goroutine
-		return clientEnd, nil
+		return &bulkConn{Conn: clientEnd}, nil
 	}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // probes and handlers end
 	return c

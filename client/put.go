@@ -41,6 +41,7 @@ func (c *Client) Put(
 			return c.saveBody(ctx, &body, &result, func() *request {
 				call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
 				call.isLong = body.size > maxBufferedSize
+				call.mayWait = call.isLong
 				return call
 			})
 		})

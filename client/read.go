@@ -79,6 +79,7 @@ type Reader struct {
 	route       string
 	ctx         context.Context
 	stream      *stream
+	failures    streamFailures
 	offset, end int64
 	// hash is nil for a range.
 	hash *hasher
@@ -105,7 +106,7 @@ func (c *Client) openReader(ctx context.Context, route, path string, options *Re
 	ctx, cancel := context.WithCancel(ctx)
 	r := &Reader{client: c, route: route, ctx: ctx, cancel: cancel, offset: options.Offset}
 	var err error
-	if r.File, r.stream, err = c.openStream(ctx, route, path, *options); err != nil {
+	if r.File, r.stream, err = c.openStream(ctx, route, path, *options, &r.failures); err != nil {
 		cancel()
 		return nil, wrapError("get", path, err)
 	}
@@ -154,14 +155,17 @@ func (r *Reader) readResuming(buffer []byte) (int, error) {
 		if count > 0 || err == nil {
 			return count, nil // An error recurs on the next call.
 		}
-		r.stream.close()
+		if r.stream.close(); r.ctx.Err() != nil {
+			return 0, context.Cause(r.ctx)
+		}
+		r.failures.addFailure(r.stream)
 		if resumptionCount == maxEmptyResumptions {
 			// The cause is not wrapped, so that no caller takes it for the end of the file.
 			return 0, fmt.Errorf("%d responses failed at offset %d: %s", resumptionCount+1, r.offset, err.Error())
 		}
 		_, resumed, err := r.client.openStream(r.ctx, r.route, r.Path, ReadOptions{
 			Offset: r.offset, Length: r.end - r.offset, IfMatch: r.SHA256,
-		})
+		}, &r.failures)
 		if err != nil {
 			return 0, fmt.Errorf("resume at offset %d: %w", r.offset, err)
 		}

@@ -44,7 +44,7 @@ func (c *Client) GetBlob(ctx context.Context, repository, digest string) (*Reade
 // PutBlob adds a blob to a repository. It reads source, as Put does, only if the cluster needs the bytes.
 func (c *Client) PutBlob(ctx context.Context, repository, digest string, source io.Reader) error {
 	route := formatRegistryRoute(repository, "blobs", digest)
-	_, err := c.sendRequest(ctx, &request{method: http.MethodHead, route: route, isLong: true})
+	_, err := c.sendRequest(ctx, &request{method: http.MethodHead, route: route, isLong: true, mayWait: true})
 	if !errors.Is(err, ErrNotFound) {
 		return wrapError("put", route, err)
 	}
@@ -83,7 +83,7 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 }
 
 func (c *Client) sendRegistryWrite(ctx context.Context, call *request) error {
-	call.write, call.isLong = &writeState{}, true
+	call.write, call.isLong, call.mayWait = &writeState{}, true, true
 	return call.write.qualifyError(wire.Put, c.exchangeJSON(ctx, call, nil))
 }
 

@@ -13,17 +13,38 @@ import (
 
 // stream is one response body. Its watchdog aborts a Read that is blocked on a failed node.
 type stream struct {
-	client   *Client
-	isClosed bool
-	reply    *attempt
-	body     io.Reader // decoded
-	watchdog *time.Timer
-	// blockedSince is the start of the current Read, or nil between reads.
+	client    *Client
+	isClosed  bool
+	reply     *attempt
+	body      io.Reader // decoded
+	byteCount int64
+	watchdog  *time.Timer
+	// silenceLimit is how long a Read must be blocked before a failed probe aborts it.
+	silenceLimit time.Duration
+	// blockedSince is the start of the current Read or its last progress, or nil between reads.
 	blockedSince atomic.Pointer[time.Time]
+	// sampledSince is the value of blockedSince at the last check.
+	sampledSince atomic.Pointer[time.Time]
 }
 
-func (c *Client) openStream(ctx context.Context, route, path string, options ReadOptions) (File, *stream, error) {
-	call := &request{method: http.MethodGet, route: route, header: http.Header{}, isStreamed: true}
+// streamFailures describes the responses of one read that broke off.
+type streamFailures struct {
+	count  int
+	recent []*attempt
+}
+
+func (f *streamFailures) addFailure(failed *stream) {
+	failed.reply.endpoint.startQuarantine()
+	f.count++
+	f.recent = append(f.recent[max(len(f.recent)-maxEmptyResumptions, 0):], failed.reply)
+}
+
+func (c *Client) openStream(
+	ctx context.Context, route, path string, options ReadOptions, failures *streamFailures,
+) (File, *stream, error) {
+	call := &request{
+		method: http.MethodGet, route: route, header: http.Header{}, isStreamed: true, earlierFailures: failures.recent,
+	}
 	setCondition(call.header, "If-Match", options.IfMatch)
 	switch {
 	case options.Length > 0:
@@ -39,7 +60,7 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 	if err != nil {
 		return File{}, nil, err
 	}
-	s := c.newStream(reply)
+	s := c.newStream(reply, failures)
 	file, offset, err := decodeFile(path, reply.response)
 	if err == nil && offset != options.Offset {
 		err = fmt.Errorf("the response starts at offset %d, expected %d", offset, options.Offset)
@@ -54,9 +75,9 @@ func (c *Client) openStream(ctx context.Context, route, path string, options Rea
 }
 
 // newStream takes over the body of reply. The caller must close the stream.
-func (c *Client) newStream(reply *attempt) *stream {
+func (c *Client) newStream(reply *attempt, failures *streamFailures) *stream {
 	c.activeCount.Add(1)
-	s := &stream{client: c, reply: reply, body: reply.response.Body}
+	s := &stream{client: c, reply: reply, body: reply.response.Body, silenceLimit: computeSilenceLimit(failures.count)}
 	s.watchdog = time.AfterFunc(stallTimeout, s.checkStall)
 	return s
 }
@@ -70,7 +91,9 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	s.blockedSince.Store(new(time.Now()))
 	defer s.blockedSince.Store(nil)
 	s.watchdog.Reset(probeTimeout)
-	return s.body.Read(buffer)
+	count, err := s.body.Read(buffer)
+	s.byteCount += int64(count)
+	return count, err
 }
 
 func (s *stream) checkStall() {
@@ -78,9 +101,18 @@ func (s *stream) checkStall() {
 	if since == nil {
 		return
 	}
-	switch probe := <-s.client.probeEndpoint(s.reply.endpoint); {
+	// One Read may need several frames. Its first sample includes the bytes of earlier reads.
+	wasSampled := s.sampledSince.Swap(since) == since
+	hadProgress := s.reply.traffic.sampleProgress() && wasSampled
+	probe := <-s.client.probeEndpoint(s.reply.endpoint)
+	silence := time.Since(*since)
+	switch {
 	case s.blockedSince.Load() != since:
-	case probe.Err != nil || time.Since(*since) > stallTimeout:
+	case s.reply.traffic.sampleProgress(), hadProgress:
+		s.sampledSince.Store(new(time.Now()))
+		s.blockedSince.CompareAndSwap(since, s.sampledSince.Load())
+		s.watchdog.Reset(probeTimeout)
+	case probe.Err != nil && silence >= s.silenceLimit || silence > stallTimeout:
 		s.reply.endpoint.startQuarantine()
 		s.reply.cancel()
 	default:

@@ -19,7 +19,7 @@ const (
 	// The namespace keeps the result of a write for that long.
 	minKeyLifetime = 2 * time.Minute
 	maxKeyLifetime = 6 * 24 * time.Hour
-	minUploadRate  = 64 << 10 // bytes per second
+	minUploadRate  = 8 << 10 // bytes per second, for one of many requests that share a slow link
 	maxKeyCount    = 3
 )
 
@@ -57,7 +57,7 @@ func (c *Client) Link(ctx context.Context, path, sha256 string, options *WriteOp
 		call := write.newRequest(http.MethodPut, formatFileRoute(path), options)
 		call.header.Set(wire.ChecksumHeader, sha256)
 		call.header.Set(wire.DeployHeader, "true")
-		call.isLong = true
+		call.isLong, call.mayWait = true, true
 		return c.exchangeJSON(ctx, call, &result)
 	})
 	return result, wrapError("link", path, err)

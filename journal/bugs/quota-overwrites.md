@@ -3,7 +3,7 @@
 **Found by:** models' independent tests of policies and of the S3 API.
 
 **Symptoms:** An overwrite that raced with a delete of its path let one node exceed a quota. Above a lowered quota, a multipart
-overwrite that added no bytes was refused. Two overlapping attempts of one save were charged twice.
+overwrite that added no bytes was refused. Concurrent saves of one path were charged twice.
 
 **Cause:** The guard subtracted the replaced file's size, but the link did not depend on that file. A part's credit also had to
 cover the prefix's whole excess.
