@@ -247,7 +247,7 @@ func (e *exchange) collectProgress() bool {
 	}
 	leader.endpoint.isStalled.Store(false)
 	for _, a := range e.attempts {
-		if a.isPending && !a.isSuperseded && a != leader && a.traffic.countSentBytes() <= leader.traffic.countSentBytes() {
+		if a.isPending && !a.isSuperseded && a != leader && a.traffic.countSentBytes() < leader.traffic.countSentBytes() {
 			a.isSuperseded = true
 			e.supersededCount++
 			a.cancel()

@@ -10,6 +10,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -93,6 +94,30 @@ func TestCompletionInterruptedAfterItsLinkStaysSuccessful(t *testing.T) {
 				require.NoError(s, s.completeUpload(s.upload))
 				s.requireObject("key", []byte("later"))
 			})
+		})
+	}
+}
+
+func TestCommitOfFormat3KeepsItsOutcome(t *testing.T) {
+	for expected, wasLinked := range map[string]bool{string(uploadContent): false, "later": true} {
+		runSimulation(t, func(s *simulation) {
+			s.interruptCompletion()
+			files, marker := s.cluster.Nodes[0].Volume, s.listHiddenFiles("upload/")[0]
+			delete(marker.Attributes.Metadata, "upload-commit-id")
+			marker.Attributes.Metadata["upload-etag"] = formatMD5ETag(uploadContent)
+			marker.Attributes.Expires = core.NewTimestamp(time.Now().Add(time.Hour))
+			marker, err := api.SaveMarker(s.Context(), files, volume.Target{Path: marker.Path, Attributes: marker.Attributes})
+			require.NoError(s, err)
+			if wasLinked {
+				key := volume.Idempotency{Key: marker.Ref.String(), Expires: marker.Attributes.Expires}
+				_, err = api.SaveMarker(s.Context(), files, volume.Target{Path: bucket + "/key", Idempotency: key})
+				require.NoError(s, err)
+			}
+			s.putObject("key", []byte("later"))
+			output, err := s.client.CompleteMultipartUpload(s.Context(), s.upload)
+			require.NoError(s, err)
+			require.Equal(s, formatMD5ETag(uploadContent), *output.ETag)
+			s.requireObject("key", []byte(expected))
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
@@ -10,12 +11,15 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
 
 const (
 	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 	// maxXMLSize admits a list of 10,000 parts with checksums.
 	maxXMLSize = 4 << 20
+	// xmlItemCost is the memory for each tag or attribute that the reservation by size lacks in a dense document.
+	xmlItemCost = 72
 )
 
 var xmlLimit = api.BodyLimit{
@@ -35,6 +39,10 @@ func (c *call) decodeXML(openBody func(io.Reader) (*payload, error), document an
 	}
 	if !body.fingerprint.IsZero() && body.fingerprint != sha256.Sum256(data) {
 		return contentHashMismatch.errorf("the XML body does not have the declared SHA-256 %s", body.fingerprint)
+	}
+	memory, itemCount := admission.NewReservation(c.ctx), bytes.Count(data, []byte("<"))+bytes.Count(data, []byte("="))
+	if err := memory.GrowDecoded(c.ctx, xmlItemCost*int64(itemCount), int64(len(data))); err != nil {
+		return err
 	}
 	if err := xml.Unmarshal(data, document); err != nil {
 		return malformedXML.errorf("decode the XML body: %.200v", err)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"runtime"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/client"
@@ -48,7 +47,7 @@ func addTreeAttributes(options client.WriteOptions, info fs.FileInfo) client.Wri
 
 // isDirectoryMarker reports whether file stands for a directory, as in S3 tools.
 func isDirectoryMarker(file *client.File) bool {
-	return file.Size == 0 && strings.HasSuffix(file.Path, "/")
+	return core.IsDirectoryMarker(core.Path(file.Path), file.Size)
 }
 
 // isTreeEntry reports whether put -r has saved file. Each of its directories then has a marker or the default mode.

@@ -126,9 +126,10 @@ func TestCommandsChangeOnlyTheirTargets(t *testing.T) {
 		require.Equal(t, "1", requireSuccess(t, "get v1/app -"))
 	})
 
-	t.Run("a removal and its preview count no marker", func(t *testing.T) {
+	t.Run("no count of files includes a marker", func(t *testing.T) {
 		requireSuccess(t, "put -r "+t.TempDir()+" marked")
 		requireSuccess(t, "put - marked/file")
+		require.Regexp(t, `"file_count": ?1,`, requireSuccess(t, "du -s --json marked/"))
 		require.Equal(t, "marked/\nmarked/file\n", requireSuccess(t, "rm -r --dry-run marked/"))
 		for _, flag := range []string{"--dry-run", "--dry-run=false"} {
 			var summary bytes.Buffer

@@ -41,6 +41,7 @@ func summarizeLink(file *core.File) summary {
 		minFirstWrite: file.GetFirstWrite(), minLastWrite: file.GetLastWrite(), maxModified: file.Modified,
 	}
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
+	case core.IsDirectoryMarker(file.Path, file.Size):
 	case !file.Path.IsHidden():
 		link.Usage = Usage{FileCount: 1, LogicalBytes: file.Size}
 	case HasUploadMark(file):
