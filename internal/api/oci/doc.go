@@ -11,11 +11,12 @@
 //	NAME:tags/TAG                       empty; its metadata names the digest
 //	NAME:claims/CLIENT/FINGERPRINT      a claim that a HEAD took; expires
 //	NAME:claims/tags/TAG                a push of an immutable tag in progress; expires
-//	NAME:removed/DIGEST                 empty; retention is deleting a manifest that has referrer tags; expires
+//	NAME:removed/DIGEST                 empty; retention has deleted a manifest that has referrer tags; expires
 //	NAME:restores/ID                    a trashed manifest while its restore reads it; expires
 //	NAME:upgraded                       empty; all indexes have their parent entries; expires
 //	:aliases/DIGEST                     the fingerprint for a digest other than SHA-256; expires
-//	:intents/ID                         a manifest push or delete in progress
+//	:intents/ID                         the push of a new generation in progress
+//	:intents/NAME:DIGEST/ID             a delete of a manifest, or a push of its tags or pins, in progress
 //	:uploads/NAME:ID/                   an upload session, followed by its chunks; expires
 //
 // A generation is one attempt to store a manifest. It owns its pins, its parent entries and its
@@ -29,4 +30,5 @@
 //  4. A tag or referrer entry is reported only while its manifest exists.
 //  5. A manifest is not deleted while a live generation has a parent entry for it.
 //  6. Retention never deletes a manifest that an acknowledged tag names.
+//  7. A tag outlives its generation only while an intent names that generation, and no later one inherits it.
 package oci

@@ -136,10 +136,7 @@ func (g generation) writeOwnedPaths(
 		if err != nil {
 			return err
 		}
-		err = runParallel(g.manifest.children, func(_ int, child imagespec.Descriptor) error {
-			return g.retainChild(ctx, child)
-		})
-		if err != nil {
+		if err := g.retainChildren(ctx); err != nil {
 			return err
 		}
 		return commit(intent)
@@ -232,7 +229,7 @@ func (r repository) deleteManifest(ctx context.Context, file core.File) error {
 }
 
 // deleteManifestVersion fails if the manifest was rewritten since file was read. That read must
-// precede the search for parents: see retainChild.
+// precede the search for parents: see retainChildren.
 func (r repository) deleteManifestVersion(ctx context.Context, file core.File) error {
 	if err := r.checkNoParent(ctx, getDigest(file)); err != nil {
 		return err

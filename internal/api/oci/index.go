@@ -60,19 +60,16 @@ func (g generation) getParentEntryPath(childDigest digest.Digest) core.Path {
 	return g.joinPath("parents", childDigest.String(), g.id)
 }
 
-// retainChild follows the write of a child's parent entry. A delete that missed the entry read the
+// retainChildren follows the writes of the parent entries. A delete that missed a child's entry read the
 // child before that. So it has either happened, and the index is refused, or it is fenced here.
-func (g generation) retainChild(ctx context.Context, child imagespec.Descriptor) error {
-	file, err := g.fenceDeletes(ctx, child.Digest, g.manifest.newRenewal())
-	return wrapLostReference(g.manifest.checkChild(child, file, err))
-}
-
-// checkChild is checkReference for a child of m.
-func (m *manifest) checkChild(child imagespec.Descriptor, file core.File, lookupErr error) error {
-	if errors.Is(lookupErr, errManifestUnknown) && slices.Contains(m.absentChildren, child.Digest) {
-		return nil
-	}
-	return checkReference(child, file, lookupErr)
+func (g generation) retainChildren(ctx context.Context) error {
+	return runParallel(g.manifest.children, func(_ int, child imagespec.Descriptor) error {
+		file, err := g.fenceDeletes(ctx, child.Digest, g.manifest.newRenewal())
+		if errors.Is(err, errManifestUnknown) && slices.Contains(g.manifest.absentChildren, child.Digest) {
+			return nil
+		}
+		return wrapLostReference(checkReference(child, file, err))
+	})
 }
 
 // checkNoParent returns errManifestInUse if a manifest has a parent entry.

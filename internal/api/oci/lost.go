@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -25,15 +26,41 @@ func (r repository) isLost(ctx context.Context, file core.File) bool {
 	return errors.Is(r.checkContent(ctx, file), core.ErrContentMissing)
 }
 
-// findLostContent returns core.ErrContentMissing if the bytes of the manifest in file are lost, or those of a blob
-// or a manifest that it references at any depth. Content that cannot be checked now does not count as lost.
-func (r repository) findLostContent(ctx context.Context, file core.File) error {
+// imageVerificationTimeout bounds the time for which checkImage lets hosts hash blobs. Pulls wait for it too.
+const imageVerificationTimeout = 5 * time.Second
+
+// verifyContent is Volume.VerifyContent for a file that may come from a listing.
+func (r repository) verifyContent(ctx context.Context, file core.File) error {
+	return api.UseListedContent(ctx, r.volume, []core.File{file}, func() error {
+		return r.volume.VerifyContent(ctx, file.Fingerprint)
+	})
+}
+
+// needsUpload reports whether a writer's HEAD must miss the blob in link, because no host confirms intact bytes. A
+// client skips whatever a HEAD finds, so no push could otherwise restore them.
+func (r repository) needsUpload(ctx context.Context, link core.File) bool {
+	return r.verifyContent(ctx, link) != nil
+}
+
+// checkImage returns core.ErrContentMissing if the bytes of the manifest in file are lost, or those of a blob or a
+// manifest that it references at any depth. It returns core.ErrUnavailable while no host of one answers.
+func (r repository) checkImage(ctx context.Context, file core.File) error {
+	verificationCtx, cancel := context.WithTimeout(ctx, imageVerificationTimeout)
+	defer cancel()
+	checkFile := func(file core.File) error {
+		if verificationCtx.Err() == nil {
+			if err := r.verifyContent(verificationCtx, file); verificationCtx.Err() == nil {
+				return err
+			}
+		}
+		return r.checkContent(ctx, file)
+	}
 	isVisited := map[digest.Digest]bool{}
 	for level := []digest.Digest{getDigest(file)}; len(level) > 0; {
 		var mu sync.Mutex
 		var nextLevel []digest.Digest
 		err := runParallel(level, func(_ int, manifestDigest digest.Digest) error {
-			children, err := r.checkOwnContent(ctx, manifestDigest)
+			children, err := r.checkManifestFiles(ctx, manifestDigest, checkFile)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, child := range children {
@@ -41,7 +68,7 @@ func (r repository) findLostContent(ctx context.Context, file core.File) error {
 					isVisited[child.Digest], nextLevel = true, append(nextLevel, child.Digest)
 				}
 			}
-			return err
+			return api.IgnoreNotFound(err) // It was deleted meanwhile, or by disk format 1.
 		})
 		if level = nextLevel; err != nil {
 			return err
@@ -50,26 +77,32 @@ func (r repository) findLostContent(ctx context.Context, file core.File) error {
 	return nil
 }
 
-// checkOwnContent is findLostContent for one manifest and its blobs. It returns the children.
-func (r repository) checkOwnContent(ctx context.Context, manifestDigest digest.Digest) ([]imagespec.Descriptor, error) {
+// checkManifestFiles calls checkFile for a manifest and each of its blobs. It returns the children.
+func (r repository) checkManifestFiles(
+	ctx context.Context, manifestDigest digest.Digest, checkFile func(core.File) error,
+) ([]imagespec.Descriptor, error) {
 	file, err := r.statManifest(ctx, manifestDigest)
+	if err == nil {
+		err = checkFile(file)
+	}
 	if err != nil {
-		return nil, nil
+		return nil, err
 	}
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	g, err := r.loadGeneration(ctx, file, &memory)
 	if err != nil {
-		return nil, nil
+		return nil, err
 	}
 	if g.manifest.content == nil {
 		return nil, newLostError(manifestDigest)
 	}
 	return g.manifest.children, runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
-		if link, err := r.findBlob(ctx, blob.Digest); err == nil && r.isLost(ctx, link) {
-			return newLostError(blob.Digest)
+		link, err := r.findBlob(ctx, blob.Digest)
+		if err != nil {
+			return api.IgnoreNotFound(err) // an omitted foreign layer, or an item that is only a child
 		}
-		return nil
+		return checkFile(link)
 	})
 }
 
@@ -86,14 +119,7 @@ func (g generation) confirmManifest(ctx context.Context, file core.File) error {
 			return err
 		}
 	}
-	err := runParallel(g.manifest.children, func(_ int, descriptor imagespec.Descriptor) error {
-		child, lookupErr := g.statManifest(ctx, descriptor.Digest)
-		if err := g.manifest.checkChild(descriptor, child, lookupErr); err != nil || lookupErr != nil {
-			return err
-		}
-		return wrapLostReference(g.volume.CheckContent(ctx, child.Fingerprint))
-	})
-	if err != nil {
+	if err := g.retainChildren(ctx); err != nil {
 		return err
 	}
 	return runParallel(g.manifest.listBlobs(), func(_ int, descriptor imagespec.Descriptor) error {

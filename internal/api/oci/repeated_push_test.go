@@ -1,12 +1,17 @@
 package oci
 
 import (
+	"context"
+	"crypto/sha256"
 	"testing"
 	"testing/synctest"
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
@@ -67,6 +72,42 @@ func TestWriterHeadMissesAnIndexWithLostContent(t *testing.T) {
 			image.pushBlob("app", image.layer)
 			image.pushUntagged()
 			image.requireStatus(200, "HEAD", url, nil)
+		}
+	})
+}
+
+// damagedVolume fails the checks of one content with verifyErr, and with probeErr if they read no bytes.
+type damagedVolume struct {
+	api.Volume
+	fingerprint         core.Fingerprint
+	probeErr, verifyErr error
+}
+
+func (v damagedVolume) CheckContent(ctx context.Context, fingerprint core.Fingerprint) error {
+	if fingerprint == v.fingerprint {
+		return v.probeErr
+	}
+	return v.Volume.CheckContent(ctx, fingerprint)
+}
+
+func (v damagedVolume) VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error {
+	if fingerprint == v.fingerprint {
+		return v.verifyErr
+	}
+	return v.Volume.VerifyContent(ctx, fingerprint)
+}
+
+func TestWriterHeadConfirmsNoUnreadableLayer(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		require.Equal(t, 201, image.pushManifest())
+		fingerprint := sha256.Sum256(image.layer)
+		for manifestStatus, damaged := range map[int]damagedVolume{
+			404: {image.getVolume(), fingerprint, nil, core.ErrContentMissing},
+			503: {image.getVolume(), fingerprint, core.ErrUnavailable, core.ErrUnavailable},
+		} {
+			c := image.withVolume(damaged)
+			assert.Equal(t, 404, c.sendRequest("HEAD", formatBlobURL("app", image.layer), nil).Code)
+			assert.Equal(t, manifestStatus, c.sendRequest("HEAD", "/v2/app/manifests/latest", nil).Code)
 		}
 	})
 }

@@ -218,3 +218,14 @@ func TestRetentionDeletesAnIndexWhoseSubjectIsItsChild(t *testing.T) {
 		require.Empty(t, image.listPermanentPaths())
 	})
 }
+
+func TestRetentionKeepsChildOfLostFormat1Index(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		index := image.pushAsChild()
+		index.storeAsFormat1Index()
+		require.Equal(t, 201, index.pushManifest())
+		index.deleteReplicas(index.manifest)
+		require.NoError(t, image.expireUntagged())
+		require.True(t, image.isStored())
+	})
+}

@@ -38,9 +38,8 @@ func (c *call) serveBlobHead(ctx context.Context) error {
 	}
 	link, lease, err := c.findBlobAndLease(ctx, blobDigest)
 	switch {
-	case err == nil && c.hasGrant(auth.Write) && c.isLost(ctx, link):
-		// A client skips whatever a HEAD finds, so no push could otherwise restore the bytes.
-		err = fmt.Errorf("%w: the bytes of %s are lost", errBlobUnknown, blobDigest)
+	case err == nil && c.hasGrant(auth.Write) && c.needsUpload(ctx, link):
+		err = fmt.Errorf("%w: no host confirms the bytes of %s", errBlobUnknown, blobDigest)
 	case err == nil && c.hasGrant(auth.Write):
 		// Pulls send HEAD too, and must succeed while the volume refuses writes.
 		rule := c.findRule(c.handler.config.Policies.ListPolicies())

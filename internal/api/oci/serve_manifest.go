@@ -53,13 +53,16 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 			return err
 		}
 		if mayBePush {
-			if lostErr := c.findLostContent(ctx, file); lostErr != nil {
-				// The bytes are also missing if the manifest was deleted since it was resolved.
-				if current, _, err := c.resolveManifest(ctx); err != nil || current.Ref == file.Ref {
-					return cmp.Or(err, fmt.Errorf("%w: %s", errManifestUnknown, lostErr.Error()))
-				}
-				continue
+			err = c.checkImage(ctx, file)
+		}
+		if lostErr := err; errors.Is(lostErr, core.ErrContentMissing) {
+			// The bytes are also missing if the manifest was deleted since it was resolved.
+			if current, _, err := c.resolveManifest(ctx); err != nil || current.Ref == file.Ref {
+				return cmp.Or(err, fmt.Errorf("%w: %s", errManifestUnknown, lostErr.Error()))
 			}
+			continue
+		} else if err != nil {
+			return err
 		}
 		if needsRenewal {
 			needsRenewal = false // After a conflict, the other write has restarted the age.

@@ -161,6 +161,9 @@ func (r repository) pushTrashed(ctx context.Context, trashed core.File) error {
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	m, err := r.loadTrashed(ctx, trashed, &memory)
+	if err == nil && len(m.children) > 0 {
+		err = r.checkIndexRestore(ctx, m.digest)
+	}
 	if err != nil {
 		return err
 	}

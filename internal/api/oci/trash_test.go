@@ -160,3 +160,23 @@ func (v *commitPausingVolume) Link(ctx context.Context, request volume.LinkReque
 	}
 	return v.Volume.Link(ctx, request)
 }
+
+func TestRestoreOfAnIndexBeyondTheQuotaStoresNoChild(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		image.setProtection(core.Policy{TrashAge: time.Hour})
+		first, second := image.withLargeLayer(1), image.withLargeLayer(2)
+		index := image.newIndex(describeItem(imagespec.MediaTypeImageManifest, first.manifest),
+			describeItem(imagespec.MediaTypeImageManifest, second.manifest))
+		first.pushUntagged()
+		second.pushUntagged()
+		index.pushTag("latest")
+		for _, deleted := range []testImage{index, first, second} {
+			require.Equal(t, 202, deleted.deleteManifest())
+		}
+		image.setQuota(150_000)
+		require.ErrorIs(t, index.restoreTag("latest", core.Precondition{}), core.ErrQuotaExceeded)
+		require.Empty(t, image.listPermanentPaths())
+		image.setQuota(250_000)
+		require.NoError(t, index.restoreTag("latest", core.Precondition{}))
+	})
+}
