@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
@@ -88,6 +89,7 @@ func (m *workMeter) readCounts() (counts workCounts) {
 	}
 	counts[peerFrames] = float64(m.frameCount.Load())
 	samples := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}, {Name: "/gc/heap/allocs:objects"}}
+	runtime.ReadMemStats(new(runtime.MemStats)) // flushes the allocations that each processor's cache has yet to report
 	metrics.Read(samples)
 	counts[goroutines], counts[allocations] = float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
 	return counts
