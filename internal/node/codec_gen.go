@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0001 := range z.Lost {
 		o, err = z.Lost[za0001].MarshalMsg(o)
@@ -21,20 +21,12 @@ func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.RestartsShards)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SplitParents)))
-	for za0002 := range z.SplitParents {
-		o, err = z.SplitParents[za0002].MarshalMsg(o)
+	if z.Plan == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Plan.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "SplitParents", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Surviving)))
-	for za0003 := range z.Surviving {
-		o, err = z.Surviving[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Surviving", za0003)
+			err = msgp.WrapError(err, "Plan")
 			return
 		}
 	}
@@ -71,50 +63,19 @@ func (z *declareLostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RestartsShards, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RestartsShards")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SplitParents")
-			return
-		}
-		if cap(z.SplitParents) >= int(zb0003) {
-			z.SplitParents = (z.SplitParents)[:zb0003]
-		} else {
-			z.SplitParents = make([]shard.Descriptor, zb0003)
-		}
-		for za0002 := range z.SplitParents {
-			bts, err = z.SplitParents[za0002].UnmarshalMsg(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SplitParents", za0002)
 				return
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Surviving")
-			return
-		}
-		if cap(z.Surviving) >= int(zb0004) {
-			z.Surviving = (z.Surviving)[:zb0004]
+			z.Plan = nil
 		} else {
-			z.Surviving = make([]shard.Descriptor, zb0004)
-		}
-		for za0003 := range z.Surviving {
-			bts, err = z.Surviving[za0003].UnmarshalMsg(bts)
+			if z.Plan == nil {
+				z.Plan = new(shard.RecoveryPlan)
+			}
+			bts, err = z.Plan.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Surviving", za0003)
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
 		}
@@ -139,13 +100,10 @@ func (z *declareLostRequest) Msgsize() (s int) {
 	for za0001 := range z.Lost {
 		s += z.Lost[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.SplitParents {
-		s += z.SplitParents[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Surviving {
-		s += z.Surviving[za0003].Msgsize()
+	if z.Plan == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Plan.Msgsize()
 	}
 	return
 }
@@ -153,22 +111,13 @@ func (z *declareLostRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt(o, z.RestartedCount)
-	o = msgp.AppendInt(o, z.DeferredCount)
 	o, err = z.Failure.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Failure")
 		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Descriptors)))
-	for za0001 := range z.Descriptors {
-		o, err = z.Descriptors[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Descriptors", za0001)
-			return
-		}
 	}
 	return
 }
@@ -190,39 +139,10 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DeferredCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DeferredCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.Failure.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Failure")
 			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Descriptors")
-			return
-		}
-		if cap(z.Descriptors) >= int(zb0002) {
-			z.Descriptors = (z.Descriptors)[:zb0002]
-		} else {
-			z.Descriptors = make([]shard.Descriptor, zb0002)
-		}
-		for za0001 := range z.Descriptors {
-			bts, err = z.Descriptors[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Descriptors", za0001)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -241,10 +161,7 @@ func (z *declareLostResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *declareLostResponse) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + z.Failure.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Descriptors {
-		s += z.Descriptors[za0001].Msgsize()
-	}
+	s = 1 + msgp.IntSize + z.Failure.Msgsize()
 	return
 }
 
@@ -367,6 +284,54 @@ func (z *identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *identity) Msgsize() (s int) {
 	s = 1 + z.Node.Msgsize() + z.Cluster.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *inventoryResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Inventory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inventory")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *inventoryResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Inventory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inventory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *inventoryResponse) Msgsize() (s int) {
+	s = 1 + z.Inventory.Msgsize()
 	return
 }
 

@@ -33,10 +33,16 @@ var locateMethod = rpc.NewMethod[core.NodeID, processLocation]("node.locate")
 func (n *Node) WaitForEviction(ctx context.Context) error {
 	for {
 		_, changed := n.Mirror.ListMembers()
-		if err := n.Mirror.CheckAdmission(n.ID()); err != nil {
+		lossesChanged := n.Endpoint.Losses().Changed()
+		if err := n.Control.CheckAdmission(); err != nil {
+			if n.group.Enter() { // The next start must be refused, even if the node closes before trackLosses runs.
+				err = errors.Join(err, n.saveLosses())
+				n.group.Leave()
+			}
 			return err
 		}
 		select {
+		case <-lossesChanged:
 		case <-changed:
 		case <-n.Endpoint.Incarnations().Superseded():
 			return n.recordSupersession(ctx)

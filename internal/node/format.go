@@ -11,6 +11,7 @@ import (
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple identity declareLostRequest declareLostResponse processLocation diskRoleRequest lossList
+//msgp:vartuple inventoryResponse
 
 type identity struct {
 	Node    core.NodeID
@@ -34,22 +35,18 @@ type lossList struct {
 	Nodes []core.NodeID
 }
 
+type inventoryResponse struct {
+	Inventory shard.Inventory
+}
+
 type declareLostRequest struct {
 	Lost []core.NodeID
-	// RestartsShards is false in the first round, which only suspends reclamation.
-	RestartsShards bool
-	// SplitParents is the result of shard.Store.FindSplitParents.
-	SplitParents []shard.Descriptor
-	// Surviving has the descriptors of the surviving replicas that lack a quorum. Without them, a replica that lags
-	// behind a membership change would not ask the new member, and would restart the shard from its own, shorter log.
-	Surviving []shard.Descriptor
+	// Plan is nil in the first round, which only stores the losses and suspends reclamation.
+	Plan *shard.RecoveryPlan
 }
 
 type declareLostResponse struct {
 	RestartedCount int
-	DeferredCount  int
-	// Failure concerns the other shards. The error of a call would discard the counts.
+	// Failure concerns the other shards. The error of a call would discard the count.
 	Failure core.Failure
-	// Descriptors describes the node's replicas. It is empty if RestartsShards was set.
-	Descriptors []shard.Descriptor
 }

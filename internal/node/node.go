@@ -71,6 +71,7 @@ func Open(config Config) (*Node, error) {
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
+	inventoryMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInventory))
 	confirmOnlyVoterMethod.Handle(n.Endpoint, n.serveConfirmOnlyVoter)
 	checkLossMethod.Handle(n.Endpoint, n.serveCheckLoss)
 	clearLossMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveClearLoss))
@@ -80,6 +81,7 @@ func Open(config Config) (*Node, error) {
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })
 	n.startHealthMonitor()
 	n.startLoop(n.advanceEpochs)
+	n.startLoop(n.trackLosses)
 	n.startLoop(n.quotas.Run)
 	n.startLoop(n.Volume.SendQueuedReads)
 	n.startLoop(n.wakeOrphanedShards)
@@ -122,7 +124,10 @@ func (n *Node) openControl() error {
 		},
 		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode, HeartbeatFanout: c.HeartbeatFanout,
 	})
-	return n.Mirror.CheckAdmission(stored.Node)
+	if err := n.loadLosses(); err != nil {
+		return err
+	}
+	return n.Control.CheckAdmission()
 }
 
 func (n *Node) openServices() (err error) {
@@ -166,7 +171,6 @@ func (n *Node) openServices() (err error) {
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock,
 		c.Logger, c.OnFatal
 	c.Shard.HasCurrentMembers = n.Control.HasLeader
-	c.Shard.UnrecordedLosses = n.Mirror.ListUnrecordedLosses()
 	c.Shard.Machines = n.buildMachines()
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
 	if n.Shards, err = shard.Open(c.Shard); err != nil {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -16,80 +19,136 @@ import (
 const (
 	suspendTimeout = 5 * time.Second
 	restartTimeout = 2 * time.Minute
-	// maxFailedRounds is above 1 because a replica that one survivor restarts cannot report to another,
-	// and because the logs grow until an old leader steps down.
+	// maxFailedRounds is above 1 because a replica that one survivor restarts cannot report to another.
 	maxFailedRounds = 5
 )
 
-var declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("node.declare-lost")
+var (
+	inventoryMethod   = rpc.NewMethod[codec.Empty, inventoryResponse]("node.inventory")
+	declareLostMethod = rpc.NewMethod[declareLostRequest, declareLostResponse]("node.declare-lost")
+)
 
-// ForceRecovery declares that the disks of the lost nodes are gone, and continues every shard on its
-// surviving replicas. It needs no quorum. Acknowledged metadata may be lost, so it first suspends
+// forcedRecovery is one run of `recover declare-lost` on the node that coordinates it.
+type forcedRecovery struct {
+	*Node
+	lost           []core.NodeID
+	abandonsRanges bool
+	// survivors lists the members that have answered. One that is down learns of the losses from its first call.
+	survivors       []core.NodeID
+	restartedCount  int
+	abandonedRanges []string
+}
+
+// ForceRecovery declares that the disks of the lost nodes are gone, and continues every key range from its newest
+// surviving copy. It needs no quorum. Acknowledged metadata may be lost, so it first suspends
 // reclamation. It returns the number of shards that had lost their quorum, and can be repeated.
+//
+// It changes nothing if it finds at the start that it needs a further member, or that a range has no copy.
 func (n *Node) ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error) {
-	for _, id := range lost {
-		if running, err := n.locateProcess(ctx, &id); err == nil {
-			return 0, fmt.Errorf("%w: node %s is running at %s; drain it instead",
+	r := &forcedRecovery{Node: n, lost: lost}
+	err = r.runRecovery(ctx)
+	return r.restartedCount, err
+}
+
+// AbandonLostRanges is ForceRecovery that gives an empty shard to each range without a copy, and describes those.
+func (n *Node) AbandonLostRanges(
+	ctx context.Context, lost []core.NodeID,
+) (restartedCount int, abandonedRanges []string, err error) {
+	r := &forcedRecovery{Node: n, lost: lost, abandonsRanges: true}
+	if err = r.runRecovery(ctx); err != nil && len(r.abandonedRanges) > 0 {
+		err = fmt.Errorf("after abandoning %s: %w", strings.Join(r.abandonedRanges, "; "), err)
+	}
+	return r.restartedCount, r.abandonedRanges, err
+}
+
+func (r *forcedRecovery) runRecovery(ctx context.Context) error {
+	for _, id := range r.lost {
+		if running, err := r.locateProcess(ctx, &id); err == nil {
+			return fmt.Errorf("%w: node %s is running at %s; drain it instead",
 				core.ErrPrecondition, id, running.Address)
 		}
 	}
-	survivors, descriptors, err := n.suspendReclamation(ctx, lost)
+	assessment, err := r.findSurvivors(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	parents := n.Shards.FindSplitParents(descriptors, slices.Concat(survivors, lost))
-	request := &declareLostRequest{Lost: lost, RestartsShards: true, SplitParents: parents}
-	request.Surviving = slices.DeleteFunc(descriptors, func(d shard.Descriptor) bool {
-		return d.HasQuorumWithout(lost)
-	})
-	for failedCount := 0; ; {
-		_, total, err := n.broadcastLoss(ctx, survivors, request, restartTimeout)
-		restartedCount += total.RestartedCount
-		if err == nil && total.RestartedCount == 0 && total.DeferredCount > 0 {
-			err = fmt.Errorf("%w: the survivors of a shard disagree on the longest log; run the command again",
-				core.ErrUnavailable)
+	// Every survivor refuses the lost nodes before the first shard continues without them.
+	if _, err := r.broadcastPlan(ctx, nil, suspendTimeout); err != nil {
+		return err
+	}
+	if err := r.recoverRanges(ctx, assessment); err != nil {
+		return err
+	}
+	return r.Control.RecordLoss(ctx, r.lost)
+}
+
+// findSurvivors sets r.survivors, and adds the losses of earlier recoveries to r.lost.
+func (r *forcedRecovery) findSurvivors(ctx context.Context) (*shard.RangeAssessment, error) {
+	inventories, _ := r.collectInventories(ctx, r.listMembersExcept(r.lost), suspendTimeout)
+	r.lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.lost, r.Endpoint.Losses().ListNodes()))))
+	r.survivors = slices.Sorted(maps.Keys(inventories))
+	for _, id := range r.listMembersExcept(slices.Concat(r.lost, r.survivors)) {
+		if member, _ := r.Mirror.GetMember(id); member.Liveness == core.Alive {
+			return nil, r.newSilenceError(id)
 		}
-		if err == nil && total.RestartedCount == 0 && len(n.Shards.FindGaps(total.Descriptors, lost)) > 0 {
-			err = n.closeGaps(ctx, request)
+	}
+	return r.assessRanges(inventories)
+}
+
+func (r *forcedRecovery) newSilenceError(id core.NodeID) error {
+	member, _ := r.Mirror.GetMember(id)
+	return fmt.Errorf("%w: node %s on host %s does not answer; start it, or declare it lost too",
+		core.ErrPrecondition, id, member.Host)
+}
+
+// assessRanges returns core.ErrPrecondition if the recovery cannot continue without a decision of the operator.
+func (r *forcedRecovery) assessRanges(inventories map[core.NodeID]shard.Inventory) (*shard.RangeAssessment, error) {
+	assessment := r.Shards.AssessRanges(inventories, r.listMembersExcept(r.lost), r.lost)
+	if len(assessment.RequiredNodes) > 0 {
+		return nil, r.newSilenceError(assessment.RequiredNodes[0])
+	}
+	if len(assessment.LostRanges) > 0 && !r.abandonsRanges {
+		return nil, fmt.Errorf("%w: no surviving node has %s; start a node that had them, or give them up permanently "+
+			"with `dedupvol recover declare-lost --abandon-lost-ranges %s`",
+			core.ErrPrecondition, strings.Join(assessment.LostRanges, ", or "), joinNodeIDs(r.lost))
+	}
+	return &assessment, nil
+}
+
+// recoverRanges runs rounds until every key has a shard with a quorum. A round may only wait: for an old leader to stop
+// appending, or for a replica that has missed a split to catch up.
+func (r *forcedRecovery) recoverRanges(ctx context.Context, assessment *shard.RangeAssessment) error {
+	for failedCount, progressedAt := 0, time.Now(); ; {
+		restartedCount, err := r.broadcastPlan(ctx, &assessment.Plan, restartTimeout)
+		if err == nil && assessment.IsComplete {
+			return nil
 		}
+		if r.restartedCount += restartedCount; restartedCount > 0 {
+			progressedAt = time.Now()
+		}
+		for _, keys := range assessment.LostRanges {
+			if assessment.Plan.CreatesShards && !slices.Contains(r.abandonedRanges, keys) {
+				r.abandonedRanges = append(r.abandonedRanges, keys)
+			}
+		}
+		core.Sleep(ctx, time.Second) // the restarted replicas apply their logs
+		inventories, inventoryErr := r.collectInventories(ctx, r.survivors, restartTimeout)
 		if err != nil {
 			failedCount++
 		}
-		if failedCount == maxFailedRounds {
-			return restartedCount, err
+		if inventoryErr != nil || failedCount == maxFailedRounds {
+			return errors.Join(err, inventoryErr)
 		}
-		if err == nil && total.RestartedCount == 0 {
-			return restartedCount, n.Control.RecordLoss(ctx, lost)
+		previous := &assessment.Plan
+		if assessment, err = r.assessRanges(inventories); err != nil {
+			return err
 		}
-		core.Sleep(ctx, time.Second) // the restarted replicas apply their logs, which may contain splits
-	}
-}
-
-// closeGaps gives a shard to the keys that have none. It requires an answer from every member, also from one that is
-// down or has just joined, because any of them might have that shard.
-func (n *Node) closeGaps(ctx context.Context, request *declareLostRequest) error {
-	_, total, err := n.broadcastLoss(ctx, n.listMembersExcept(request.Lost), request, restartTimeout)
-	if err != nil {
-		return fmt.Errorf("some keys have no shard; start every member, or declare it lost too: %w", err)
-	}
-	for _, gap := range n.Shards.FindGaps(total.Descriptors, request.Lost) {
-		err = errors.Join(err, n.Shards.CloseGap(ctx, gap))
-	}
-	return err
-}
-
-// suspendReclamation returns the nodes that have suspended reclamation, and the descriptors of their
-// replicas. Only a member that is recorded as down may be missing: it learns of the suspension from its first sync.
-func (n *Node) suspendReclamation(ctx context.Context, lost []core.NodeID) ([]core.NodeID, []shard.Descriptor, error) {
-	members := n.listMembersExcept(lost)
-	suspended, total, _ := n.broadcastLoss(ctx, members, &declareLostRequest{Lost: lost}, suspendTimeout)
-	for _, id := range members {
-		if member, _ := n.Mirror.GetMember(id); member.Liveness == core.Alive && !slices.Contains(suspended, id) {
-			return nil, nil, fmt.Errorf("%w: node %s on host %s does not answer; start it, or declare it lost too",
-				core.ErrPrecondition, id, member.Host)
+		if !assessment.IsComplete && time.Since(progressedAt) > restartTimeout {
+			return fmt.Errorf("%w: the recovery made no progress for %s; run the command again",
+				core.ErrUnavailable, restartTimeout)
 		}
+		assessment.Plan.ConfirmCreations(previous)
 	}
-	return suspended, total.Descriptors, nil
 }
 
 func (n *Node) listMembersExcept(excluded []core.NodeID) []core.NodeID {
@@ -103,56 +162,74 @@ func (n *Node) listMembersExcept(excluded []core.NodeID) []core.NodeID {
 	return ids
 }
 
-// broadcastLoss returns the nodes that completed request, the combined responses, and the errors of the others.
-func (n *Node) broadcastLoss(
-	ctx context.Context, nodes []core.NodeID, request *declareLostRequest, timeout time.Duration,
-) (completed []core.NodeID, total declareLostResponse, err error) {
+// callNodes returns the responses of the nodes that answer within timeout, and the errors of the others.
+func callNodes[Request, Response any](
+	ctx context.Context, n *Node, nodes []core.NodeID, method rpc.Method[Request, Response], request *Request,
+	timeout time.Duration,
+) (responses map[core.NodeID]*Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	responses = map[core.NodeID]*Response{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, id := range nodes {
 		calls.Go(func() {
-			response, callErr := declareLostMethod.Call(ctx, n.Endpoint, id, request)
+			response, callErr := method.Call(ctx, n.Endpoint, id, request)
 			mu.Lock()
 			defer mu.Unlock()
 			if callErr == nil {
-				total.RestartedCount += response.RestartedCount
-				total.DeferredCount += response.DeferredCount
-				total.Descriptors = append(total.Descriptors, response.Descriptors...)
-				callErr = response.Failure.Err()
-			}
-			if callErr != nil {
+				responses[id] = response
+			} else {
 				err = errors.Join(err, fmt.Errorf("node %s: %w", id, callErr))
-				return
 			}
-			completed = append(completed, id)
 		})
 	}
 	calls.Wait()
-	return completed, total, err
+	return responses, err
+}
+
+func (n *Node) collectInventories(
+	ctx context.Context, nodes []core.NodeID, timeout time.Duration,
+) (map[core.NodeID]shard.Inventory, error) {
+	responses, err := callNodes(ctx, n, nodes, inventoryMethod, &codec.Empty{}, timeout)
+	inventories := map[core.NodeID]shard.Inventory{}
+	for id, response := range responses {
+		inventories[id] = response.Inventory
+	}
+	return inventories, err
+}
+
+func (r *forcedRecovery) broadcastPlan(
+	ctx context.Context, plan *shard.RecoveryPlan, timeout time.Duration,
+) (restartedCount int, _ error) {
+	request := &declareLostRequest{Lost: r.lost, Plan: plan}
+	responses, err := callNodes(ctx, r.Node, r.survivors, declareLostMethod, request, timeout)
+	for id, response := range responses {
+		restartedCount += response.RestartedCount
+		if failure := response.Failure.Err(); failure != nil {
+			err = errors.Join(err, fmt.Errorf("node %s: %w", id, failure))
+		}
+	}
+	return restartedCount, err
+}
+
+func (n *Node) serveInventory(ctx context.Context, _ *codec.Empty) (*inventoryResponse, error) {
+	ctx, cancel := n.group.BindContext(ctx)
+	defer cancel()
+	inventory, err := n.Shards.TakeInventory(ctx)
+	return &inventoryResponse{Inventory: inventory}, err
 }
 
 func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest) (*declareLostResponse, error) {
 	if err := n.Mirror.DeclareLost(request.Lost); err != nil {
 		return nil, err
 	}
-	if !request.RestartsShards {
-		response := &declareLostResponse{}
-		for _, status := range n.Shards.ListStatuses() {
-			response.Descriptors = append(response.Descriptors, status.Descriptor)
-		}
-		return response, nil
+	n.Endpoint.Losses().AddNodes(request.Lost)
+	if err := n.saveLosses(); err != nil || request.Plan == nil {
+		return &declareLostResponse{}, err
 	}
 	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
-	for _, descriptor := range request.Surviving {
-		n.Router.Map().Update(descriptor)
-	}
-	forced, err := n.Shards.DeclareLost(ctx, request.Lost, request.SplitParents...)
-	descriptors, listErr := n.Shards.ListLiveDescriptors(ctx)
-	return &declareLostResponse{
-		RestartedCount: forced.RestartedCount, DeferredCount: forced.DeferredCount,
-		Descriptors: descriptors, Failure: core.NewFailure(errors.Join(err, listErr)),
-	}, nil
+	restartedCount, err := n.Shards.ExecuteRecovery(ctx, request.Plan)
+	return &declareLostResponse{RestartedCount: restartedCount, Failure: core.NewFailure(err)}, nil
 }

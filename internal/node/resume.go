@@ -113,10 +113,14 @@ func checkNoLosses(lost []core.NodeID) error {
 	if len(lost) == 0 {
 		return nil
 	}
-	ids := make([]string, len(lost))
-	for index, id := range lost {
+	return fmt.Errorf("%w: the forced recovery is incomplete; run `dedupvol recover declare-lost %s` again",
+		core.ErrPrecondition, joinNodeIDs(lost))
+}
+
+func joinNodeIDs(nodes []core.NodeID) string {
+	ids := make([]string, len(nodes))
+	for index, id := range nodes {
 		ids[index] = id.String()
 	}
-	return fmt.Errorf("%w: the forced recovery is incomplete; run `dedupvol recover declare-lost %s` again",
-		core.ErrPrecondition, strings.Join(ids, " "))
+	return strings.Join(ids, " ")
 }

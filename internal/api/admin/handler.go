@@ -32,6 +32,7 @@ type Operations interface {
 	RemoveMember(ctx context.Context, id core.NodeID) error
 	SetDiskRole(ctx context.Context, owner core.NodeID, id disk.ID, role core.Role) error
 	ForceRecovery(ctx context.Context, lost []core.NodeID) (restartedCount int, err error)
+	AbandonLostRanges(ctx context.Context, lost []core.NodeID) (restartedCount int, ranges []string, err error)
 	ResumeReclamation(ctx context.Context) error
 	LocateContent(ctx context.Context, fingerprint core.Fingerprint) (_ core.Content, storedSize int64, _ error)
 }

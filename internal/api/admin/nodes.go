@@ -71,6 +71,10 @@ func (h *Handler) forceRecovery(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if request.AbandonLostRanges {
+		forcedCount, ranges, err := h.config.Operations.AbandonLostRanges(r.Context(), lost)
+		return schema.RecoveryResult{ForcedShardCount: forcedCount, AbandonedRanges: ranges}, err
+	}
 	forcedCount, err := h.config.Operations.ForceRecovery(r.Context(), lost)
 	return schema.RecoveryResult{ForcedShardCount: forcedCount}, err
 }

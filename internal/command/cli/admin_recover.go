@@ -20,6 +20,9 @@ func newRecoverCommand() *cli.Command {
 				Name: "declare-lost", Usage: "declare that the disks of nodes are permanently lost",
 				ArgsUsage: "NODE...",
 				Action:    declareNodesLost,
+				Flags: []cli.Flag{&cli.BoolFlag{
+					Name: "abandon-lost-ranges", Usage: "permanently give up the key ranges that no surviving node has",
+				}},
 				Description: "Shards without a quorum continue on their survivors, " +
 					"and may lose their latest changes.\n" +
 					nodeArgumentHelp,
@@ -39,10 +42,14 @@ func declareNodesLost(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	return printResponse(ctx, command, http.MethodPost, "/v1/recovery", schema.RecoveryRequest{LostNodes: ids},
+	request := schema.RecoveryRequest{LostNodes: ids, AbandonLostRanges: command.Bool("abandon-lost-ranges")}
+	return printResponse(ctx, command, http.MethodPost, "/v1/recovery", request,
 		new(schema.RecoveryResult), func(w io.Writer, result *schema.RecoveryResult) {
 			fmt.Fprintf(w, "Declared lost: %s. Shards that had lost their quorum: %d.\n",
 				strings.Join(ids, ", "), result.ForcedShardCount)
+			for _, keys := range result.AbandonedRanges {
+				fmt.Fprintf(w, "Abandoned %s.\n", keys)
+			}
 			fmt.Fprintln(w, "Reclamation is suspended. Check `dedupvol fsck`, then run `dedupvol recover resume`.")
 		})
 }

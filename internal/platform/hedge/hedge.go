@@ -136,6 +136,14 @@ func (e *hedgeError) matchesAll(matches func(error) bool) bool {
 	return len(e.failures) > 0 && !slices.ContainsFunc(e.failures, func(err error) bool { return !matches(err) })
 }
 
+// MatchesAllFailures reports whether err comes from RunAttempts, and each failed attempt, also of a nested Operation,
+// satisfies matches.
+func MatchesAllFailures(err error, matches func(error) bool) bool {
+	failed, ok := errors.AsType[*hedgeError](err)
+	return ok && failed.contextErr == nil &&
+		failed.matchesAll(func(err error) bool { return matches(err) || MatchesAllFailures(err, matches) })
+}
+
 func (e *hedgeError) Error() string {
 	classes := e.Unwrap()
 	parts := []string{fmt.Sprintf("%v: too few hosts succeeded (%d required)", classes[0], e.requiredCount)}

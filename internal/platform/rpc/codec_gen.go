@@ -4,6 +4,7 @@ package rpc
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -98,8 +99,8 @@ func (z *Process) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *requestHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, z.Version)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
@@ -123,6 +124,7 @@ func (z *requestHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Method)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendUint64(o, z.LossDigest)
 	return
 }
 
@@ -195,6 +197,14 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LossDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -209,15 +219,15 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Cluster.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Method) + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + z.Cluster.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Method) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -247,6 +257,14 @@ func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, uint64(z.Successor.Incarnation))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostNodes)))
+	for za0001 := range z.LostNodes {
+		o, err = z.LostNodes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LostNodes", za0001)
+			return
+		}
 	}
 	return
 }
@@ -363,6 +381,27 @@ func (z *responseHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostNodes")
+			return
+		}
+		if cap(z.LostNodes) >= int(zb0006) {
+			z.LostNodes = (z.LostNodes)[:zb0006]
+		} else {
+			z.LostNodes = make([]core.NodeID, zb0006)
+		}
+		for za0001 := range z.LostNodes {
+			bts, err = z.LostNodes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostNodes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -382,6 +421,10 @@ func (z *responseHeader) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.Successor.Node.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.LostNodes {
+		s += z.LostNodes[za0001].Msgsize()
 	}
 	return
 }

@@ -21,6 +21,7 @@ type Endpoint struct {
 	members      core.Membership
 	epochs       *core.EpochClock
 	incarnations *Incarnations
+	losses       *Losses
 	silence      *SilenceDetector
 	// handlers maps a method name to its callHandler, messageHandler or streamHandler, and a
 	// Method to its typed handler, for local calls.
@@ -37,6 +38,7 @@ type (
 func NewEndpoint(self core.NodeID, transport Transport, members core.Membership, epochs *core.EpochClock) *Endpoint {
 	e := &Endpoint{
 		self: self, transport: transport, members: members, epochs: epochs, incarnations: newIncarnations(self),
+		losses: newLosses(),
 	}
 	e.silence = newSilenceDetector(e)
 	successorMessage.Handle(e, func(_ Process, successor *Process) { e.incarnations.Observe(*successor) })
@@ -51,6 +53,9 @@ func (e *Endpoint) Epochs() *core.EpochClock { return e.epochs }
 
 // Incarnations returns the incarnations that the local process knows.
 func (e *Endpoint) Incarnations() *Incarnations { return e.incarnations }
+
+// Losses returns the nodes that the local process knows to be declared lost.
+func (e *Endpoint) Losses() *Losses { return e.losses }
 
 // Silence returns the detector of silent peers that all callers on the local node share.
 func (e *Endpoint) Silence() *SilenceDetector { return e.silence }
@@ -70,17 +75,20 @@ func (e *Endpoint) Cluster() core.ClusterID { return core.ClusterID(e.cluster.Lo
 
 // ServeCall implements Handler.
 func (e *Endpoint) ServeCall(ctx context.Context, request []byte) []byte {
-	handler, _, body, err := acceptRequest[callHandler](e, request)
-	if err != nil {
-		return e.encodeResponse(nil, err)
+	var header requestHeader
+	handler, body, err := acceptRequest[callHandler](e, request, &header)
+	var response codec.Message
+	if err == nil {
+		response, err = handler(ctx, body)
 	}
-	return e.encodeResponse(handler(ctx, body))
+	return e.encodeResponse(response, err, header.LossDigest)
 }
 
 // ServeMessage implements Handler.
 func (e *Endpoint) ServeMessage(message []byte) {
-	if handler, from, body, err := acceptRequest[messageHandler](e, message); err == nil {
-		handler(from, body)
+	var header requestHeader
+	if handler, body, err := acceptRequest[messageHandler](e, message, &header); err == nil {
+		handler(header.getSender(), body)
 	}
 }
 
@@ -90,12 +98,13 @@ func (e *Endpoint) ServeStream(ctx context.Context, frames FrameStream) {
 	if err != nil {
 		return
 	}
-	handler, _, body, err := acceptRequest[streamHandler](e, request)
+	var header requestHeader
+	handler, body, err := acceptRequest[streamHandler](e, request, &header)
 	if err == nil {
 		err = handler(ctx, body, &Stream{endpoint: e, frames: frames})
 	}
 	// If this frame is lost, the peer sees a broken stream, which is also an error.
-	_ = frames.SendFrame(frameEnd, e.encodeResponse(&codec.Empty{}, err))
+	_ = frames.SendFrame(frameEnd, e.encodeResponse(&codec.Empty{}, err, header.LossDigest))
 }
 
 func (e *Endpoint) registerHandler(method string, handler any) {
@@ -108,6 +117,9 @@ func (e *Endpoint) resolveAddress(node core.NodeID) (string, error) {
 	if e.incarnations.IsSuperseded() {
 		return "", errSenderSuperseded
 	}
+	if err := e.checkLosses(node); err != nil {
+		return "", fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
 	member, ok := e.members.GetMember(node)
 	if !ok || member.Address == "" {
 		return "", fmt.Errorf("%w: node %s has no known address", ErrNotSent, node)
@@ -115,31 +127,34 @@ func (e *Endpoint) resolveAddress(node core.NodeID) (string, error) {
 	return member.Address, nil
 }
 
-// acceptRequest checks the header of request and returns its handler, sender and body.
-func acceptRequest[H any](e *Endpoint, request []byte) (handler H, from Process, body []byte, err error) {
-	var header requestHeader
+func (h *requestHeader) getSender() Process { return Process{Node: h.From, Incarnation: h.Incarnation} }
+
+// acceptRequest decodes the header of request into header, checks it, and returns the handler and the body.
+func acceptRequest[H any](e *Endpoint, request []byte, header *requestHeader) (handler H, body []byte, err error) {
 	if body, err = header.UnmarshalMsg(request); err != nil {
-		return handler, from, nil, fmt.Errorf("%w: request header: %w", core.ErrInvalid, err)
+		return handler, nil, fmt.Errorf("%w: request header: %w", core.ErrInvalid, err)
 	}
-	if err := e.checkHeader(&header); err != nil {
-		return handler, from, nil, err
+	if err := e.checkHeader(header); err != nil {
+		return handler, nil, err
 	}
-	from = Process{Node: header.From, Incarnation: header.Incarnation}
-	if !e.incarnations.Observe(from) {
-		return handler, from, nil, e.incarnations.newSupersededError(from.Node)
+	if err := e.checkLosses(header.From); err != nil {
+		return handler, nil, fmt.Errorf("%w: %w", core.ErrUnavailable, err)
+	}
+	if !e.incarnations.Observe(header.getSender()) {
+		return handler, nil, e.incarnations.newSupersededError(header.From)
 	}
 	if e.incarnations.IsSuperseded() {
-		return handler, from, nil, e.incarnations.newSupersededError(e.self)
+		return handler, nil, e.incarnations.newSupersededError(e.self)
 	}
 	e.epochs.Observe(header.Epoch)
 	e.silence.recordFrame(header.From)
 	registered, _ := e.handlers.Load(header.Method)
 	handler, ok := registered.(H)
 	if !ok {
-		return handler, from, nil, fmt.Errorf("%w: node %s does not serve method %q",
+		return handler, nil, fmt.Errorf("%w: node %s does not serve method %q",
 			core.ErrUnavailable, e.self, header.Method)
 	}
-	return handler, from, body, nil
+	return handler, body, nil
 }
 
 func (e *Endpoint) checkHeader(header *requestHeader) error {
@@ -166,10 +181,14 @@ func (e *Endpoint) encodeRequest(to core.NodeID, method string, body codec.Messa
 	return encodeFrame(&header, body)
 }
 
-func (e *Endpoint) encodeResponse(body codec.Message, err error) []byte {
+// encodeResponse includes the local losses unless their digest is peerLossDigest.
+func (e *Endpoint) encodeResponse(body codec.Message, err error, peerLossDigest uint64) []byte {
 	header := responseHeader{Epoch: e.epochs.Now(), Failure: core.NewFailure(err), From: e.incarnations.GetOwn()}
 	if err != nil {
 		body = &codec.Empty{}
+	}
+	if peerLossDigest != e.losses.getDigest() {
+		header.LostNodes = e.losses.ListNodes()
 	}
 	if refusal, ok := errors.AsType[*supersededError](err); ok {
 		header.Successor = &refusal.successor
@@ -182,6 +201,13 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 	body, err := header.UnmarshalMsg(frame)
 	if err != nil {
 		return fmt.Errorf("decode response header: %w", err)
+	}
+	if !e.losses.Contains(header.From.Node) {
+		e.losses.AddNodes(header.LostNodes)
+	}
+	// The request may have taken effect, so this error has no class, like that of a lost response.
+	if err := e.checkLosses(header.From.Node); err != nil {
+		return err
 	}
 	if header.Successor != nil {
 		e.incarnations.Observe(*header.Successor)

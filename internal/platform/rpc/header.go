@@ -26,6 +26,8 @@ type requestHeader struct {
 	Method string
 	// Incarnation is that of the sender.
 	Incarnation Incarnation
+	// LossDigest identifies the sender's Losses.
+	LossDigest uint64
 }
 
 type responseHeader struct {
@@ -34,4 +36,6 @@ type responseHeader struct {
 	From    Process
 	// Successor is set if the request was refused because of that later process.
 	Successor *Process
+	// LostNodes is the sender's Losses, or empty if the request had their digest.
+	LostNodes []core.NodeID
 }

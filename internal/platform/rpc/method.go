@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -62,6 +63,9 @@ func (m Method[Request, Response]) CallAddress(
 ) (*Response, error) {
 	if endpoint.incarnations.IsSuperseded() {
 		return nil, errSenderSuperseded
+	}
+	if err := endpoint.checkLosses(0); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	return m.callRemote(ctx, endpoint, 0, address, request)
 }

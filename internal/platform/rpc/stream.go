@@ -86,7 +86,7 @@ func (s *Stream) ReceiveData(buffer []byte) ([]byte, error) { return s.receiveFr
 
 // SendMessage sends one typed message with the local epoch.
 func (s *Stream) SendMessage(message codec.Message) error {
-	return s.sendFrame(frameMessage, s.endpoint.encodeResponse(message, nil))
+	return s.sendFrame(frameMessage, s.endpoint.encodeResponse(message, nil, s.endpoint.losses.getDigest()))
 }
 
 // ReceiveMessage decodes the next frame into message.

@@ -3,8 +3,8 @@
 // Every request carries the protocol version, the cluster ID and the ID of the node that it is
 // meant for, and is refused if one differs. Every request and response carries the sender's epoch,
 // which the receiver adopts, and its incarnation: nothing is accepted from a process once a later
-// one of its node is known. Bytes move through a Transport: TLS in production, memory in the
-// simulation.
+// one of its node is known, nor from a node that was declared lost. Bytes move through a Transport:
+// TLS in production, memory in the simulation.
 package rpc
 
 import (

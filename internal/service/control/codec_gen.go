@@ -1604,6 +1604,63 @@ func (z *record) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsFirst)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFirst")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *restoreRequest) Msgsize() (s int) {
+	s = 1 + z.Page.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *roleChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1858,8 +1915,8 @@ func (z *subtreeUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Sender.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sender")
@@ -1900,6 +1957,14 @@ func (z *syncRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendString(o, z.Hints[za0001].Address)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostNodes)))
+	for za0002 := range z.LostNodes {
+		o, err = z.LostNodes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LostNodes", za0002)
+			return
+		}
 	}
 	return
 }
@@ -2053,6 +2118,27 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostNodes")
+			return
+		}
+		if cap(z.LostNodes) >= int(zb0005) {
+			z.LostNodes = (z.LostNodes)[:zb0005]
+		} else {
+			z.LostNodes = make([]core.NodeID, zb0005)
+		}
+		for za0002 := range z.LostNodes {
+			bts, err = z.LostNodes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostNodes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2076,6 +2162,10 @@ func (z *syncRequest) Msgsize() (s int) {
 	s += msgp.DurationSize + z.Subtree.Msgsize() + z.Leader.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Hints {
 		s += 1 + z.Hints[za0001].Process.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Address)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.LostNodes {
+		s += z.LostNodes[za0002].Msgsize()
 	}
 	return
 }

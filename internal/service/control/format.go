@@ -16,7 +16,7 @@ import (
 
 //msgp:vartuple record DirectoryEntry policyUpdate cursor changes memberList nodeList roleChange tokenIssue
 //msgp:vartuple Identity syncRequest syncResponse Report Usage ReplicaReport Survey
-//msgp:vartuple subtreeUpdate subtreeRequest addressHint SuspensionVersion
+//msgp:vartuple subtreeUpdate subtreeRequest addressHint SuspensionVersion restoreRequest
 
 // departure is the reason why a member has the role core.Removed.
 type departure uint8
@@ -84,6 +84,12 @@ type changes struct {
 	HasMore bool
 }
 
+// restoreRequest copies one page of a mirror to the control shard.
+type restoreRequest struct {
+	Page    changes
+	IsFirst bool
+}
+
 type memberList struct {
 	Members []core.Member
 }
@@ -132,6 +138,8 @@ type syncRequest struct {
 	IsForRelay bool
 	// Hints is empty in a heartbeat and in its response.
 	Hints []addressHint
+	// LostNodes is set in a call to a silent member, which may be in contact only with lost nodes.
+	LostNodes []core.NodeID
 }
 
 // subtreeUpdate holds the changes among the sender's descendants since its previous heartbeat.

@@ -47,9 +47,21 @@ func (m *Mirror) CheckAdmission(node core.NodeID) error {
 	if !stored.isEvicted() {
 		return nil
 	}
+	return newEvictionError(node, stored.Departure)
+}
+
+// CheckAdmission is Mirror.CheckAdmission for the local node. It includes a loss that control has not recorded.
+func (s *Service) CheckAdmission() error {
+	if s.endpoint.Losses().Contains(s.config.Self.ID) {
+		return newEvictionError(s.config.Self.ID, declaredLost)
+	}
+	return s.mirror.CheckAdmission(s.config.Self.ID)
+}
+
+func newEvictionError(node core.NodeID, cause departure) error {
 	reason := map[departure]string{
 		removedByOperator: "removed from the cluster", declaredLost: "declared lost",
-	}[stored.Departure]
+	}[cause]
 	return fmt.Errorf("%w: node %s was %s and must not run with this data directory; "+
 		"start it with an empty one to add the host again",
 		core.ErrPrecondition, node, reason)
@@ -131,10 +143,23 @@ func (m *Mirror) saveLostNodes(nodes []core.NodeID) error {
 	return m.db.Set([]byte(lostNodesKey), codec.Encode(lost), pebble.Sync)
 }
 
+// ListRecordedLosses returns the nodes whose loss the control shard has recorded.
+func (m *Mirror) ListRecordedLosses() (lost []core.NodeID) {
+	for _, member := range m.view.Load().members {
+		if member.Role == core.Removed && m.isLossRecorded(member.ID) {
+			lost = append(lost, member.ID)
+		}
+	}
+	return lost
+}
+
+func (m *Mirror) isLossRecorded(node core.NodeID) bool {
+	return m.getRecord(formatMemberName(node)).Departure == declaredLost
+}
+
 // ListUnrecordedLosses returns the nodes given to DeclareLost whose loss the control shard has not recorded.
 func (m *Mirror) ListUnrecordedLosses() []core.NodeID {
-	isRecorded := func(node core.NodeID) bool { return m.getRecord(formatMemberName(node)).Departure == declaredLost }
-	return slices.DeleteFunc(slices.Clone(m.lostNodes.Load().Nodes), isRecorded)
+	return slices.DeleteFunc(slices.Clone(m.lostNodes.Load().Nodes), m.isLossRecorded)
 }
 
 func (m *Mirror) hasUnrecordedLoss() bool { return len(m.ListUnrecordedLosses()) > 0 }

@@ -50,6 +50,8 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 	handleCommand(machine, issueTokenCommand, applyIssueToken)
 	handleCommand(machine, deleteCommand, applyDelete)
 	handleCommand(machine, updatePolicyCommand, applyUpdatePolicy)
+	handleCommand(machine, restoreCommand, applyRestore)
+	restoreCommand.RunOnForcedRecovery(machine, s.mirror.listRestoreRequests)
 	changesQuery.Handle(machine,
 		func(_ context.Context, reader *shard.Reader, _ shard.Key, since *cursor) (changes, error) {
 			return readChanges(reader, *since), nil
@@ -105,7 +107,11 @@ func putMember(tx *shard.Transaction, member *core.Member, displace func(record)
 	for _, predecessor := range predecessors {
 		displace(*predecessor)
 	}
-	putRecord(tx, record{Name: existing.Name, Member: member, DomainChangeCount: existing.countDomainChanges(member)})
+	registered := record{Name: existing.Name, Member: member}
+	if !tx.IsBeforeFormat3() {
+		registered.DomainChangeCount = existing.countDomainChanges(member)
+	}
+	putRecord(tx, registered)
 	return nil
 }
 

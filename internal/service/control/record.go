@@ -74,8 +74,10 @@ func scanRecords(reader *shard.Reader, first shard.Row) iter.Seq[*record] {
 	}
 }
 
-// getLineage counts the forced recoveries of the shard, each of which adds 1<<16 to its generation.
-func getLineage(reader *shard.Reader) uint64 { return reader.Descriptor().Generation >> 16 }
+func getLineage(reader *shard.Reader) uint64 { return computeLineage(reader.Descriptor()) }
+
+// computeLineage grows with each forced recovery of the shard, which adds at least 1<<16 to its generation.
+func computeLineage(descriptor *shard.Descriptor) uint64 { return descriptor.Generation >> 16 }
 
 // readChanges returns the first page of the control shard's records after since.
 func readChanges(reader *shard.Reader, since cursor) changes {

@@ -90,6 +90,7 @@ func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
 		}
 		for _, address := range s.samplePeers(addresses) {
 			request := &syncRequest{Sender: s.config.Self, Cursor: s.mirror.view.Load().cursor}
+			request.LostNodes = s.endpoint.Losses().ListNodes()
 			callCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 			_, _ = syncMethod.CallAddress(callCtx, s.endpoint, address, request) // most such members are down
 			cancel()
@@ -164,6 +165,7 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 		if request.Cursor.isAfter(s.mirror.view.Load().cursor) {
 			s.newerCallerAddress.Store(new(request.Sender.Address))
 		}
+		s.endpoint.Losses().AddNodes(request.LostNodes)
 		s.recordHints(request.Hints)
 		response.Hints = s.listHints()
 	}

@@ -87,7 +87,8 @@ type testCluster struct {
 	memTableBytes    uint64
 	maxLogBytes      int
 	maxBufferedBytes int64
-	unrecordedLosses []core.NodeID
+	// lostNodes is what a starting node has stored of rpc.Losses.
+	lostNodes []core.NodeID
 
 	mu           sync.Mutex
 	maps         []*Map
@@ -134,6 +135,7 @@ func runCluster(t *testing.T, nodeCount, voterCount core.NodeID, test func(c *te
 func (c *testCluster) attachRouter(node core.NodeID) *Router {
 	endpoint := rpc.NewEndpoint(node, c.network.NewTransport(node.String()), staticMembers{},
 		core.NewEpochClock(time.Second))
+	endpoint.Losses().AddNodes(c.lostNodes)
 	c.network.Attach(node.String(), endpoint)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -151,7 +153,6 @@ func (c *testCluster) startNode(node core.NodeID) {
 	require.NoError(c, err)
 	c.stores[node], err = Open(Config{
 		HasCurrentMembers: func() bool { return true },
-		UnrecordedLosses:  c.unrecordedLosses,
 		DB:                db, FS: c.disks[node], SnapshotDirectory: "snapshots", Router: c.attachRouter(node),
 		Members:  staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},

@@ -21,11 +21,16 @@ func (s *Store) removeSuperseded(r *replica, successor Descriptor) {
 }
 
 // destroyReplica deletes r and leaves successor as its tombstone, which refuses late snapshots and
-// tells a recovering peer where the shard went. The caller holds the range lock.
+// tells a recovering peer where the shard went. Its rows become a remnant. The caller holds the range lock.
 func (s *Store) destroyReplica(r *replica, successor Descriptor) error {
 	r.stop()
-	tx, stored := newStoreWrite(s.config.DB), newStoredReader(s.config.DB, &r.state.Descriptor)
-	tx.deleteRows(stored, stored.getKindSpan())
+	tx := newStoreWrite(s.config.DB)
+	if r.machine.Kind == Control {
+		stored := newStoredReader(s.config.DB, &r.state.Descriptor)
+		tx.deleteRows(stored, stored.getKindSpan())
+	} else {
+		s.retainRows(tx, r)
+	}
 	tx.recordError(tx.batch.DeleteRange(makeLogKey(r.id, 0), makeLogKey(r.id, math.MaxUint64), nil))
 	tx.recordError(tx.batch.Delete(makeReplicaKey(hardStatePrefix, r.id), nil))
 	tx.recordError(tx.batch.Delete(makeReplicaKey(statePrefix, r.id), nil))

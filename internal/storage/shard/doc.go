@@ -9,6 +9,7 @@
 //   - Every operation names one key, which is checked against the shard's range when applied.
 //   - The ranges of a node's replicas of one kind never overlap.
 //   - For any key, each change of the descriptor that covers it raises the generation.
+//   - A node keeps the rows of keys that it has given up until all their voters have them (remnant.go).
 //   - A command with an ID applies at most once, and its result is recorded (safety rules 3 and 11).
 //   - A command whose epoch is below the floor never applies (safety rule 2).
 //   - After a start, a replica acknowledges nothing until its peers have bounded what it may have

@@ -17,103 +17,84 @@ import (
 // those of a frozen shard after its rows were sent, or those that only lost replicas had.
 const generationGap = 1 << 16
 
-// ForceResult counts the shards that DeclareLost found without a quorum.
-type ForceResult struct {
-	RestartedCount int
-	// DeferredCount is the number of shards left to a survivor with a longer log. While an old leader
-	// appends, every survivor may defer to another.
-	DeferredCount int
-}
-
-// DeclareLost is the local part of forced recovery, which the operator runs on every surviving
-// node. The lost nodes count as having reported in recovery handshakes until this node restarts.
-// A shard that has lost its quorum continues on its survivors, from the longest surviving log. If it
-// is in parents, the result of FindSplitParents, only the replicas with that range count as survivors.
+// ExecuteRecovery is the local part of one round of a forced recovery (range_plan.go). A shard that has no quorum
+// without the nodes in rpc.Losses continues on its survivors, from the longest surviving log. It returns the number of
+// shards that this node has restarted or created.
 //
-// Acknowledged commands may be lost, so the caller first suspends reclamation, and the lost nodes
-// must never return with their disks. Call it again until every node returns the zero
-// ForceResult, because the surviving logs may contain splits.
-func (s *Store) DeclareLost(ctx context.Context, lost []core.NodeID, parents ...Descriptor) (ForceResult, error) {
-	s.addLostNodes(lost)
+// Acknowledged commands may be lost, so the caller first suspends reclamation and makes the losses durable.
+func (s *Store) ExecuteRecovery(ctx context.Context, plan *RecoveryPlan) (restartedCount int, _ error) {
 	s.ConfirmOnlyVoters()
-	var result ForceResult
+	s.adoptOwners(plan.Owners)
 	var failures []error
-	for _, r := range s.listReplicas() {
-		descriptor := r.view.Load().state.Descriptor
-		collected := s.collectReports(ctx, descriptor, nil)
-		survivors, err := collected.rankSurvivors(parents)
-		switch {
-		case err != nil || collected.descriptor.ID != r.id || len(survivors) == 0:
-		case survivors[0].Node != s.endpoint.Self():
-			result.DeferredCount++
-		default:
-			if err = s.forceReplicas(ctx, r, survivors, collected); err == nil {
-				result.RestartedCount++
-			}
+	for index, planned := range plan.Ranges {
+		var isRestarted bool
+		var err error
+		// Two forced shards overlap only if the left one has absorbed the right one, so it gets the higher generation.
+		generation := plan.Generation + uint64(len(plan.Ranges)-index)*generationGap
+		r := s.findReplica(planned.Keys.ID)
+		if planned.forcesShard() && r != nil {
+			force := &forceRequest{MinGeneration: generation, Boundaries: plan.listBoundariesAfter(index)}
+			isRestarted, err = s.forceIfLongest(ctx, r, force)
+		} else if planned.createsShard() && plan.CreatesShards && planned.Node == s.endpoint.Self() {
+			next := append(plan.listBoundariesAfter(index), rangeBoundary{})[0].Shard
+			isRestarted, err = true, s.createShard(ctx, &planned, generation, next)
+		}
+		if isRestarted && err == nil {
+			restartedCount++
 		}
 		failures = append(failures, err)
 	}
-	return result, errors.Join(failures...)
+	return restartedCount, errors.Join(failures...)
 }
 
-// FindSplitParents returns the descriptors in surviving that precede a split whose right half has no
-// surviving replica. Their replicas have the only copy of its rows, which a snapshot of the left half
-// would delete. surviving describes every replica on the nodes in knownNodes, which include the lost ones.
-func (s *Store) FindSplitParents(surviving []Descriptor, knownNodes []core.NodeID) []Descriptor {
-	versionsByID := map[ID][]Descriptor{}
-	for _, descriptor := range surviving {
-		versionsByID[descriptor.ID] = append(versionsByID[descriptor.ID], descriptor)
-	}
-	isUnknown := func(member Replica) bool { return !slices.Contains(knownNodes, member.Node) }
-	var parents []Descriptor
-	for _, versions := range versionsByID {
-		newest := slices.MaxFunc(versions, func(a, b Descriptor) int { return cmp.Compare(a.Generation, b.Generation) })
-		widest := newest
-		for _, version := range versions {
-			if widest.End != "" && version.Contains(widest.End) {
-				widest = version
+// adoptOwners records owners in the shard map, and removes the local replicas that they supersede.
+func (s *Store) adoptOwners(owners []Descriptor) {
+	for _, owner := range owners {
+		s.shards.Update(owner)
+		for _, r := range s.listReplicas() {
+			current := &r.view.Load().state
+			if owner.Kind == r.machine.Kind && owner.Contains(current.Descriptor.Start) && current.isSupersededBy(&owner) {
+				s.removeSuperseded(r, owner)
 			}
 		}
-		if widest.End == newest.End {
-			continue
-		}
-		isDescendant := func(other Descriptor) bool {
-			return other.ID != widest.ID && other.Generation > widest.Generation && other.overlaps(&widest)
-		}
-		right, _ := s.shards.Lookup(newest.Kind, newest.End)
-		if !slices.ContainsFunc(surviving, isDescendant) && !slices.ContainsFunc(right.Replicas, isUnknown) {
-			parents = append(parents, widest)
+	}
+}
+
+// listBoundariesAfter returns the later ranges of the kind of p.Ranges[index] that belong to other shards.
+func (p *RecoveryPlan) listBoundariesAfter(index int) (boundaries []rangeBoundary) {
+	own := &p.Ranges[index].Keys
+	for _, later := range p.Ranges[index+1:] {
+		if keys := &later.Keys; keys.Kind == own.Kind && (keys.ID != own.ID || keys.ID == 0) {
+			boundary := rangeBoundary{Start: keys.Start, Generation: keys.Generation}
+			if keys.Start == later.SourceStart {
+				boundary.Shard = keys.ID
+			}
+			boundaries = append(boundaries, boundary)
 		}
 	}
-	return parents
+	return boundaries
 }
 
-func (s *Store) addLostNodes(lost []core.NodeID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.lostNodes = append(s.lostNodes, lost...)
+// forceIfLongest restarts the shard of r with force if it has no quorum and r has its longest log.
+func (s *Store) forceIfLongest(ctx context.Context, r *replica, force *forceRequest) (isRestarted bool, _ error) {
+	descriptor := r.view.Load().state.Descriptor
+	// A replica that cannot apply its log would never reach the forced entry.
+	if needsSnapshot, _ := callReplica(ctx, r, func() bool { return r.needsSnapshot }); needsSnapshot {
+		s.removeSuperseded(r, descriptor)
+		return false, nil
+	}
+	collected := s.collectReports(ctx, descriptor, nil)
+	survivors, err := collected.rankSurvivors()
+	if err != nil || collected.descriptor.ID != r.id || len(survivors) == 0 || survivors[0].Node != s.endpoint.Self() {
+		return false, err
+	}
+	force.Survivors = survivors
+	return true, s.forceReplicas(ctx, r, force, collected)
 }
 
-func (s *Store) listLostNodes() []core.NodeID {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return slices.Clone(s.lostNodes)
-}
-
-// findOwner returns the newest descriptor that covers the first key of local, the descriptor of a local replica.
-//
-// A forced recovery may commit a split that the lost nodes had replaced with other entries. What they
-// published afterwards does not supersede the right half of that split, which has the only remaining rows.
+// findOwner returns the newest descriptor that covers the first key of local.
 func (s *Store) findOwner(local *Descriptor) Descriptor {
 	owner, _ := s.shards.Lookup(local.Kind, local.Start)
-	if owner.ID == local.ID {
-		return owner
-	}
-	if r := s.findReplica(local.ID); r != nil {
-		if lost := r.view.Load().state.LostAtSplit; len(lost) > 0 && !owner.HasQuorumWithout(lost) {
-			return *local
-		}
-	}
 	return owner
 }
 
@@ -129,7 +110,7 @@ func (d *Descriptor) HasQuorumWithout(lost []core.NodeID) bool {
 }
 
 // rankSurvivors returns the remaining replicas, longest log first, or none if they form a quorum.
-func (s *survey) rankSurvivors(parents []Descriptor) ([]Replica, error) {
+func (s *survey) rankSurvivors() ([]Replica, error) {
 	if s.descriptor.HasQuorumWithout(s.lost) {
 		return nil, nil
 	}
@@ -143,24 +124,15 @@ func (s *survey) rankSurvivors(parents []Descriptor) ([]Replica, error) {
 			survivors = append(survivors, Replica{ID: member.ID, Node: member.Node})
 		}
 	}
-	lacksParentRange := func(member Replica) bool {
-		reported := s.reports[member.Node].Descriptor
-		return !slices.ContainsFunc(parents, func(parent Descriptor) bool {
-			return parent.ID == reported.ID && parent.End == reported.End
-		})
-	}
-	if complete := slices.DeleteFunc(slices.Clone(survivors), lacksParentRange); len(complete) > 0 {
-		survivors = complete
-	}
 	slices.SortFunc(survivors, func(a, b Replica) int {
 		return cmp.Or(s.reports[b.Node].Last.compare(s.reports[a.Node].Last), cmp.Compare(a.ID, b.ID))
 	})
 	return survivors, nil
 }
 
-// forceReplicas appends a committed entry that makes survivors the only voters, in a term that no
+// forceReplicas appends a committed entry that makes force.Survivors the only voters, in a term that no
 // leader has used, and restarts r. The other survivors receive it from r once they have elected it.
-func (s *Store) forceReplicas(ctx context.Context, r *replica, survivors []Replica, collected *survey) error {
+func (s *Store) forceReplicas(ctx context.Context, r *replica, force *forceRequest, collected *survey) error {
 	if err := s.lockRanges(ctx); err != nil {
 		return err
 	}
@@ -173,23 +145,84 @@ func (s *Store) forceReplicas(ctx context.Context, r *replica, survivors []Repli
 	for _, received := range collected.reports {
 		term = max(term, received.Term)
 	}
-	command := operation{Code: codeForce, Payload: codec.Encode(&forceRequest{Survivors: survivors})}
-	forced := &entry{
-		Term: term + generationGap, Index: r.last.Index + 1,
-		Data: codec.Encode(&proposal{Operations: []operation{command}}),
-	}
+	forced := encodeProposal(operation{Code: codeForce, Payload: codec.Encode(force)})
 	tx := newStoreWrite(s.config.DB)
-	tx.setRaw(makeLogKey(r.id, forced.Index), forced)
-	tx.setRaw(makeReplicaKey(hardStatePrefix, r.id), &hardState{Term: forced.Term, Commit: forced.Index})
+	tx.appendCommitted(r.id, Position{Term: term + generationGap, Index: r.last.Index},
+		append(r.machine.listRecoveryProposals(&r.state), forced))
 	if err := tx.commit(pebble.Sync); err != nil {
 		return s.stopOnError(err)
 	}
-	r.logger.Warn("forced recovery", "survivor_count", len(survivors), "last_index", r.last.Index)
+	r.logger.Warn("forced recovery", "survivor_count", len(force.Survivors), "last_index", r.last.Index)
 	_, err := s.startReplica(r.state, recovery{})
 	return s.stopOnError(err)
 }
 
+// RunOnForcedRecovery makes a forced recovery apply the command with each result of listRequests, after the surviving
+// log. listRequests gets the applied state of the shard, which is empty if no replica has survived.
+func (c Command[Request, Response]) RunOnForcedRecovery(
+	machine *Machine, listRequests func(*Descriptor, Counters) []Request,
+) {
+	machine.listRecoveryCommands = func(current *state) (commands []operation) {
+		for _, request := range listRequests(&current.Descriptor, current.Counters) {
+			commands = append(commands, operation{Code: c.code, Payload: codec.Encode(codec.AsMessage(&request))})
+		}
+		return commands
+	}
+}
+
+func (m *Machine) listRecoveryProposals(current *state) (proposals [][]byte) {
+	if m.listRecoveryCommands != nil {
+		for _, command := range m.listRecoveryCommands(current) {
+			proposals = append(proposals, encodeProposal(command))
+		}
+	}
+	return proposals
+}
+
+func encodeProposal(command operation) []byte {
+	return codec.Encode(&proposal{Operations: []operation{command}})
+}
+
+// appendCommitted writes proposals to the log of shard id after last.Index, in last.Term, and commits the whole log.
+func (w *storeWrite) appendCommitted(id ID, last Position, proposals [][]byte) {
+	for _, data := range proposals {
+		last.Index++
+		w.setRaw(makeLogKey(id, last.Index), &entry{Term: last.Term, Index: last.Index, Data: data})
+	}
+	w.setRaw(makeReplicaKey(hardStatePrefix, id), &hardState{Term: last.Term, Commit: last.Index})
+}
+
+// trimRange ends the shard at the first of boundaries that has a newer source. The rows beyond it become a remnant.
+func (a *application) trimRange(boundaries []rangeBoundary) error {
+	index := slices.IndexFunc(boundaries, func(boundary rangeBoundary) bool {
+		isNewer := boundary.Generation >= a.descriptor.Generation
+		// Without a shard at its end, state.Next must not admit the delayed merge of a former neighbor.
+		return isNewer && a.descriptor.Contains(boundary.Start) ||
+			boundary.Start == a.descriptor.End && (isNewer || boundary.Shard == 0)
+	})
+	if index < 0 {
+		return nil
+	}
+	kept, store := *a.descriptor, a.replica.store
+	if kept.End = boundaries[index].Start; kept.End != a.descriptor.End {
+		if err := a.acquireRangeLock(); err != nil {
+			return err
+		}
+		tx := newStoreWrite(store.config.DB)
+		store.saveRemnant(tx, newRemnant(a.state, &a.Reader), kept)
+		if err := tx.commit(pebble.NoSync); err != nil { // The remnant is void until the checkpoint that follows it.
+			return err
+		}
+		a.state.Counters.Subtract(a.replica.machine.measureRows(&a.Reader, kept.End))
+	}
+	a.descriptor.End, a.state.Next = kept.End, boundaries[index].Shard
+	return nil
+}
+
 func (a *application) applyForce(force *forceRequest) (codec.Empty, error) {
+	if err := a.trimRange(force.Boundaries); err != nil {
+		return codec.Empty{}, err
+	}
 	generation := a.descriptor.Generation
 	for _, survivor := range force.Survivors {
 		a.replica.updateReplicas(&replicaChange{Replica: survivor})
@@ -199,6 +232,6 @@ func (a *application) applyForce(force *forceRequest) (codec.Empty, error) {
 			a.replica.updateReplicas(&replicaChange{Replica: member, IsRemoval: true})
 		}
 	}
-	a.descriptor.Generation = generation + generationGap
+	a.descriptor.Generation = max(generation+generationGap, force.MinGeneration)
 	return codec.Empty{}, nil
 }

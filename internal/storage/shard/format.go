@@ -9,6 +9,7 @@ import (
 
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
 //msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
+//msgp:vartuple remnant rangeCopy Inventory plannedRange RecoveryPlan rangeBoundary neighborRequest
 //msgp:vartuple termReport datedSum sumReport writeTime
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
@@ -90,7 +91,7 @@ type state struct {
 
 	// LoggedEpoch is the highest epoch of any applied entry. It is zero until the first of format 2.
 	LoggedEpoch core.Epoch
-	// LostAtSplit is set if a split created this replica after its quorum was declared lost. See findOwner.
+	// LostAtSplit is ignored. Only formats 2 and 3 set it.
 	LostAtSplit []core.NodeID
 	Sum         datedSum
 }
@@ -298,6 +299,80 @@ type pruneRequest struct {
 
 type forceRequest struct {
 	Survivors []Replica
+	// MinGeneration and Boundaries are zero before format 4. Boundaries is in key order.
+	MinGeneration uint64
+	Boundaries    []rangeBoundary
+}
+
+// rangeBoundary is the start of a range that a forced recovery continues from another source than the forced shard.
+type rangeBoundary struct {
+	Start Key
+	// Shard is zero if the range gets a new shard.
+	Shard      ID
+	Generation uint64
+}
+
+// neighborRequest tells the shard that has Generation and ends at Start which shard follows it.
+type neighborRequest struct {
+	Generation uint64
+	Start      Key
+	Right      ID
+}
+
+// remnant describes the rows that a former replica has left in the range of State.Descriptor (remnant.go).
+type remnant struct {
+	State   state
+	Setting []byte
+	// Proposals holds the data of the log entries after State.Applied, through Last.
+	Proposals [][]byte
+	Last      Position
+}
+
+// rangeCopy is a replica or a remnant on Node, whose log ends at Last.
+type rangeCopy struct {
+	Node       core.NodeID
+	Descriptor Descriptor
+	Last       Position
+	IsRemnant  bool
+}
+
+// Inventory is one node's input to a forced recovery.
+type Inventory struct {
+	Copies []rangeCopy
+	// Owners holds the newest descriptors that the node knows for the first keys of Copies.
+	Owners []Descriptor
+}
+
+// rangeAction is what a forced recovery does with a key range.
+type rangeAction uint8
+
+const (
+	keepShard        rangeAction = iota // its shard has a quorum
+	forceShard                          // its newest copy is a replica
+	restoreRemnant                      // its newest copy is a remnant
+	createEmptyShard                    // it has no copy
+)
+
+type plannedRange struct {
+	// Keys is the descriptor of the source, with the planned range. It has no ID if the range gets a new shard.
+	Keys Descriptor
+	// SourceStart is the first key of the source.
+	SourceStart Key
+	Action      rangeAction
+	// Node creates the new shard.
+	Node core.NodeID
+}
+
+// RecoveryPlan is one round of a forced recovery, which every survivor executes.
+type RecoveryPlan struct {
+	// Ranges covers all keys, in key order within each kind.
+	Ranges []plannedRange
+	// Owners holds the newest descriptors for the first keys of the surviving replicas that lack them. A replica that
+	// lags behind a membership change would otherwise not ask the new member, and restart from its own, shorter log.
+	Owners []Descriptor
+	// Generation exceeds that of every known descriptor.
+	Generation    uint64
+	CreatesShards bool
 }
 
 type outboxAcknowledgement struct {

@@ -68,7 +68,7 @@ func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, other
 		nodes = append(nodes, member.Node)
 	}
 	slices.Sort(nodes)
-	collected := &survey{reports: map[core.NodeID]*report{}, lost: s.listLostNodes()}
+	collected := &survey{reports: map[core.NodeID]*report{}, lost: s.endpoint.Losses().ListNodes()}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range slices.DeleteFunc(slices.Compact(nodes), collected.isLost) {

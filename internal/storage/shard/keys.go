@@ -91,6 +91,9 @@ const (
 // incarnationPrefix is followed by a node's ID.
 const incarnationPrefix = 'i'
 
+// remnantPrefix is followed by a kind and a first key.
+const remnantPrefix = 'r'
+
 func makeReplicaKey(prefix byte, id ID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), prefix), uint64(id))
 }

@@ -11,7 +11,7 @@ import (
 // declareLost tells the running nodes that the disk of node is gone, without forcing any shard.
 func (c *testCluster) declareLost(node core.NodeID) {
 	for _, store := range c.stores {
-		store.addLostNodes([]core.NodeID{node})
+		store.endpoint.Losses().AddNodes([]core.NodeID{node})
 	}
 }
 

@@ -23,7 +23,8 @@ func (r *replica) readRows(visit func(*Reader, *state)) error {
 	if reader.tombstoneCount >= minTombstoneCount {
 		r.store.compactor.requestCompaction(r.id, reader.tombstoneSpan)
 	}
-	if r.ctx.Err() != nil || r.view.Load().state.Next != before.state.Next {
+	after := &r.view.Load().state
+	if r.ctx.Err() != nil || after.Next != before.state.Next || after.Descriptor.End != before.state.Descriptor.End {
 		return fmt.Errorf("%w: shard %s changed during a read", core.ErrUnavailable, r.id)
 	}
 	return reader.err

@@ -26,6 +26,8 @@ type Machine struct {
 	Tasks        []Task
 
 	handlers [256]handler
+	// listRecoveryCommands is set by Command.RunOnForcedRecovery.
+	listRecoveryCommands func(*state) []operation
 }
 
 // handler has either apply or query set.
@@ -45,7 +47,8 @@ type handler struct {
 
 // The codes of the operations that every shard has. A machine's own codes are lower.
 const (
-	codeSum uint8 = 199 + iota
+	codeNeighbor uint8 = 198 + iota
+	codeSum
 	codePrune
 	codeAcknowledge
 	codeFreeze
@@ -79,6 +82,7 @@ func (m *Machine) registerBuiltins() {
 	newPruneCommand(m.Kind).Handle(m, applyPrune)
 	newAcknowledgeCommand(m.Kind).Handle(m, applyAcknowledge)
 	newFreezeCommand(m.Kind).Handle(m, applyFreeze)
+	newNeighborCommand(m.Kind).Handle(m, applyNeighbor)
 	newScanQuery(m.Kind).Handle(m, serveScan)
 	newSumQuery(m.Kind).Handle(m, serveSum)
 	newDescribeQuery(m.Kind).Handle(m,

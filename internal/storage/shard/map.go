@@ -123,6 +123,16 @@ func (m *Map) List(kind Kind) []Descriptor {
 	return descriptors
 }
 
+// listBoundaries returns the keys of kind at which the result of Lookup changes.
+func (m *Map) listBoundaries(kind Kind) (starts []Key) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, segment := range m.segments[kind] {
+		starts = append(starts, segment.start)
+	}
+	return starts
+}
+
 // EstimateCount returns about the number of shards of kind, in constant time.
 func (m *Map) EstimateCount(kind Kind) int {
 	m.mu.RLock()

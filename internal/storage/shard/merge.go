@@ -19,13 +19,14 @@ import (
 //  1. The right shard freezes. It never serves a key again.
 //  2. Its leader, whichever that is, sends the rows to the shard on its left until that has them.
 //     state.Next makes this idempotent.
-//  3. Each right replica removes itself when it sees the left shard's new descriptor.
+//  3. Each right replica removes itself when it sees the left shard's new descriptor, and leaves a remnant.
 
 const (
 	maxMergeBytes = 2 << 20
 	// maxEntriesBeforeFreeze keeps the rows of a frozen shard within one rpc.MaxFrameSize. These entries, and that of
 	// the freeze, each have at most maxProposalBytes plus maxRequestBytes.
 	maxEntriesBeforeFreeze = 2
+	neighborTimeout        = 2 * time.Second
 )
 
 func newFreezeCommand(kind Kind) Command[freezeRequest, codec.Empty] {
@@ -33,8 +34,11 @@ func newFreezeCommand(kind Kind) Command[freezeRequest, codec.Empty] {
 }
 
 // MergeLeft starts to merge the shard into its left neighbor. It fails with core.ErrPrecondition
-// for the first shard of a kind, and for one that is large or busy.
+// for the first shard of a kind, and for one that is large or busy. It changes nothing unless the neighbor accepts a command.
 func (l *Leader) MergeLeft(ctx context.Context) error {
+	if err := l.prepareLeftNeighbor(ctx); err != nil {
+		return err
+	}
 	r := l.replica
 	freeze, byteCount := &freezeRequest{Shard: r.id}, 0
 	err := r.readRows(func(reader *Reader, current *state) {
@@ -52,6 +56,42 @@ func (l *Leader) MergeLeft(ctx context.Context) error {
 			Header{Key: l.GetStatus().Descriptor.Start}, freeze)
 	}
 	return err
+}
+
+func newNeighborCommand(kind Kind) Command[neighborRequest, codec.Empty] {
+	return NewCommand[neighborRequest, codec.Empty](kind, codeNeighbor)
+}
+
+// prepareLeftNeighbor sets state.Next of the left neighbor, which a forced recovery may have left stale. Its success
+// also shows that the neighbor can commit the merge, without which a frozen shard would stay unavailable.
+func (l *Leader) prepareLeftNeighbor(ctx context.Context) error {
+	own := l.GetStatus().Descriptor
+	if own.Start == "" {
+		return fmt.Errorf("%w: shard %s has no left neighbor", core.ErrPrecondition, own.ID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, neighborTimeout)
+	defer cancel()
+	header := Header{Key: findPredecessor(own.Start)}
+	left, err := l.Router().Describe(ctx, own.Kind, header.Key)
+	if err != nil {
+		return fmt.Errorf("find the left neighbor of shard %s: %w", own.ID, err)
+	}
+	// This read comes second, so that its result holds for as long as the neighbor keeps its generation.
+	right, err := l.Router().Describe(ctx, own.Kind, own.Start)
+	if err == nil {
+		_, err = newNeighborCommand(own.Kind).Call(ctx, l.Router(), header,
+			&neighborRequest{Generation: left.Generation, Start: right.Start, Right: right.ID})
+	}
+	return err
+}
+
+func applyNeighbor(tx *Transaction, _ Key, neighbor *neighborRequest) (codec.Empty, error) {
+	if tx.descriptor.Generation != neighbor.Generation || tx.descriptor.End != neighbor.Start || neighbor.Start == "" {
+		return codec.Empty{}, fmt.Errorf("%w: the left neighbor of shard %s has changed",
+			core.ErrPrecondition, neighbor.Right)
+	}
+	tx.state.Next = neighbor.Right
+	return codec.Empty{}, nil
 }
 
 func applyFreeze(tx *Transaction, key Key, freeze *freezeRequest) (codec.Empty, error) {
@@ -110,7 +150,8 @@ func findPredecessor(key Key) Key {
 	return prefix + Key([]byte{lastByte - 1}) + Key(strings.Repeat("\xff", core.MaxHiddenPathLength))
 }
 
-// applyAbsorb extends the shard over its frozen right neighbor, or over a Gap, and returns the new descriptor.
+// applyAbsorb extends the shard over its frozen right neighbor, and returns the new descriptor. A neighbor without an
+// ID occurs only in the logs of format 3, for a range that had no shard after a forced recovery.
 func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	r, left, right := a.replica, a.state, &absorb.Right
 	isAdjacentGap := right.Descriptor.ID == 0 && left.Descriptor.End == right.Descriptor.Start
@@ -140,6 +181,9 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 		if err := r.store.destroyReplica(other, merged); err != nil {
 			return Descriptor{}, err
 		}
+	}
+	if err := r.store.discardRemnants(&right.Descriptor); err != nil {
+		return Descriptor{}, err
 	}
 	a.importRows(absorb.Rows)
 	a.absorbSetting(r.machine, right.Descriptor.Start)

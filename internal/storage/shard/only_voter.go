@@ -14,7 +14,7 @@ import (
 // ConfirmOnlyVoters lets each local replica that is its shard's only voter lead, until the node restarts.
 func (s *Store) ConfirmOnlyVoters() { s.areOnlyVotersConfirmed.Store(true) }
 
-// AreOnlyVotersConfirmed reports whether ConfirmOnlyVoters, Bootstrap or DeclareLost was called.
+// AreOnlyVotersConfirmed reports whether ConfirmOnlyVoters, Bootstrap or ExecuteRecovery was called.
 func (s *Store) AreOnlyVotersConfirmed() bool { return s.areOnlyVotersConfirmed.Load() }
 
 // HasOnlyVoter reports whether the shard has one voter, which is on node.
@@ -40,7 +40,7 @@ func (s *Store) searchOtherVoters(ctx context.Context, collected *survey) *surve
 	var nodes []core.NodeID
 	members, _ := s.config.Members.ListMembers()
 	for _, member := range members {
-		if member.Role != core.Removed {
+		if member.Role != core.Removed && !collected.isLost(member.ID) {
 			nodes = append(nodes, member.ID)
 		}
 	}

@@ -134,13 +134,14 @@ func TestDeclareLostRestoresQuorum(t *testing.T) {
 		for _, node := range lost {
 			c.crashNode(node)
 		}
-		_, err := c.stores[4].DeclareLost(c.Context(), lost)
+		plan := &c.assessRanges(lost).Plan
+		_, err := c.stores[4].ExecuteRecovery(c.Context(), plan)
 		require.ErrorContains(c, err, "neither reachable nor declared lost")
 		c.network.Heal()
 		for node, expectedCount := range map[core.NodeID]int{4: 1, 5: 0} {
-			forced, err := c.stores[node].DeclareLost(c.Context(), lost)
+			restartedCount, err := c.stores[node].ExecuteRecovery(c.Context(), plan)
 			require.NoError(c, err)
-			require.Equal(c, expectedCount, forced.RestartedCount)
+			require.Equal(c, expectedCount, restartedCount)
 		}
 		c.incrementCounter("a", 1)
 		c.requireCounter("a", 8)
@@ -155,24 +156,15 @@ func TestDeclareLostKeepsRightHalfWithoutReplica(t *testing.T) {
 		time.Sleep(time.Second)
 		c.crashNode(3)
 		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
-		right := c.findLeader("m").GetStatus().Descriptor
 		c.addVoter("", 4)
-		lost, allNodes := []core.NodeID{1, 2}, []core.NodeID{1, 2, 3, 4}
-		for _, node := range lost {
-			c.crashNode(node)
-		}
+		c.crashNode(1)
+		c.crashNode(2)
+		require.Equal(c, []core.NodeID{3}, c.assessRanges([]core.NodeID{1, 2}).RequiredNodes)
 		c.startNode(3)
-		surviving := []Descriptor{c.stores[3].ListStatuses()[0].Descriptor, c.stores[4].ListStatuses()[0].Descriptor}
-		require.Empty(c, c.stores[4].FindSplitParents(append(surviving, right), allNodes), "the right half survives")
-		require.Empty(c, c.stores[3].FindSplitParents(surviving, allNodes[1:]), "node 1 may have the right half")
-		parents := c.stores[4].FindSplitParents(surviving, allNodes)
-		for _, node := range []core.NodeID{4, 3} {
-			_, err := c.stores[node].DeclareLost(c.Context(), lost, parents...)
-			require.NoError(c, err)
-		}
+		c.recoverRanges(1, 2)
 		c.requireCounter("z", 3)
-		c.addVoter("", 4)
-		c.moveLeader("", 4)
+		c.addVoter("z", 4)
+		c.moveLeader("z", 4)
 		c.requireCounter("a", 2)
 		c.incrementCounter("z", 1)
 		c.requireCounter("z", 4)
@@ -207,8 +199,9 @@ func testUncommittedSplit(t *testing.T, restartedNodes []core.NodeID) {
 			c.crashNode(node)
 		}
 		for range 3 {
+			plan := &c.assessRanges(lost).Plan
 			for _, node := range survivors {
-				_, err := c.stores[node].DeclareLost(c.Context(), lost)
+				_, err := c.stores[node].ExecuteRecovery(c.Context(), plan)
 				require.NoError(c, err)
 			}
 			time.Sleep(2 * time.Second)
@@ -216,7 +209,6 @@ func testUncommittedSplit(t *testing.T, restartedNodes []core.NodeID) {
 				if node == 2 { // node 1 may have to apply the split again
 					require.NoError(c, c.stores[node].config.DB.Flush())
 				}
-				c.unrecordedLosses = lost
 				c.crashNode(node)
 				c.startNode(node)
 				c.stores[node].shards.Update(published) // as from a cached directory
@@ -224,6 +216,8 @@ func testUncommittedSplit(t *testing.T, restartedNodes []core.NodeID) {
 			}
 			restartedNodes = nil
 		}
+		c.recoverRanges(lost...)
+		c.addMissingVoters("z")
 		c.requireCounter("a", 2)
 		c.incrementCounter("z", 1)
 		c.requireCounter("z", 4)

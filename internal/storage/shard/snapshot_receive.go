@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -95,7 +96,7 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	}
 	err := errors.Join(s.group.Context().Err(), s.checkSnapshot(incoming))
 	if err == nil {
-		err = table.finishFile(incoming, previous)
+		err = table.finishFile(s.config.DB, incoming, previous)
 	}
 	if err != nil {
 		if previous != nil {
@@ -107,6 +108,12 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	if previous == nil {
 		// The ingestion must not outlive the unsynced split or removal that vacated its range.
 		s.writer.flushWrites()
+	} else if previous.state.Descriptor.End != incoming.Descriptor.End {
+		tx := newStoreWrite(s.config.DB)
+		s.retainRows(tx, previous, incoming.Descriptor)
+		if err := tx.commit(pebble.Sync); err != nil {
+			return s.stopOnError(fmt.Errorf("retain the rows of shard %s: %w", previous.id, err))
+		}
 	}
 	if err := s.config.DB.Ingest(context.WithoutCancel(ctx), []string{table.path}); err != nil {
 		return s.stopOnError(fmt.Errorf("ingest snapshot of shard %s: %w", incoming.Descriptor.ID, err))
@@ -139,25 +146,25 @@ func (s *Store) createSnapshotTable() (*snapshotTable, error) {
 	return table, nil
 }
 
-// finishFile adds the new state and the deletion of what the stopped replica previous, if any, had
-// stored, and syncs the file. Range deletions do not affect the rows in the same file.
-func (t *snapshotTable) finishFile(incoming *state, previous *replica) error {
-	id := incoming.Descriptor.ID
+// finishFile adds the new state, and the deletion of the rows that db has in its range and of the log of the stopped
+// replica previous, if any. It syncs the file. Range deletions do not affect the rows in the same file.
+func (t *snapshotTable) finishFile(db *pebble.DB, incoming *state, previous *replica) error {
+	id, reader := incoming.Descriptor.ID, newStoredReader(db, &incoming.Descriptor)
+	for own := range reader.scanStoredSpans(reader.getKindSpan()) {
+		reader.recordError(t.DeleteRange(own.lower, own.upper))
+	}
 	var failures []error
 	if previous != nil {
-		reader := newStoredReader(previous.store.config.DB, &previous.state.Descriptor)
-		for own := range reader.scanStoredSpans(reader.getKindSpan()) {
-			reader.recordError(t.DeleteRange(own.lower, own.upper))
-		}
 		logEnd := uint64(math.MaxUint64)
 		if previous.state.Self != incoming.Self {
 			reader.recordError(t.Delete(makeReplicaKey(hardStatePrefix, id)))
 		} else if term, _ := previous.storage.Term(incoming.Applied.Index); term == incoming.Applied.Term {
 			logEnd = incoming.Applied.Index + 1 // the later entries may have been acknowledged
 		}
-		failures = append(failures, reader.err, t.DeleteRange(makeLogKey(id, 0), makeLogKey(id, logEnd)))
+		failures = append(failures, t.DeleteRange(makeLogKey(id, 0), makeLogKey(id, logEnd)))
 	}
 	t.isClosed = true
+	failures = append(failures, reader.err)
 	return errors.Join(append(failures, t.Set(makeReplicaKey(statePrefix, id), codec.Encode(incoming)), t.Close())...)
 }
 

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -68,15 +67,23 @@ func (l *Leader) Split(ctx context.Context, key Key) error {
 	// Counting here, outside the log, keeps the split from stalling the shard.
 	err := l.Read(func(reader *Reader) {
 		split.Generation = reader.descriptor.Generation
-		for row, value := range reader.Scan(Row{Table: machine.PrimaryTable, Key: key}) {
-			split.RightCounters.Add(machine.Measure(reader, row.Key, value))
-		}
+		split.RightCounters = machine.measureRows(reader, key)
 	})
 	if err == nil {
 		_, err = NewCommand[splitRequest, codec.Empty](machine.Kind, codeSplit).Call(ctx, l.replica.store.config.Router,
 			Header{Key: key}, split)
 	}
 	return err
+}
+
+// measureRows returns the share of the counters of the shard of reader that belongs to the keys from start onward.
+func (m *Machine) measureRows(reader *Reader, start Key) (counters Counters) {
+	if m.Measure != nil {
+		for row, value := range reader.Scan(Row{Table: m.PrimaryTable, Key: start}) {
+			counters.Add(m.Measure(reader, row.Key, value))
+		}
+	}
+	return counters
 }
 
 // applySplit creates the right half, which inherits the floors. The generation check keeps a
@@ -97,11 +104,6 @@ func (a *application) applySplit(key Key, split *splitRequest) (codec.Empty, err
 	left.Descriptor.End, left.Next = key, split.Right
 	left.Counters.Subtract(right.Counters)
 	right.Sum = datedSum{}
-	store := a.replica.store
-	right.LostAtSplit = slices.Concat(store.config.UnrecordedLosses, store.listLostNodes())
-	if right.Descriptor.HasQuorumWithout(right.LostAtSplit) {
-		right.LostAtSplit = nil
-	}
 	a.copySetting(key)
 	a.saveState(&right)
 	coverage.Mark("shard split")

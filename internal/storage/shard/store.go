@@ -43,8 +43,6 @@ type Config struct {
 	OnFatal func(error)
 	// HasCurrentMembers reports whether Members has been brought up to date since the start.
 	HasCurrentMembers func() bool
-	// UnrecordedLosses lists the lost nodes of a forced recovery that was incomplete at the start.
-	UnrecordedLosses []core.NodeID
 	// NewObserver, if not nil, is called for each replica that is loaded.
 	NewObserver func() Observer
 
@@ -80,13 +78,14 @@ type Store struct {
 	areOnlyVotersConfirmed atomic.Bool
 	// activated signals that a replica has started, or is no longer idle.
 	activated chan struct{}
+	// remnantAdded wakes runRemnantReleases.
+	remnantAdded chan struct{}
 
 	// group has the goroutines and RPC handlers that may use config.DB.
 	group *core.Group
 
-	mu        sync.RWMutex
-	replicas  map[ID]*replica
-	lostNodes []core.NodeID
+	mu       sync.RWMutex
+	replicas map[ID]*replica
 }
 
 // Open gives the process its incarnation, starts the stored replicas, all recovering, and serves the
@@ -102,7 +101,7 @@ func Open(config Config) (*Store, error) {
 		snapshotSlots: semaphore.NewWeighted(maxOutgoingSnapshots), rangeLock: semaphore.NewWeighted(1),
 		group:     core.NewGroup(),
 		activated: make(chan struct{}, 1), compactor: compactor{wake: make(chan struct{}, 1), spans: map[ID]span{}},
-		limiter: keyLimiter{semaphores: map[Key]keySemaphore{}},
+		limiter: keyLimiter{semaphores: map[Key]keySemaphore{}}, remnantAdded: make(chan struct{}, 1),
 	}
 	s.writer = logWriter{store: s, wake: make(chan struct{}, 1)}
 	for _, machine := range config.Machines {
@@ -124,6 +123,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.group.Go(s.runTicker)
 	s.group.Go(s.runCompactions)
+	s.group.Go(s.runRemnantReleases)
 	// Only now may the node report that it has no replica of some shard.
 	s.registerHandlers()
 	return s, nil

@@ -103,12 +103,16 @@ type EndpointList struct {
 // RecoveryRequest is the body of POST /v1/recovery.
 type RecoveryRequest struct {
 	LostNodes []string `json:"lost_nodes"`
+	// AbandonLostRanges gives an empty shard to each key range of which no surviving node has a copy.
+	AbandonLostRanges bool `json:"abandon_lost_ranges,omitempty"`
 }
 
 // RecoveryResult is the response to POST /v1/recovery.
 type RecoveryResult struct {
 	// ForcedShardCount is the number of shards that had lost their quorum.
 	ForcedShardCount int `json:"forced_shard_count"`
+	// AbandonedRanges describes the key ranges that are now empty.
+	AbandonedRanges []string `json:"abandoned_ranges,omitempty"`
 }
 
 // TokenRequest is the body of POST /v1/tokens.

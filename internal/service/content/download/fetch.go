@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
@@ -144,13 +145,15 @@ func (o sourceOperation[Result]) runOnSources(ctx context.Context, f *fetcher) (
 func (o sourceOperation[Result]) trySources(
 	ctx context.Context, f *fetcher, sources *sourceSet, timeout time.Duration,
 ) (Result, error) {
-	trySource := func(isCoded bool) (Result, error) {
+	trySource := func(isCoded bool) (result Result, err error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if isCoded {
-			return o.attemptCoded(ctx, sources.coded)
+			result, err = o.attemptCoded(ctx, sources.coded)
+		} else {
+			result, err = o.tryReplicas(ctx, f, sources.replicas)
 		}
-		return o.tryReplicas(ctx, f, sources.replicas)
+		return result, classifyLostHosts(err)
 	}
 	if sources.coded == nil || len(sources.replicas) == 0 {
 		return trySource(sources.coded != nil)
@@ -166,6 +169,15 @@ func (o sourceOperation[Result]) trySources(
 		err = firstErr
 	}
 	return result, err
+}
+
+// classifyLostHosts gives err the class core.ErrContentMissing if each failed host lacks its blob or was declared lost.
+func classifyLostHosts(err error) error {
+	isDefinite := func(err error) bool { return core.IsLost(err) || errors.Is(err, rpc.ErrPeerLost) }
+	if !core.IsLost(err) && hedge.MatchesAllFailures(err, isDefinite) {
+		return fmt.Errorf("%w: its hosts were declared lost: %s", core.ErrContentMissing, err.Error())
+	}
+	return err
 }
 
 func (o sourceOperation[Result]) tryReplicas(

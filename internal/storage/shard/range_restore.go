@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// createShard gives the range of planned a new shard whose only voter is local. next is its right neighbor, or zero.
+func (s *Store) createShard(ctx context.Context, planned *plannedRange, generation uint64, next ID) error {
+	if err := s.lockRanges(ctx); err != nil {
+		return err
+	}
+	defer s.unlockRanges()
+	self := Replica{ID: core.NewShortID[ReplicaID](), Node: s.endpoint.Self()}
+	descriptor := Descriptor{
+		ID: core.NewShortID[ID](), Kind: planned.Keys.Kind, Start: planned.Keys.Start, End: planned.Keys.End,
+		Generation: generation, Replicas: []Replica{self},
+	}
+	source, err := s.findSource(&descriptor, planned.Action)
+	if err != nil {
+		return err
+	}
+	created := state{
+		Descriptor: descriptor, Next: next, Self: self.ID, Applied: initialPosition, Truncated: initialPosition,
+		Floor: source.State.Floor, ResultFloor: source.State.ResultFloor, ExpiryFloor: source.State.ExpiryFloor,
+		LoggedEpoch: source.State.LoggedEpoch,
+	}
+	tx, machine := newStoreWrite(s.config.DB), s.machines[descriptor.Kind]
+	reader := newStoredReader(s.config.DB, &descriptor)
+	reader.state = &created
+	created.Counters = machine.measureRows(reader, descriptor.Start)
+	tx.recordError(reader.err)
+	if len(source.Setting) > 0 {
+		row := Row{Table: settingTable, Key: descriptor.Start}
+		tx.recordError(tx.batch.Set(row.appendKey(nil, descriptor.Kind), source.Setting, nil))
+	}
+	tx.saveState(&created)
+	tx.appendCommitted(descriptor.ID, initialPosition,
+		slices.Concat(source.Proposals, machine.listRecoveryProposals(&created)))
+	if err := tx.commit(pebble.Sync); err != nil {
+		return s.stopOnError(err)
+	}
+	r, err := s.startReplica(created, recovery{phase: recovered})
+	if err == nil {
+		r.logger.Warn("forced recovery created a shard", "is_from_remnant", planned.Action == restoreRemnant,
+			"keys", fmt.Sprintf("[%q, %q)", descriptor.Start, descriptor.End), "row_count", created.Counters.Rows)
+		r.postFunction(r.campaignEagerly)
+	}
+	return s.stopOnError(err)
+}
+
+// findSource returns the remnant that covers keys, or an empty one for createEmptyShard. It fails if the local copies
+// have changed since the inventory. The caller holds the range lock.
+func (s *Store) findSource(keys *Descriptor, action rangeAction) (*remnant, error) {
+	remnants, err := s.listRemnants()
+	remnants = slices.DeleteFunc(remnants, func(retained remnant) bool { return !retained.State.Descriptor.overlaps(keys) })
+	switch {
+	case err != nil:
+		return nil, err
+	case len(s.listOverlapping(keys)) > 0:
+	case action == createEmptyShard && len(remnants) == 0:
+		return &remnant{State: state{LoggedEpoch: s.endpoint.Epochs().Now()}}, nil
+	case action == restoreRemnant && len(remnants) == 1 && len(subtractRanges(*keys, remnants[0].State.Descriptor)) == 0:
+		return &remnants[0], nil
+	}
+	return nil, fmt.Errorf("%w: the local copies of the %s keys from %q changed during the recovery",
+		core.ErrUnavailable, keys.Kind, keys.Start)
+}
