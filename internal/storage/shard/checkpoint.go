@@ -45,7 +45,9 @@ func (r *replica) trackAppliedEntries() (isDue bool) {
 
 // writeCheckpointIfOld runs on each tick.
 func (r *replica) writeCheckpointIfOld() error {
-	if time.Since(r.checkpoint.firstAppliedAt) < checkpointTicks*r.store.config.TickInterval {
+	if r.exceedsLogShare() {
+		r.checkpoint.firstAppliedAt = time.Now() // The log of an idle shard must shrink too.
+	} else if time.Since(r.checkpoint.firstAppliedAt) < checkpointTicks*r.store.config.TickInterval {
 		return nil
 	}
 	return r.writeCheckpoint()

@@ -87,6 +87,7 @@ type testCluster struct {
 	memTableBytes    uint64
 	maxLogBytes      int
 	maxBufferedBytes int64
+	maxTotalLogBytes int64
 	// lostNodes is what a starting node has stored of rpc.Losses.
 	lostNodes []core.NodeID
 
@@ -157,7 +158,7 @@ func (c *testCluster) startNode(node core.NodeID) {
 		Members:  staticMembers{},
 		Machines: []*Machine{newCounterMachine(c.deliverSecondAttempts)}, Tasks: []Task{c.publishDescriptor},
 		Logger: logger, OnFatal: onFatal, MaxLogBytes: max(c.maxLogBytes, 8<<10), ResultRetention: 4 * time.Second,
-		MaxBufferedBytes: c.maxBufferedBytes,
+		MaxBufferedBytes: c.maxBufferedBytes, MaxTotalLogBytes: c.maxTotalLogBytes,
 		Clock: func() time.Time {
 			c.mu.Lock()
 			defer c.mu.Unlock()

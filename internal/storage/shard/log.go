@@ -199,15 +199,29 @@ func (w *storeWrite) deleteLogEntries(id ID, firstIndex, lastIndex uint64) {
 	}
 }
 
-// truncateLog removes the applied entries that every replica has, and further ones while the log
-// exceeds Config.MaxLogBytes. A replica that needs those gets a snapshot.
+// countLogBytes sets the replica's part of Store.logBytes, and returns that total.
+func (r *replica) countLogBytes(byteCount int) int64 {
+	delta := byteCount - r.countedLogBytes
+	r.countedLogBytes = byteCount
+	return r.store.logBytes.Add(int64(delta))
+}
+
+// exceedsLogShare reports whether all logs together exceed Config.MaxTotalLogBytes, and this one its equal share.
+func (r *replica) exceedsLogShare() bool {
+	limit := r.store.config.MaxTotalLogBytes
+	return r.countLogBytes(r.appliedLogBytes) > limit && int64(r.appliedLogBytes*len(r.store.listReplicas())) > limit
+}
+
+// truncateLog removes the applied entries that every replica has, and further ones while the log exceeds
+// Config.MaxLogBytes or its share. A replica that needs those gets a snapshot.
 func (r *replica) truncateLog(tx *storeWrite) {
 	limit, firstIndex := r.store.config.MaxLogBytes, r.state.Truncated.Index+1
 	lastIndex := min(r.replicatedIndex, r.state.Applied.Index)
-	if r.appliedLogBytes > limit {
+	isTooLong := r.exceedsLogShare() || r.appliedLogBytes > limit
+	if isTooLong {
 		lastIndex = max(lastIndex, (firstIndex+r.state.Applied.Index)/2)
 	}
-	if r.appliedLogBytes < limit/truncationDivisor || lastIndex < firstIndex {
+	if !isTooLong && r.appliedLogBytes < limit/truncationDivisor || lastIndex < firstIndex {
 		return
 	}
 	removed, err := r.storage.Entries(firstIndex, lastIndex+1, math.MaxUint64)
@@ -216,6 +230,7 @@ func (r *replica) truncateLog(tx *storeWrite) {
 		r.appliedLogBytes -= entryOverheadBytes + len(raftEntry.GetData())
 		r.state.Truncated = Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
 	}
+	r.countLogBytes(r.appliedLogBytes)
 	tx.deleteLogEntries(r.id, firstIndex, lastIndex)
 	tx.recordError(r.storage.Compact(lastIndex))
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -118,4 +120,26 @@ func (r *replica) adoptTerm(term uint64) {
 	if term > r.raft.BasicStatus().GetTerm() {
 		r.stepAll([]*raftpb.Message{{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}})
 	}
+}
+
+// maxRecoveredRanges bounds Store.recoveredRanges. A forgotten range costs a handshake.
+const maxRecoveredRanges = 4096
+
+// recordRecoveredRange is called when the stopped replica r gives up keys. If r has applied all that was committed
+// before this process started, any later shard that starts in its range is younger than the process. A frozen replica
+// proves nothing, because its keys may have moved long ago. The caller holds the range lock.
+func (s *Store) recordRecoveredRange(r *replica) {
+	if r.recovery.phase == recovered && r.state.Applied.Index >= r.recovery.required.Index && !r.state.IsFrozen {
+		s.recoveredRanges = append(s.recoveredRanges, r.state.Descriptor)
+		s.recoveredRanges = s.recoveredRanges[max(len(s.recoveredRanges)-maxRecoveredRanges, 0):]
+	}
+}
+
+// isYoungerThanProcess reports whether the shard of descriptor was created after this process started, so that no other
+// disk of this node can have voted in it. The caller holds the range lock.
+func (s *Store) isYoungerThanProcess(descriptor *Descriptor) bool {
+	return slices.ContainsFunc(s.recoveredRanges, func(earlier Descriptor) bool {
+		return earlier.Kind == descriptor.Kind && earlier.ID != descriptor.ID && earlier.Contains(descriptor.Start) &&
+			earlier.Generation < descriptor.Generation
+	})
 }

@@ -71,6 +71,7 @@ func newRemnant(current *state, reader *Reader) *remnant {
 
 // retainRows adds to tx a remnant of the stopped replica r, without the ranges of kept. The caller holds the range lock.
 func (s *Store) retainRows(tx *storeWrite, r *replica, kept ...Descriptor) {
+	s.recordRecoveredRange(r)
 	reader := newStoredReader(s.config.DB, &r.state.Descriptor)
 	retained := newRemnant(&r.state, reader)
 	tx.recordError(reader.err)

@@ -53,8 +53,10 @@ type replica struct {
 	// acknowledged is the term of the last append response sent, and the highest index in that term.
 	acknowledged Position
 	// replicatedIndex is known to be on every replica.
-	replicatedIndex   uint64
-	appliedLogBytes   int
+	replicatedIndex uint64
+	appliedLogBytes int
+	// countedLogBytes is the replica's part of Store.logBytes.
+	countedLogBytes   int
 	pendingWriteCount int
 	leaderID          ReplicaID
 	leadership        *leadership
@@ -137,6 +139,7 @@ func (r *replica) stop() {
 	<-r.stopped
 	r.writeFinalCheckpoint()
 	r.store.writer.flushWrites()
+	r.countLogBytes(0)
 }
 
 func (r *replica) runEventLoop() {

@@ -120,9 +120,13 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	}
 	// A replica that this node has no record of may still have existed on a newer disk.
 	var inherited recovery
+	hasTombstone, err := database.Get(s.config.DB, makeReplicaKey(tombstonePrefix, incoming.Descriptor.ID), &Descriptor{})
+	isFirstReplica := previous == nil && !hasTombstone && err == nil
 	if previous != nil && previous.state.Self == incoming.Self {
 		coverage.Mark("snapshot replaced a lagging replica")
 		inherited = previous.recovery
+	} else if isFirstReplica && s.isYoungerThanProcess(&incoming.Descriptor) {
+		inherited.phase = recovered
 	}
 	_, err = s.startReplica(*incoming, inherited)
 	s.config.Logger.Info("installed snapshot", "shard", incoming.Descriptor.ID, "index", incoming.Applied.Index)

@@ -52,6 +52,8 @@ type Config struct {
 	ResultRetention time.Duration
 	// MaxLogBytes bounds the log that a replica keeps for a lagging peer (32 MiB).
 	MaxLogBytes int
+	// MaxTotalLogBytes is the size of all logs together above which each keeps only its share (128 MiB).
+	MaxTotalLogBytes int64
 	// MaxBufferedBytes bounds the write-back tables of all replicas together (64 MiB).
 	MaxBufferedBytes int64
 	// MaxOutboxRows is the backlog of a shard above which its commands wait (32,768).
@@ -74,6 +76,10 @@ type Store struct {
 	isDraining atomic.Bool
 	// bufferedBytes is the size of all write-back tables.
 	bufferedBytes atomic.Int64
+	// logBytes is the size of the applied entries of all logs, as of each replica's last tick or checkpoint.
+	logBytes atomic.Int64
+	// recoveredRanges belongs to the holder of rangeLock. See recordRecoveredRange.
+	recoveredRanges []Descriptor
 	// areOnlyVotersConfirmed is set by the operator. See only_voter.go.
 	areOnlyVotersConfirmed atomic.Bool
 	// activated signals that a replica has started, or is no longer idle.
@@ -94,6 +100,7 @@ func Open(config Config) (*Store, error) {
 	config.TickInterval = cmp.Or(config.TickInterval, 100*time.Millisecond)
 	config.ResultRetention = cmp.Or(config.ResultRetention, DefaultResultRetention)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	config.MaxTotalLogBytes = cmp.Or(config.MaxTotalLogBytes, 128<<20)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, 64<<20)
 	config.MaxOutboxRows = cmp.Or(config.MaxOutboxRows, 32<<10)
 	s := &Store{

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// missSplit leaves node 3 isolated, and in need of a snapshot of each half of a split.
+func (c *testCluster) missSplit() {
+	c.isolateNode(3)
+	require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+	c.incrementCounter("z", 1)
+	c.incrementCounter("a", 200)
+}
+
+func TestRunningVoterThatMissedASplitNeedsNoHandshake(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(time.Second)
+		c.missSplit()
+		c.crashNode(1)
+		c.network.Heal()
+		c.findLeader("z")
+		c.incrementCounter("z", 1)
+		c.requireCounter("z", 2)
+	})
+}
+
+// Nodes 1 and 3 commit an entry of the right half. Node 3 then returns to a disk from before the split.
+func TestOldDiskFromBeforeASplitNeedsTheHandshake(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(time.Second)
+		oldDisk := c.copyDisk(3)
+		c.missSplit()
+		c.network.Heal()
+		c.moveLeader("z", 3)
+		c.moveLeader("z", 1)
+		c.isolateNode(2)
+		c.incrementCounter("z", 1)
+		c.crashNode(3)
+		c.stores[1].findReplica(c.stores[1].ListStatuses()[1].Descriptor.ID).stop()
+		c.disks[3] = oldDisk
+		c.network.Heal()
+		c.startNode(3)
+		c.moveLeader("a", 3)
+		c.waitForShardCount(2)
+		_, err := c.readCounter("z")
+		require.ErrorIs(c, err, core.ErrUnavailable)
+	})
+}
+
+func TestShardDoesNotFreezeBesideANeighborWithoutAQuorum(t *testing.T) {
+	runCluster(t, 3, 2, func(c *testCluster) {
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		c.addVoter("m", 3)
+		c.crashNode(2)
+		require.ErrorIs(c, c.findLeader("m").MergeLeft(c.Context()), core.ErrUnavailable)
+		c.incrementCounter("z", 1)
+	})
+}
+
+func TestLogsForADeadVoterShareOneLimit(t *testing.T) {
+	const shardCount, maxTotalLogBytes = 8, 32 << 10
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.maxLogBytes, c.maxTotalLogBytes = 1<<20, maxTotalLogBytes
+		c.restartNodes()
+		for index := 1; index < shardCount; index++ {
+			require.NoError(c, c.findLeader(formatKey(index)).Split(c.Context(), formatKey(index)))
+		}
+		time.Sleep(time.Second)
+		c.crashNode(3)
+		for index := range shardCount {
+			c.incrementCounter(formatKey(index), 100)
+		}
+		time.Sleep(2 * time.Minute)
+		byteCount := 0
+		for _, r := range c.stores[1].listReplicas() {
+			logBytes, err := callReplica(c.Context(), r, func() int { return r.appliedLogBytes })
+			require.NoError(c, err)
+			byteCount += logBytes
+		}
+		require.LessOrEqual(c, byteCount, maxTotalLogBytes)
+		c.startNode(3)
+		c.moveLeader("", 3)
+		c.requireCounter(formatKey(0), 100)
+	})
+}
