@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file format.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:vartuple identity declareLostRequest declareLostResponse processLocation diskRoleRequest lossList
-//msgp:vartuple inventoryResponse
+//msgp:vartuple inventoryResponse initReservation
 
 type identity struct {
 	Node    core.NodeID
@@ -49,4 +49,11 @@ type declareLostResponse struct {
 	RestartedCount int
 	// Failure concerns the other shards. The error of a call would discard the count.
 	Failure core.Failure
+}
+
+// initReservation asks a node without a cluster to let only Node create one (init_reservation.go).
+type initReservation struct {
+	Node      core.NodeID
+	Address   string
+	IsRelease bool
 }

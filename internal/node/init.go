@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/background/balance"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -68,6 +67,9 @@ func (n *Node) Init(ctx context.Context, root auth.Token) error {
 		return fmt.Errorf("%w: node %s has created a cluster and restarted as its only voter; %s",
 			core.ErrPrecondition, n.ID(), control.OnlyVoterAction)
 	}
+	if err := n.Mirror.CheckInitialization(&root); err != nil {
+		return err
+	}
 	if err := n.Control.WaitForMembership(ctx); err != nil {
 		return err
 	}
@@ -77,17 +79,7 @@ func (n *Node) Init(ctx context.Context, root auth.Token) error {
 
 func (n *Node) createCluster(ctx context.Context) error {
 	return n.setClusterOnce(ctx, core.NewShortID[core.ClusterID](), func(encodedIdentity []byte) error {
-		var checks errgroup.Group
-		for _, address := range n.config.JoinAddresses {
-			checks.Go(func() error {
-				if peer, err := n.Control.Identify(ctx, address); err == nil && peer.Cluster != 0 {
-					return fmt.Errorf("%w: the join address %s already belongs to cluster %s",
-						core.ErrPrecondition, address, peer.Cluster)
-				}
-				return nil
-			})
-		}
-		if err := checks.Wait(); err != nil {
+		if err := n.reserveInit(ctx); err != nil {
 			return err
 		}
 		batch := n.db.NewBatch()

@@ -53,7 +53,8 @@ type Node struct {
 	closers   []func() error
 	closeOnce sync.Once
 	// joinLock serializes joining and creating a cluster.
-	joinLock *semaphore.Weighted
+	joinLock  *semaphore.Weighted
+	initGuard initGuard
 	// hasStarted is set once the checks that only a starting node makes have passed.
 	hasStarted atomic.Bool
 	isDraining atomic.Bool
@@ -70,6 +71,7 @@ func Open(config Config) (*Node, error) {
 	}
 	initMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInit))
 	createTokenMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCreateToken))
+	reserveInitMethod.Handle(n.Endpoint, n.serveReserveInit)
 	declareLostMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveDeclareLost))
 	inventoryMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveInventory))
 	confirmOnlyVoterMethod.Handle(n.Endpoint, n.serveConfirmOnlyVoter)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if message := n.getCertificateError(); message != "" {
 		return fmt.Errorf("%w: %s", core.ErrUnavailable, message)
 	}
-	if err := n.Control.CheckMembership(); err != nil {
+	if err := cmp.Or(n.Control.CheckAdmission(), n.Control.CheckMembership(), n.Control.CheckMajority()); err != nil {
 		return err
 	}
 	members, _ := n.Mirror.ListMembers()

@@ -67,6 +67,18 @@ func newEvictionError(node core.NodeID, cause departure) error {
 		core.ErrPrecondition, node, reason)
 }
 
+// CheckInitialization returns the error with which Service.Initialize is known to fail for token, if any.
+func (m *Mirror) CheckInitialization(token *auth.Token) error {
+	history := m.view.Load().history // One view has both records or neither.
+	hasRecord := func(name string) bool {
+		return slices.ContainsFunc(history, func(stored *record) bool { return stored.Name == name })
+	}
+	if hasRecord(initializedName) && !hasRecord(tokenPrefix+token.ID) {
+		return errInitialized
+	}
+	return nil
+}
+
 // LookupToken implements auth.TokenSource. For an id that it has never seen it refreshes the mirror
 // first, and returns core.ErrUnavailable if the control shard does not answer.
 func (m *Mirror) LookupToken(ctx context.Context, keyID string) (*auth.Token, error) {

@@ -221,13 +221,15 @@ func applyPublish(tx *shard.Transaction, entry *DirectoryEntry) error {
 	return nil
 }
 
+var errInitialized = fmt.Errorf("%w: the cluster is already initialized", core.ErrPrecondition)
+
 // applyInitialize stores the cluster's first token. A repeat with the same token succeeds.
 func applyInitialize(tx *shard.Transaction, token *auth.Token) error {
 	if getRecord(tx, tokenPrefix+token.ID).Token != nil {
 		return nil
 	}
 	if getRecord(tx, initializedName).IsSet {
-		return fmt.Errorf("%w: the cluster is already initialized", core.ErrPrecondition)
+		return errInitialized
 	}
 	putRecord(tx, record{Name: initializedName, IsSet: true})
 	putRecord(tx, record{Name: tokenPrefix + token.ID, Token: token})

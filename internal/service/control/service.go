@@ -84,6 +84,8 @@ type Service struct {
 	lastCallerAddress atomic.Pointer[string]
 	// newerCallerAddress is the same for peers with newer records, so that empty nodes cannot displace it.
 	newerCallerAddress atomic.Pointer[string]
+	// minoritySince is nil unless the node reaches fewer than half of the members (minority.go).
+	minoritySince atomic.Pointer[time.Time]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]
 
@@ -132,6 +134,7 @@ func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
 	loops.Go(func() { s.runRefreshes(ctx) })
 	loops.Go(func() { s.runPeerSyncs(ctx, replicas) })
 	loops.Go(func() { s.runLinkChecks(ctx, replicas) })
+	loops.Go(func() { s.runMajorityChecks(ctx) })
 	s.runHeartbeats(ctx)
 	loops.Wait()
 }
