@@ -30,8 +30,7 @@ func (s *simulation) destroyQuorum(context.Context) {
 	}
 	s.isolateInstances("both", 1, drawDuration(10*time.Millisecond, 1500*time.Millisecond), voters[lostCount:]...)
 
-	s.checkHistory()
-	s.mayHaveLostData = true
+	s.checkHistoryUnlessLost()
 	runOnEach(voters[:lostCount], func(i *instance) {
 		i.discard()
 		time.Sleep(drawFaultDuration())

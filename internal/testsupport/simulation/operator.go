@@ -118,6 +118,11 @@ func (s *simulation) declareLost(lost []core.NodeID) error {
 		if forcedCount > 0 && !s.mayHaveLostData {
 			s.reportViolation("%d shards lost their quorum with the disks of one host: nodes %v", forcedCount, lost)
 		}
+		if s.mayHaveLostData && err != nil && strings.Contains(err.Error(), "--abandon-lost-ranges") {
+			recordMark("operator abandoned a range")
+			s.hasAbandonedRanges = true
+			_, _, err = n.AbandonLostRanges(ctx, lost)
+		}
 		return err
 	})
 	if errors.Is(err, core.ErrPrecondition) {

@@ -92,6 +92,11 @@ func (p *process) runNode(config node.Config) {
 	err = opened.WaitForEviction(context.Background())
 	scheduler.SwapProcess(nil)
 	config.Logger.Info("process exits", "error", err)
+	if i.isDiscarded() { // It was cut off, and declared lost.
+		recordMark("node that was declared lost exited")
+		i.killProcess()
+		return
+	}
 	i.disk.mayBeDisabled = i.disk.mayBeDisabled || i.twin != nil
 	// Without its last incarnation or a right clock, a start can rank below an earlier one.
 	mayBeSuperseded := i.disk.isCloned || i == i.victim && i.hasClockJumped

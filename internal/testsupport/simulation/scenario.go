@@ -73,6 +73,8 @@ func drawScenario() *scenario {
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
 	} else if drawBool(0.02) {
 		s.rounds[0], s.tunables.DeadTimeout = (*simulation).killNodeBesidePausingLeader, 15*time.Second
+	} else if drawBool(0.06) {
+		s.rounds[0] = (*simulation).loseHostsAfterResizes
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
 		s.rounds = append(s.rounds, (*simulation).flapPartitions)

@@ -73,6 +73,8 @@ type round struct {
 	drainedNodes   []core.NodeID
 	// mayHaveLostData is set once more disks were destroyed than the promises cover.
 	mayHaveLostData bool
+	// hasAbandonedRanges is set once the operator has given up a range that had no surviving copy.
+	hasAbandonedRanges bool
 }
 
 // Run simulates one seed, prints the verdict as the last line and exits the program.
