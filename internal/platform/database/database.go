@@ -5,11 +5,12 @@
 //	0x01-0x03  rows of the control, namespace and index shards (package shard)
 //	h l s t    Raft hard states, log entries, applied states and tombstones (package shard)
 //	i          the highest known incarnation of each node (package shard)
+//	r          remnants of former replicas (package shard)
 //	b          the blob catalog (package blob)
 //	c          the cached copy of the control state (package control)
 //	d          the registry of the node's disks (package disk)
 //	m          the marker of the last placement audit (package maintenance)
-//	n          the node's identity and epoch (package node)
+//	n          the node's identity, its epoch and the lost nodes (package node)
 package database
 
 import (
@@ -42,6 +43,7 @@ type Config struct {
 // Open opens or creates the store.
 func Open(config Config) (*pebble.DB, error) {
 	onLogError := func(err error) { config.OnFatal(fmt.Errorf("metadata store: write-ahead log: %w", err)) }
+	onReadError := func(err error) { config.OnFatal(fmt.Errorf("metadata store: %w", err)) }
 	listener := &pebble.EventListener{
 		BackgroundError: newBackgroundErrorHandler(config),
 		WALCreated: func(info pebble.WALCreateInfo) {
@@ -51,7 +53,7 @@ func Open(config Config) (*pebble.DB, error) {
 		},
 	}
 	options := &pebble.Options{
-		FS:                 &walFS{FS: config.FS, onError: onLogError},
+		FS:                 &walFS{FS: &readCheckingFS{config.FS, onReadError}, onError: onLogError},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          cmp.Or(config.CacheBytes, 256<<20),
 		MemTableSize:       cmp.Or(config.MemTableBytes, 32<<20),
