@@ -2,7 +2,10 @@ package fsck
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
@@ -22,14 +25,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 			return err
 		}
 		a.topology = a.config.GetTopology()
-		keysByNode := map[core.NodeID][]blob.Key{}
-		for _, entry := range entries {
-			for _, location := range entry.Value.ListLocations() {
-				keysByNode[location.Node] = append(keysByNode[location.Node],
-					blob.Key{Fingerprint: index.DecodeKey(entry.Key), ID: location.Blob})
-			}
-		}
-		isIntact, err := a.findIntactBlobs(ctx, keysByNode)
+		probed, isIntact, err := a.probeEntries(ctx, entries)
 		if err != nil {
 			return err
 		}
@@ -38,16 +34,58 @@ func (a *audit) checkEntries(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			a.checkEntry(index.DecodeKey(entry.Key), &entry.Value, refCount, path, isIntact)
+			fingerprint := index.DecodeKey(entry.Key)
+			a.checkEntry(fingerprint, &entry.Value, refCount)
+			a.checkBlobs(fingerprint, probed[fingerprint], refCount, path, isIntact)
 		}
 	}
 	_, _, err := refs.countRefs(ctx, "")
 	return err
 }
 
-func (a *audit) checkEntry(
-	fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool,
-) {
+// probeEntries returns the intact blobs of entries, and the version of each entry that they belong to. An encoding, a
+// move or a reclamation may delete a blob after the read of its entry, so a blob is absent only if it is still listed.
+func (a *audit) probeEntries(
+	ctx context.Context, entries []shard.Record[index.Entry],
+) (probed map[core.Fingerprint]*index.Entry, isIntact map[core.BlobID]bool, _ error) {
+	probed, isIntact = map[core.Fingerprint]*index.Entry{}, map[core.BlobID]bool{}
+	var pending []core.Fingerprint
+	for _, entry := range entries {
+		fingerprint := index.DecodeKey(entry.Key)
+		probed[fingerprint], pending = &entry.Value, append(pending, fingerprint)
+	}
+	for len(pending) > 0 {
+		keysByNode := map[core.NodeID][]blob.Key{}
+		for _, fingerprint := range pending {
+			for _, location := range probed[fingerprint].ListLocations() {
+				keysByNode[location.Node] = append(keysByNode[location.Node],
+					blob.Key{Fingerprint: fingerprint, ID: location.Blob})
+			}
+		}
+		found, err := a.findIntactBlobs(ctx, keysByNode)
+		if err != nil {
+			return nil, nil, err
+		}
+		maps.Copy(isIntact, found)
+		incomplete := slices.DeleteFunc(pending, func(fingerprint core.Fingerprint) bool {
+			return !slices.ContainsFunc(probed[fingerprint].ListLocations(),
+				func(location core.Location) bool { return !isIntact[location.Blob] })
+		})
+		pending = nil
+		for position, current := range a.index.LookupAll(ctx, incomplete) {
+			fingerprint := incomplete[position]
+			if current == nil {
+				return nil, nil, fmt.Errorf("%w: the index did not answer for SHA-256 %s", core.ErrUnavailable, fingerprint)
+			}
+			if !slices.Equal(current.ListLocations(), probed[fingerprint].ListLocations()) {
+				probed[fingerprint], pending = current, append(pending, fingerprint)
+			}
+		}
+	}
+	return probed, isIntact, nil
+}
+
+func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64) {
 	report := a.report
 	report.EntryCount++
 	report.DistinctBytes += entry.Size
@@ -55,6 +93,12 @@ func (a *audit) checkEntry(
 		report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs",
 			fingerprint, entry.RefCount, refCount)
 	}
+}
+
+func (a *audit) checkBlobs(
+	fingerprint core.Fingerprint, entry *index.Entry, refCount int64, path core.Path, isIntact map[core.BlobID]bool,
+) {
+	report := a.report
 	if entry.RefCount == 0 {
 		report.recordProblem(AwaitingReclaims, 1, "SHA-256 %s", fingerprint)
 		return
