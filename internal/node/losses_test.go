@@ -147,7 +147,7 @@ func TestRecoveryKeepsARevocationThatOnlyAMirrorHas(t *testing.T) {
 		token, voters := cluster.CreateToken(cluster.RootToken.Grants), listVoterIndexes(t, cluster, shard.Control)
 		time.Sleep(5 * time.Second)
 		cluster.StopNode(voters[0])
-		require.NoError(t, findRunningNode(cluster).Control.RevokeToken(t.Context(), token.ID))
+		require.ErrorContains(t, findRunningNode(cluster).Control.RevokeToken(t.Context(), token.ID), "is revoked")
 		time.Sleep(10 * time.Second)
 		lost := stopNodes(cluster, voters[1:]...)
 		require.NoError(t, cluster.StartNode(voters[0]))

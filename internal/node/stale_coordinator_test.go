@@ -63,7 +63,8 @@ func TestStaleCoordinatorDoesNotCountOnALostNode(t *testing.T) {
 		_, err := coordinator.Volume.Link(t.Context(), link) // caches the entry
 		require.NoError(t, err)
 
-		require.NoError(t, survivor.Control.RecordLoss(t.Context(), []core.NodeID{lost.ID()}))
+		// A node that is declared lost would refuse the probe. This one answers, as if it had done so just before.
+		require.NoError(t, survivor.Control.SetRole(t.Context(), lost.ID(), core.Removed))
 		time.Sleep(100 * time.Millisecond)
 		_, err = coordinator.Volume.Link(t.Context(), link)
 		require.ErrorIs(t, err, core.ErrOutcomeUnknown)

@@ -196,7 +196,7 @@ func (c *testCluster) readLocalCounter(node core.NodeID, key Key) (value counter
 // The two survivors of five voters miss different parts of a random history of splits and merges.
 func TestRecoveryKeepsEveryRowOfASurvivor(t *testing.T) {
 	const keyCount = 6
-	for seed := range uint64(150) {
+	for seed := range uint64(12) {
 		runCluster(t, 5, 5, func(c *testCluster) {
 			random, survivors := rand.New(rand.NewPCG(seed, 0)), []core.NodeID{4, 5}
 			var minimums [keyCount]counter

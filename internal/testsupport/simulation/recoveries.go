@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -135,7 +134,8 @@ func (r *recoveryIncident) listSentinelRows(holders []*instance) (rows []sentine
 		nodes = append(nodes, i.disk.node)
 	}
 	readLinks := func(reader *shard.Reader) {
-		links, _ := namespace.ReadLinks(reader, "", math.MaxInt)
+		const maxLinkCount = 1000
+		links, _ := namespace.ReadLinks(reader, "", maxLinkCount)
 		for _, link := range links {
 			paths[core.Path(link.Key)] = true
 		}
