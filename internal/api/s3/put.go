@@ -36,6 +36,9 @@ func (c *call) putObject() (err error) {
 
 // saveBody saves the request body at target, or links stored content that has its declared SHA-256.
 func (c *call) saveBody(target volume.Target) (core.File, *payload, error) {
+	if err := api.CheckBodyLength(c.request); err != nil {
+		return core.File{}, nil, err
+	}
 	body, err := c.openChecksummedPayload(api.WrapBody(c.writer, c.request))
 	if err != nil {
 		return core.File{}, nil, err
