@@ -56,6 +56,8 @@ type Member struct {
 	IsSlow bool
 	// HasDisks means that the node keeps large blobs on hard disks, where each fragment of a read costs a seek.
 	HasDisks bool
+	// Space is as coarse as FreeBytes.
+	Space Space
 }
 
 // AcceptsReplicas reports whether new blobs and shard replicas may be placed on m.

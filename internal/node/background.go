@@ -38,6 +38,7 @@ func (n *Node) measureUsage() control.Usage {
 		DataFreePercent:   100 * dataFreeBytes / max(dataCapacityBytes, 1),
 		CapacityBytes:     usage.CapacityBytes,
 		FreeBytes:         usage.FreeBytes,
+		Space:             n.Blobs.DescribeSpace(),
 		RepairQueuedCount: repairs.QueuedCount.Load(),
 		RepairCopiedBytes: repairs.CopiedBytes.Load(),
 		HasDegradedContent: repairs.DegradedShardCount.Load() > 0 || n.Maintenance.MayLackBlobs() ||

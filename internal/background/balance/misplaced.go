@@ -13,7 +13,7 @@ func ListMisplacedShards(members core.Membership, shards *shard.Map) (misplaced 
 	candidatesByZone := map[string][]core.Member{}
 	all, _ := members.ListMembers()
 	for _, member := range all {
-		if member.AcceptsReplicas() {
+		if member.AcceptsReplicas() && !isFull(member) {
 			candidatesByZone[member.Zone] = append(candidatesByZone[member.Zone], member)
 		}
 	}

@@ -199,7 +199,8 @@ func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bo
 	running := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return !p.isAvailable(voter) })
 	var candidates []core.Member
 	for _, member := range p.members {
-		if member.AcceptsReplicas() && countSameHost(kept, member) == 0 {
+		hasSpace := !member.Space.IsReserveLow || len(voters) == 1 // One voter cannot even delete.
+		if member.AcceptsReplicas() && hasSpace && countSameHost(kept, member) == 0 {
 			candidates = append(candidates, member)
 		}
 	}
@@ -208,8 +209,8 @@ func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bo
 	}
 	return slices.MinFunc(candidates, p.compareBy(func(member core.Member) rank {
 		return rank{
-			toInt(member.ID == p.avoided), countSameHost(running, member), toInt(!p.isInGroup(member)),
-			countSameZone(kept, member), p.getLoad(member),
+			toInt(member.ID == p.avoided), countSameHost(running, member), toInt(isFull(member)),
+			toInt(!p.isInGroup(member)), countSameZone(kept, member), p.getLoad(member),
 		}
 	})), true
 }
@@ -219,16 +220,22 @@ func (p *planInput) chooseWorstVoter(voters []core.Member) core.Member {
 		_, isReplica := p.descriptor.FindReplica(voter.ID)
 		return rank{
 			toInt(voter.NeedsReplacement()), countSameHost(voters, voter), toInt(isReplica && !p.isAvailable(voter)),
-			toInt(!p.isInGroup(voter)), countSameZone(voters, voter), p.replicaCounts[voter.ID],
+			toInt(voter.Space.IsReserveLow), toInt(!p.isInGroup(voter)), countSameZone(voters, voter),
+			p.replicaCounts[voter.ID],
 		}
 	}))
 }
 
 // isImprovement reports whether candidate is strictly better than the voter that it would displace.
-// Each such move fills the group, or lowers the zone crowding or the variance of the replica counts, so
-// moves end.
+// Each such move frees a low reserve, fills the group, or lowers the zone crowding or the variance of the
+// replica counts, so moves end.
 func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) bool {
-	if len(p.group) > 0 {
+	switch {
+	case isFull(candidate):
+		return false
+	case slices.ContainsFunc(voters, func(voter core.Member) bool { return voter.Space.IsReserveLow }):
+		return candidate.ID != p.avoided
+	case len(p.group) > 0:
 		return candidate.ID != p.avoided && p.isInGroup(candidate)
 	}
 	enlarged := append(slices.Clone(voters), candidate)
@@ -237,6 +244,9 @@ func (p *planInput) isImprovement(voters []core.Member, candidate core.Member) b
 		cmp.Compare(countSameZone(enlarged, candidate), countSameZone(enlarged, displaced)),
 		cmp.Compare(p.getLoad(candidate), p.getLoad(displaced))) < 0
 }
+
+// isFull reports whether a new replica on member would use the reserve of its data directory.
+func isFull(member core.Member) bool { return !member.CanStore(core.BlobSize{IsSmall: true}) }
 
 func isFitToLead(member core.Member) bool { return !member.NeedsReplacement() && !member.IsSlow }
 
@@ -288,7 +298,7 @@ func (p *planInput) isAvailable(member core.Member) bool {
 }
 
 // rank holds sort keys, the most significant first.
-type rank [6]int
+type rank [7]int
 
 // compareBy breaks ties by a hash of the shard and the node, so that all leaders of one shard agree
 // and different shards choose differently.

@@ -10,11 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-const (
-	rebalanceInterval = 30 * time.Second
-	// usageTolerance is how far a node's used fraction may exceed the cluster's.
-	usageTolerance = 0.1
-)
+const rebalanceInterval = 30 * time.Second
 
 // rebalanceBlobs moves blobs away while this node is much fuller than the cluster, or lacks the space
 // to drain a disk.
@@ -23,11 +19,11 @@ func (s *Service) rebalanceBlobs(ctx context.Context) {
 		for _, id := range s.config.Blobs.ListDrainingDisks() {
 			s.logFailure(ctx, "evacuate a draining disk", s.evacuateDisk(ctx, id))
 		}
-		members, _ := s.config.Members.ListMembers()
-		usage := s.config.Blobs.GetUsage()
+		usage, topology := s.config.Blobs.GetUsage(), s.config.Repairer.GetTopology()
+		excessBytes := topology.ComputeExcessBytes(usage.CapacityBytes, usage.FreeBytes+usage.GarbageBytes)
 		// Fingerprints are uniform, so a random start selects a random sample.
 		after := blob.Key{Fingerprint: core.Fingerprint{core.NewID[core.BlobID]()[0]}}
-		for excessBytes := computeExcessBytes(usage, members); excessBytes > 0 && ctx.Err() == nil; {
+		for excessBytes > 0 && ctx.Err() == nil {
 			infos, err := s.config.Blobs.Scan(after, batchSize)
 			if s.logFailure(ctx, "rebalance blobs", err); len(infos) == 0 {
 				break
@@ -36,21 +32,9 @@ func (s *Service) rebalanceBlobs(ctx context.Context) {
 			for ; count < len(infos) && excessBytes > 0; count++ {
 				excessBytes, after = excessBytes-infos[count].StoredSize, infos[count].Key
 			}
-			s.config.Repairer.RepairAll(ctx, listFingerprints(infos[:count]), s.self)
+			s.config.Repairer.RebalanceAll(ctx, listFingerprints(infos[:count]), s.self)
 		}
 	}
-}
-
-// computeExcessBytes returns the bytes by which a node with usage exceeds the tolerance.
-func computeExcessBytes(usage blob.Usage, members []core.Member) int64 {
-	var capacityBytes, freeBytes int64
-	for _, member := range members {
-		if member.AcceptsReplicas() {
-			capacityBytes, freeBytes = capacityBytes+member.CapacityBytes, freeBytes+member.FreeBytes
-		}
-	}
-	minFreeFraction := float64(freeBytes)/float64(max(capacityBytes, 1)) - usageTolerance
-	return int64(minFreeFraction*float64(usage.CapacityBytes)) - usage.FreeBytes - usage.GarbageBytes
 }
 
 // evacuateDisk moves the blobs of draining disk id to other hosts, except those for which this node has space.

@@ -19,6 +19,15 @@ const retryInterval = 3 * time.Second
 func (r *Repairer) RepairAll(
 	ctx context.Context, fingerprints []core.Fingerprint, evacuated core.NodeID,
 ) (isDone []bool) {
+	return r.repairEach(ctx, fingerprints, evacuation{evacuated: evacuated})
+}
+
+// RebalanceAll is RepairAll for a source with excess bytes. It moves blobs only to nodes that have none afterwards.
+func (r *Repairer) RebalanceAll(ctx context.Context, fingerprints []core.Fingerprint, source core.NodeID) {
+	r.repairEach(ctx, fingerprints, evacuation{evacuated: source, isRebalancing: true})
+}
+
+func (r *Repairer) repairEach(ctx context.Context, fingerprints []core.Fingerprint, evacuated evacuation) []bool {
 	queued := &contribution{total: &r.Progress.QueuedCount}
 	defer queued.setValue(0)
 	var batches []batch
@@ -31,7 +40,7 @@ func (r *Repairer) RepairAll(
 // runPass is RepairAll for a task that retries: failed repairs stay in queued until its next pass.
 // It starts no further repair once isObsolete returns true.
 func (r *Repairer) runPass(
-	ctx context.Context, batches []batch, evacuated core.NodeID, queued *contribution, isObsolete func() bool,
+	ctx context.Context, batches []batch, evacuated evacuation, queued *contribution, isObsolete func() bool,
 ) (isDone []bool) {
 	isDone = make([]bool, countCandidates(batches))
 	queued.setValue(len(isDone))
@@ -53,7 +62,7 @@ func (r *Repairer) runPass(
 		if isObsolete() || r.backgroundSlots.Acquire(ctx, 1) != nil {
 			break
 		}
-		target.evacuated = evacuated
+		target.evacuation = evacuated
 		position := startedCount
 		running.Go(func() { runRepair(target, position) })
 		startedCount++
@@ -111,7 +120,7 @@ func (r *Repairer) evacuateNodes(ctx context.Context, leader *shard.Leader) {
 		moving, drainingErr := r.listContentOnNodes(ctx, leader, draining)
 		degradedShards.setValue(min(len(degraded), 1))
 		// A pass can take hours, and the content of a node that dies meanwhile must not wait for it.
-		isDone := r.runPass(ctx, slices.Concat(degraded, moving), 0, queued, func() bool {
+		isDone := r.runPass(ctx, slices.Concat(degraded, moving), evacuation{}, queued, func() bool {
 			currentMembers, _ := r.config.Members.ListMembers()
 			currentLost, _ := listDepartingNodes(currentMembers)
 			return !slices.Equal(currentLost, lost)

@@ -1,15 +1,21 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 )
 
 // The functions in this file create pending blobs, and change no entry.
+
+// maxTargetFailures bounds the attempts of createFragments.
+const maxTargetFailures = 8
 
 // copyReplica returns stored with a new replica. That follows those of plan.Keep, so the next plan prefers
 // it to the others. An urgent copy comes last, because it only stands in for a host that may yet answer.
@@ -35,7 +41,8 @@ func (r *Repairer) copyReplica(
 	return stored, epoch, nil
 }
 
-// createFragments returns an encoding that has the fragments of plan.Keep, and new ones beside them.
+// createFragments returns an encoding that has the fragments of plan.Keep, and new ones beside them. It replaces a
+// target that fails, because the placement groups would select the same one for every later attempt.
 func (r *Repairer) createFragments(
 	ctx context.Context, stored core.Content, plan redundancy.Plan, sourceSeed uint64,
 ) (core.Encoding, core.Epoch, error) {
@@ -43,10 +50,28 @@ func (r *Repairer) createFragments(
 	for _, location := range plan.Keep {
 		keptNodes = append(keptNodes, location.Node)
 	}
-	targets, err := r.config.Content.ChooseNodes(plan.Scheme, stored.Size, keptNodes, plan.Excluded)
-	if err != nil {
-		return core.Encoding{}, 0, err
+	size, excluded := r.config.Content.EstimateReplicaSize(ctx, stored), slices.Clip(plan.Excluded)
+	var firstErr error
+	for range maxTargetFailures {
+		targets, err := r.config.Content.ChooseNodes(plan.Scheme, size, keptNodes, excluded)
+		if err != nil {
+			return core.Encoding{}, 0, cmp.Or(firstErr, err)
+		}
+		encoding, epoch, err := r.writeFragments(ctx, stored, plan, targets, sourceSeed)
+		failure, isTargetFailure := errors.AsType[*blobrpc.TargetError](err)
+		if !isTargetFailure || ctx.Err() != nil {
+			return encoding, epoch, err
+		}
+		r.config.Content.Peers.RecordFailure(failure.Node, err)
+		firstErr, excluded = cmp.Or(firstErr, err), append(excluded, failure.Node)
 	}
+	return core.Encoding{}, 0, firstErr
+}
+
+// writeFragments is one attempt of createFragments.
+func (r *Repairer) writeFragments(
+	ctx context.Context, stored core.Content, plan redundancy.Plan, targets []core.NodeID, sourceSeed uint64,
+) (core.Encoding, core.Epoch, error) {
 	if plan.Action == redundancy.Encode {
 		return r.config.Content.Encode(ctx, stored, plan.Scheme, targets)
 	}

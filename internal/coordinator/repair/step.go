@@ -29,10 +29,16 @@ type goal struct {
 	// isConcurrent means that another task works on the entry. That may be a long encoding, so this repair
 	// still acts while the content is not durable.
 	isConcurrent bool
-	// evacuated, if nonzero, is a node that should give up its blob.
-	evacuated core.NodeID
+	evacuation
 	// sourceSeed, if nonzero, is that of the content's batch.
 	sourceSeed uint64
+}
+
+type evacuation struct {
+	// evacuated, if nonzero, is a node that should give up its blob.
+	evacuated core.NodeID
+	// isRebalancing means that it should do so only if that lowers the imbalance.
+	isRebalancing bool
 }
 
 // repairContent returns the blobs that the entry lists once it meets the goal.
@@ -99,11 +105,14 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 	if err := s.chooseTarget(ctx, topology, probed); err != nil {
 		return false, err
 	}
-	plan := topology.PlanStep(probed, s.target, s.evacuated)
-	if s.isUrgent {
-		plan = topology.PlanSecondReplica(probed)
-	}
+	plan := s.planStep(ctx, topology, probed)
 	isDone, err := s.executePlan(ctx, plan)
+	if errors.Is(err, core.ErrNoSpace) {
+		if narrower, exists := topology.ChooseNarrowerScheme(s.entry.GetClass(), plan); exists {
+			s.target = narrower
+			isDone, err = s.executePlan(ctx, s.planStep(ctx, topology, probed))
+		}
+	}
 	if err != nil && plan.Scheme.IsCoded() && !isDurable && ctx.Err() == nil {
 		// Too few hosts may be alive for the code. Two suffice for replicas.
 		isDone, err = s.executePlan(ctx, topology.PlanSecondReplica(probed))
@@ -112,6 +121,21 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 		err = fmt.Errorf("%w: too many of its blobs are lost", core.ErrContentMissing)
 	}
 	return isDone, err
+}
+
+func (s *step) planStep(
+	ctx context.Context, topology *redundancy.Topology, probed redundancy.ProbeResult,
+) redundancy.Plan {
+	if probed.StoredSize = s.entry.StoredSize; s.evacuated != 0 {
+		probed.StoredSize = s.config.Content.EstimateReplicaSize(ctx, s.stored).StoredBytes
+	}
+	switch {
+	case s.isUrgent:
+		return topology.PlanSecondReplica(probed)
+	case s.isRebalancing:
+		return topology.PlanRebalancing(probed, s.target, s.evacuated)
+	}
+	return topology.PlanStep(probed, s.target, s.evacuated)
 }
 
 // chooseTarget asks for the stored size only if a code depends on it.

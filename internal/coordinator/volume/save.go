@@ -145,6 +145,11 @@ func (s *save) chooseFirstStep() step {
 
 // enterStep sets s.next to next, or to the step that must precede it.
 func (s *save) enterStep(next step) {
+	if next == stepSeal || next == stepLink {
+		if err := s.checkReserve(s.target, s.claim.Fingerprint); err != nil {
+			next = s.fail(err)
+		}
+	}
 	if (next == stepSeal || next == stepLink) && s.reservation == nil {
 		if reservation, isReserved := s.config.Quotas.TryReserve(s.target.buildCharge(s.size)); isReserved {
 			s.reservation = &reservation

@@ -28,7 +28,8 @@ func (t *Topology) AssessPlacement(content core.Content) Placement {
 	if content.Encoding != nil {
 		holders, scheme = t.listHolders(content.Encoding.Fragments), content.Encoding.Scheme
 	}
-	if _, canMove := t.findZoneMove(holders, scheme); canMove || holders.shareHost() {
+	size := t.estimateBlobSize(content, 0, scheme)
+	if _, canMove := t.findZoneMove(holders, scheme, size); canMove || holders.shareHost() {
 		return Misplaced
 	}
 	isOverLimit := func(holder core.Member) bool { return holders.countInZone(holder.Zone) > scheme.ParityCount }
@@ -77,7 +78,7 @@ func (h holderList) countInZone(zone string) (count int) {
 
 // findZoneMove applies the one rule for zones: none holds more blobs than the scheme can lose. It
 // returns the index of a holder that breaks the rule, if another zone can take its blob.
-func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme) (int, bool) {
+func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme, size core.BlobSize) (int, bool) {
 	if !t.spansZones(scheme) {
 		return 0, false
 	}
@@ -86,25 +87,29 @@ func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme) (int, bo
 			continue
 		}
 		others := slices.Delete(slices.Clone(holders), index, index+1)
-		if t.hasDestination(others, scheme, holder.ID) {
+		if t.hasDestination(others, scheme, func(member *core.Member) bool { return member.CanStore(size) }) {
 			return index, true
 		}
 	}
 	return 0, false
 }
 
-// hasDestination reports whether a host can take the blob of node source beside others, in a zone that
-// would stay within its limit.
-func (t *Topology) hasDestination(others holderList, scheme core.Scheme, source core.NodeID) bool {
+// hasDestination reports whether a node that isEligible can take a blob beside others.
+func (t *Topology) hasDestination(others holderList, scheme core.Scheme, isEligible func(*core.Member) bool) bool {
 	for _, zone := range slices.Sorted(maps.Keys(t.destinations)) {
-		if t.spansZones(scheme) && others.countInZone(zone) >= scheme.ParityCount {
+		if t.isZoneFull(others, scheme, zone) {
 			continue
 		}
 		for _, candidate := range t.destinations[zone] {
-			if candidate.node != source && others.findHost(candidate.host) < 0 {
+			if others.findHost(candidate.host) < 0 && isEligible(new(t.members[candidate.node])) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isZoneFull reports whether a further blob beside holders would exceed the limit of zone.
+func (t *Topology) isZoneFull(holders holderList, scheme core.Scheme, zone string) bool {
+	return t.spansZones(scheme) && holders.countInZone(zone) >= scheme.ParityCount
 }

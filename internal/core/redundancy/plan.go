@@ -32,6 +32,15 @@ type Plan struct {
 	Keep []core.Location
 	// Excluded lists nodes that must not get a new blob, beside those on the hosts of Keep.
 	Excluded []core.NodeID
+	// IsOptional means that the listed scheme is complete, and the step only moves a blob.
+	IsOptional bool
+}
+
+// evacuation names a node that should give up its blob. Its zero value names none.
+type evacuation struct {
+	source core.NodeID
+	// isRebalancing admits only destinations that do not have to move the blob on.
+	isRebalancing bool
 }
 
 // IsComplete reports whether Keep has all blobs of the scheme.
@@ -53,6 +62,16 @@ func (p Plan) TrimContent(content core.Content) core.Content {
 // PlanStep returns the next step from probed to target. It moves the blob on node evacuated, which may
 // be zero, if another node can take it.
 func (t *Topology) PlanStep(probed ProbeResult, target core.Scheme, evacuated core.NodeID) Plan {
+	return t.planEvacuation(probed, target, evacuation{source: evacuated})
+}
+
+// PlanRebalancing is PlanStep for a source with excess bytes. Its blob moves only to a node that has none afterwards,
+// in a zone that stays within its limit. Each move thus lowers the total excess, and rebalancing ends.
+func (t *Topology) PlanRebalancing(probed ProbeResult, target core.Scheme, source core.NodeID) Plan {
+	return t.planEvacuation(probed, target, evacuation{source: source, isRebalancing: true})
+}
+
+func (t *Topology) planEvacuation(probed ProbeResult, target core.Scheme, evacuated evacuation) Plan {
 	replicas, fragments := probed.splitEncoding()
 	var plan Plan
 	switch {
@@ -81,19 +100,20 @@ func (t *Topology) PlanSecondReplica(probed ProbeResult) Plan {
 }
 
 // planBlobs completes plan from blobs, which are all replicas or all fragments.
-func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated core.NodeID) Plan {
+func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated evacuation) Plan {
 	present, requiredCount := blobs.SelectLocations(core.Present), plan.Scheme.CountBlobs()
 	plan.Keep = t.selectKept(present, requiredCount)
-	isEvacuated := func(location core.Location) bool { return location.Node == evacuated }
+	size := t.estimateBlobSize(blobs.Content, blobs.StoredSize, plan.Scheme)
+	isEvacuated := func(location core.Location) bool { return location.Node == evacuated.source }
 	if plan.IsComplete() && slices.ContainsFunc(plan.Keep, isEvacuated) {
-		others := t.selectKept(slices.DeleteFunc(present, isEvacuated), requiredCount)
-		if len(others) == requiredCount || t.hasDestination(t.listHolders(others), plan.Scheme, evacuated) {
-			plan.Keep, plan.Excluded = others, []core.NodeID{evacuated}
-			return plan
+		move := plan
+		move.Keep = t.selectKept(slices.DeleteFunc(present, isEvacuated), requiredCount)
+		if move, canMove := t.planMove(move, size, evacuated); canMove {
+			return move
 		}
 	}
 	if plan.IsComplete() {
-		return t.planZoneMove(plan)
+		return t.planZoneMove(plan, size)
 	}
 	// A node that is recorded as dead may answer. A second copy on it would be no progress.
 	for _, location := range core.SubtractLocations(present, plan.Keep) {
@@ -104,6 +124,21 @@ func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated core.NodeID
 		plan.Action = Wait
 	}
 	return plan
+}
+
+// planMove completes plan, which omits the evacuated blob, and reports whether that blob can move.
+func (t *Topology) planMove(plan Plan, size core.BlobSize, evacuated evacuation) (Plan, bool) {
+	holders := t.listHolders(plan.Keep)
+	isExcluded := func(member core.Member) bool {
+		return member.ID == evacuated.source || evacuated.isRebalancing &&
+			(!t.staysBalanced(&member, size) || t.isZoneFull(holders, plan.Scheme, member.Zone))
+	}
+	isEligible := func(member *core.Member) bool { return member.CanStore(size) && !isExcluded(*member) }
+	if !plan.IsComplete() && !t.hasDestination(holders, plan.Scheme, isEligible) {
+		return plan, false
+	}
+	plan.Excluded, plan.IsOptional = t.ListNodes(isExcluded), true
+	return plan, true
 }
 
 func (t *Topology) mayBeRebooting(location core.Location) bool {
@@ -133,12 +168,12 @@ func (t *Topology) selectKept(present []core.Location, limit int) (kept []core.L
 }
 
 // planZoneMove takes one blob out of a complete plan if it should move to another zone.
-func (t *Topology) planZoneMove(plan Plan) Plan {
-	moved, canMove := t.findZoneMove(t.listHolders(plan.Keep), plan.Scheme)
+func (t *Topology) planZoneMove(plan Plan, size core.BlobSize) Plan {
+	moved, canMove := t.findZoneMove(t.listHolders(plan.Keep), plan.Scheme, size)
 	if !canMove {
 		return plan
 	}
-	plan.Keep = slices.Delete(plan.Keep, moved, moved+1)
+	plan.Keep, plan.IsOptional = slices.Delete(plan.Keep, moved, moved+1), true
 	holders := t.listHolders(plan.Keep)
 	plan.Excluded = t.ListNodes(func(member core.Member) bool {
 		return member.Role == core.Active && holders.countInZone(member.Zone) >= plan.Scheme.ParityCount

@@ -23,6 +23,8 @@ type ProbeResult struct {
 	Presence []core.Presence
 	// IsUnverified means that a host, which was asked to read its blob, has only confirmed that it exists.
 	IsUnverified bool
+	// StoredSize is that of a replica, or zero if it is unknown.
+	StoredSize int64
 }
 
 // NewProbeResult returns content with the answers that getPresence gives.

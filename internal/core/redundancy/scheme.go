@@ -2,6 +2,7 @@ package redundancy
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -88,8 +89,7 @@ func (t *Topology) isEligible(code core.Scheme, class Class) bool {
 		return false
 	}
 	hasSpareHosts := t.isLarge() && code.CountBlobs()+spareHostCount <= t.hostCount
-	hasSpace := code.CountBlobs() <= t.writableHostCount
-	return fragmentSize >= t.minFragmentSize && hasSpareHosts && hasSpace && !class.IsReleased
+	return fragmentSize >= t.minFragmentSize && hasSpareHosts && t.hasSpace(code, class) && !class.IsReleased
 }
 
 // ChooseRepairScheme is ChooseScheme for the replacement or move of a blob. It avoids an encoding, which
@@ -103,6 +103,18 @@ func (t *Topology) ChooseRepairScheme(class Class) core.Scheme {
 		return core.NewReplicaScheme(min(max(listed.CountBlobs(), MinReplicaCount), MinReplicaCount+1))
 	}
 	return target
+}
+
+// ChooseNarrowerScheme is for a plan that cannot rebuild its fragments for lack of space. It returns a scheme with
+// fewer blobs for which the hosts have space, and which tolerates as many failures as the fragments that remain.
+func (t *Topology) ChooseNarrowerScheme(class Class, plan Plan) (core.Scheme, bool) {
+	if plan.Action != Rebuild || plan.IsOptional || t.hasSpace(plan.Scheme, class) {
+		return core.Scheme{}, false
+	}
+	class.Scheme = core.Scheme{}
+	scheme := t.ChooseScheme(class)
+	isNarrower := scheme.CountBlobs() < plan.Scheme.CountBlobs()
+	return scheme, isNarrower && t.hasSpace(scheme, class) && scheme.ParityCount >= len(plan.Keep)-plan.Scheme.DataCount
 }
 
 // IsFinal reports whether content of class has its target scheme.
@@ -122,6 +134,7 @@ type Summary struct {
 func Summarize(members []core.Member) Summary {
 	t := NewTopology(members, 0) // the block size limits only small content
 	largest := Class{StoredSize: core.MaxFileSize}
+	t.largeSpaces = slices.Repeat([]int64{core.MaxFileSize}, len(t.largeSpaces)) // whatever the size of the disks
 	withoutZones := *t
 	withoutZones.zoneHostCounts = nil
 	summary := Summary{Scheme: t.ChooseScheme(largest)}

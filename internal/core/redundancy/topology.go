@@ -21,8 +21,12 @@ const (
 type Topology struct {
 	members map[core.NodeID]core.Member
 	// hostCount includes dead and draining hosts, so that an outage does not change the target schemes.
-	// usableHostCount does not, and writableHostCount also omits full hosts.
-	hostCount, usableHostCount, writableHostCount int
+	// usableHostCount does not.
+	hostCount, usableHostCount int
+	// smallSpaces and largeSpaces are the results of listHostSpaces for small and for large content.
+	smallSpaces, largeSpaces []int64
+	// freeFraction is the free share of the space of all nodes that accept blobs.
+	freeFraction float64
 	// zoneHostCounts has the active hosts of each zone, dead ones too, and activeHostCount their sum. It is
 	// nil if codes ignore the zones.
 	zoneHostCounts  map[string]int
@@ -31,11 +35,14 @@ type Topology struct {
 	destinations map[string][]destination
 	// A new code with more than maxNarrowDataCount data fragments needs content of minWideSize.
 	minFragmentSize, minWideSize int64
+	blockSize                    int64
 }
 
 type destination struct {
 	node core.NodeID
 	host string
+	// acceptsSmall distinguishes topologies in which small content has other destinations.
+	acceptsSmall bool
 }
 
 // NewTopology returns the Topology of members, whose blob stores have blocks of blockSize bytes.
@@ -44,18 +51,21 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 		members:         make(map[core.NodeID]core.Member, len(members)),
 		destinations:    map[string][]destination{},
 		minFragmentSize: int64(blockSize / minFragmentsPerBlock),
+		blockSize:       int64(blockSize),
+		smallSpaces:     listHostSpaces(members, true),
+		largeSpaces:     listHostSpaces(members, false),
+		freeFraction:    computeFreeFraction(members),
 	}
 	for _, member := range members {
 		t.members[member.ID] = member
 		if !member.NeedsReplacement() && member.FreeBytes >= member.CapacityBytes/100*minFreePercent {
-			t.destinations[member.Zone] = append(t.destinations[member.Zone], destination{member.ID, member.Host})
+			acceptsSmall := member.CanStore(core.BlobSize{StoredBytes: t.blockSize, IsSmall: true})
+			added := destination{member.ID, member.Host, acceptsSmall}
+			t.destinations[member.Zone] = append(t.destinations[member.Zone], added)
 		}
 	}
 	t.hostCount = countHosts(members, func(member core.Member) bool { return member.Role != core.Removed })
 	t.usableHostCount = countHosts(members, func(member core.Member) bool { return !member.NeedsReplacement() })
-	t.writableHostCount = countHosts(members, func(member core.Member) bool {
-		return !member.NeedsReplacement() && member.FreeBytes >= member.CapacityBytes/1000*minWritablePermille
-	})
 	t.zoneHostCounts, t.activeHostCount = countZoneHosts(members)
 	diskHostCount := countHosts(members, func(member core.Member) bool {
 		return member.Role != core.Removed && member.HasDisks

@@ -662,8 +662,8 @@ func (z SuspensionVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendInt64(o, z.ContentBytes)
 	o = msgp.AppendInt64(o, z.BlobCount)
 	o = msgp.AppendInt64(o, z.PendingCount)
@@ -701,6 +701,11 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SecretIDs)))
 	for za0002 := range z.SecretIDs {
 		o = msgp.AppendString(o, z.SecretIDs[za0002])
+	}
+	o, err = z.Space.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
 	}
 	return
 }
@@ -932,6 +937,14 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Space.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Space")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -954,6 +967,7 @@ func (z *Usage) Msgsize() (s int) {
 	for za0002 := range z.SecretIDs {
 		s += msgp.StringPrefixSize + len(z.SecretIDs[za0002])
 	}
+	s += z.Space.Msgsize()
 	return
 }
 

@@ -16,7 +16,7 @@ const (
 	massFailureHosts  = 2
 	massFailureFactor = 10
 	// freeSpaceSteps makes a change of free space worth recording once it exceeds that fraction.
-	freeSpaceSteps = 16
+	freeSpaceSteps = core.FreeSpaceSteps
 )
 
 // detector derives the members' health from the heartbeats of one leadership term.
@@ -167,8 +167,9 @@ func (d *detector) listUpdates(members []core.Member, now time.Time) []core.Memb
 			updated.Liveness = core.Suspect
 		case last.getAge(now) < d.suspectTimeout:
 			updated.Liveness = last.report.getLiveness()
-			if usage := &last.report.Usage; differsByStep(usage.FreeBytes, member.FreeBytes, freeSpaceSteps) {
+			if usage := &last.report.Usage; hasSpaceChanged(&member, usage) {
 				updated.CapacityBytes, updated.FreeBytes = usage.CapacityBytes, usage.FreeBytes
+				updated.Space = usage.Space
 			}
 		}
 		if updated != member {
@@ -188,6 +189,13 @@ func (d *detector) listSilences(members []core.Member) (silences []silence) {
 		}
 	}
 	return silences
+}
+
+func hasSpaceChanged(recorded *core.Member, usage *Usage) bool {
+	return differsByStep(usage.FreeBytes, recorded.FreeBytes, freeSpaceSteps) ||
+		differsByStep(usage.Space.DataFreeBytes, recorded.Space.DataFreeBytes, freeSpaceSteps) ||
+		differsByStep(usage.Space.DiskFreeBytes, recorded.Space.DiskFreeBytes, freeSpaceSteps) ||
+		usage.Space.IsReserveLow != recorded.Space.IsReserveLow
 }
 
 // differsByStep reports whether a and b differ by more than the larger one divided by stepCount.

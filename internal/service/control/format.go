@@ -222,6 +222,7 @@ type Usage struct {
 	BinaryVersion string
 	// SecretIDs identifies the cluster secrets that the node accepts, the newest first.
 	SecretIDs []string
+	Space     core.Space
 }
 
 // ReplicaReport describes one shard replica.

@@ -120,6 +120,6 @@ func (s *Service) registerMember(ctx context.Context, member core.Member, usage 
 			core.ErrInvalid, member.Address, reached.Node, member.ID)
 	}
 	s.config.Logger.Info("registering member", "member", member.ID, "address", member.Address, "host", member.Host)
-	member.CapacityBytes, member.FreeBytes = usage.CapacityBytes, usage.FreeBytes
+	member.CapacityBytes, member.FreeBytes, member.Space = usage.CapacityBytes, usage.FreeBytes, usage.Space
 	return submitCommand(ctx, s, registerCommand, &member)
 }

@@ -139,6 +139,7 @@ func applySetHealth(tx *shard.Transaction, updates *memberList) error {
 			member.Liveness = update.Liveness
 			member.CapacityBytes = update.CapacityBytes
 			member.FreeBytes = update.FreeBytes
+			member.Space = update.Space
 			putRecord(tx, stored)
 		}
 	}

@@ -62,6 +62,9 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		request.File.IsTemporary = isTemporary(core.Path(link.Key), &link.File.Attributes)
 		request.setEvidence(link.Evidence)
 		request.Origin, request.Refusal = link.Origin, core.NewFailure(link.Refusal)
+		if link.Refusal != nil { // The log may be on a full disk.
+			request.File.Attributes = core.Attributes{}
+		}
 		request.RecordsTimes, request.FallbackTrashAge = true, link.FallbackTrashAge
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
@@ -70,7 +73,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		call := &calls[index]
 		sent, linked := &call.Request.File, &call.Response
 		file := core.File{
-			Path: core.Path(call.Key), Attributes: sent.Attributes, IsTemporary: sent.IsTemporary,
+			Path: core.Path(call.Key), Attributes: links[index].File.Attributes, IsTemporary: sent.IsTemporary,
 			Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size,
 			Modified: linked.Modified, MD5: linked.MD5,
 		}

@@ -26,6 +26,8 @@ const (
 	fileDirectoryCount = 16
 )
 
+const maxDefaultReserveBytes = 2 << 30
+
 const writeCategory vfs.DiskWriteCategory = "blob"
 
 // mount is a directory that holds blob files: Config.Directory, or a disk while it is online.
@@ -98,9 +100,12 @@ func (m *mount) getFilePath(key Key) string {
 	return m.joinPath(formatFileDirectory(key.ID[0]), key.String())
 }
 
+func (c *Config) getReserve(usage vfs.DiskUsage) int64 {
+	return cmp.Or(c.ReserveBytes, min(int64(usage.TotalBytes/8), maxDefaultReserveBytes))
+}
+
 func (c *Config) subtractReserve(usage vfs.DiskUsage) int64 {
-	reserve := cmp.Or(c.ReserveBytes, min(int64(usage.TotalBytes/8), 2<<30))
-	return max(int64(usage.AvailBytes)-reserve, 0)
+	return max(int64(usage.AvailBytes)-c.getReserve(usage), 0)
 }
 
 // admitWrite returns an error if the store has failed, or if size bytes would use the reserve. A

@@ -2,11 +2,13 @@ package blob
 
 import (
 	"cmp"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
@@ -95,4 +97,27 @@ func (t *mountTable) GetDataSpace() (capacityBytes, freeBytes int64) {
 		return 0, 0
 	}
 	return int64(usage.TotalBytes), t.config.subtractReserve(usage)
+}
+
+// DescribeSpace returns where the free space is. New metadata may use a quarter of the reserve, and all of it that
+// exceeds the largest default.
+func (t *mountTable) DescribeSpace() (space core.Space) {
+	for _, m := range t.listActiveMounts() {
+		space.DiskFreeBytes = max(space.DiskFreeBytes, roundFreeBytes(m.getCachedFreeBytes()))
+	}
+	usage, err := t.config.FS.GetDiskUsage(t.config.Directory)
+	if err != nil {
+		return core.Space{}
+	}
+	if space.DiskFreeBytes > 0 {
+		space.DataFreeBytes = roundFreeBytes(t.config.subtractReserve(usage))
+	}
+	space.IsReserveLow = int64(usage.AvailBytes) < min(t.config.getReserve(usage), maxDefaultReserveBytes)/4*3
+	return space
+}
+
+// roundFreeBytes keeps the 8 leading bits of freeBytes, so that the reports of an idle node stay equal.
+func roundFreeBytes(freeBytes int64) int64 {
+	shift := max(bits.Len64(uint64(freeBytes))-8, 0)
+	return freeBytes >> shift << shift
 }

@@ -42,14 +42,24 @@ var storedSizeMethod = rpc.NewMethod[blob.Key, storedSizeResponse]("content.GetS
 func (h *Host) FetchStoredSize(
 	ctx context.Context, fingerprint core.Fingerprint, replica core.Location,
 ) (int64, error) {
+	storedSize, err := h.requestStoredSize(ctx, fingerprint, replica)
+	if err != nil {
+		// The loss of one replica must not pass for that of the content.
+		return 0, fmt.Errorf("%w: no size for the blob of %s on node %s (%s)",
+			core.ErrUnavailable, fingerprint, replica.Node, err.Error())
+	}
+	return storedSize, nil
+}
+
+func (h *Host) requestStoredSize(
+	ctx context.Context, fingerprint core.Fingerprint, replica core.Location,
+) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, ProgressTimeout)
 	defer cancel()
 	key := blob.Key{Fingerprint: fingerprint, ID: replica.Blob}
 	response, err := storedSizeMethod.Call(ctx, h.Endpoint, replica.Node, &key)
 	if err != nil {
-		// The loss of one replica must not pass for that of the content.
-		return 0, fmt.Errorf("%w: no size for blob %s on node %s (%s)",
-			core.ErrUnavailable, key, replica.Node, err.Error())
+		return 0, err
 	}
 	return response.StoredSize, nil
 }

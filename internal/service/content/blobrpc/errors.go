@@ -19,3 +19,12 @@ func ClassifyWriteError(err error) error {
 func NewUnavailableError(err error) error {
 	return fmt.Errorf("%w: %s", core.ErrUnavailable, err.Error())
 }
+
+// TargetError is the failure of a job to write a fragment to Node.
+type TargetError struct {
+	Node core.NodeID
+	Err  error
+}
+
+func (e *TargetError) Error() string { return e.Err.Error() }
+func (e *TargetError) Unwrap() error { return e.Err }

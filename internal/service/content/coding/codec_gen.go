@@ -113,8 +113,8 @@ func (z *Job) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *jobResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Encoding.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Encoding")
@@ -126,6 +126,11 @@ func (z *jobResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsPartial)
+	o, err = z.FailedTarget.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FailedTarget")
+		return
+	}
 	return
 }
 
@@ -162,6 +167,14 @@ func (z *jobResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FailedTarget.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailedTarget")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,6 +189,6 @@ func (z *jobResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *jobResult) Msgsize() (s int) {
-	s = 1 + z.Encoding.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize
+	s = 1 + z.Encoding.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize + z.FailedTarget.Msgsize()
 	return
 }

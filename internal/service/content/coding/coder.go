@@ -3,6 +3,7 @@ package coding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -130,6 +131,8 @@ func (r *jobRunner) runJob(ctx context.Context, node core.NodeID, job *Job) (*jo
 		return result, nil
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
+	case result.FailedTarget != 0:
+		return nil, &blobrpc.TargetError{Node: result.FailedTarget, Err: blobrpc.ClassifyWriteError(err)}
 	}
 	return nil, blobrpc.ClassifyWriteError(err)
 }
@@ -173,6 +176,9 @@ func (r *jobRunner) serveJob(ctx context.Context, job *Job, stream blobrpc.Serve
 	for {
 		select {
 		case final := <-finished:
+			if failure, ok := errors.AsType[*blobrpc.TargetError](final.Err); ok {
+				_ = stream.SendMessage(&jobResult{IsPartial: true, FailedTarget: failure.Node}) // The error follows.
+			}
 			if final.Err != nil {
 				return final.Err
 			}

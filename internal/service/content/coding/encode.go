@@ -125,7 +125,8 @@ func (c *Coder) encodeBlocks(ctx context.Context, job *Job, readBlocks func(bloc
 	if err := c.paceEncoding(ctx, c.Store.BlockSize()); err != nil {
 		return nil, err
 	}
-	writer, err := c.uploader.OpenFragmentWriter(ctx, job.Targets, job.Content.Size, job.estimateFragmentSize())
+	size := c.EstimateReplicaSize(ctx, job.Content).Divide(job.Scheme)
+	writer, err := c.uploader.OpenFragmentWriter(ctx, job.Targets, job.Content.Size, size.StoredBytes+1)
 	if err != nil {
 		return nil, err
 	}

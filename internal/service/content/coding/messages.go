@@ -20,4 +20,6 @@ type jobResult struct {
 	Epoch    core.Epoch
 	// IsPartial marks a keepalive, which another result follows.
 	IsPartial bool
+	// FailedTarget, if nonzero in a partial result, is the node that has caused the error that follows.
+	FailedTarget core.NodeID
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -15,6 +16,9 @@ const (
 	// maxExcessUtilization is how much fuller than the cluster a host may be before groups skip it.
 	// Hosts of unequal size therefore fill evenly, and stay below the threshold of rebalancing.
 	maxExcessUtilization = 0.05
+	// maxStreamSize bounds the space that a body of unknown size is assumed to need. Without it, all such uploads would
+	// go to the two emptiest hosts.
+	maxStreamSize = 16 << 30
 )
 
 // countRings returns the number of placement groups per host for scheme. More groups repair a host faster, and
@@ -40,7 +44,9 @@ type placementGroups struct {
 	countRings func(core.Scheme) int
 	// utilization is the used fraction of the space of all nodes that accept blobs.
 	utilization float64
-	copysets    map[core.NodeID][]*core.Member // guarded by placement.mu
+	// streamSize is the result of computeStreamSize.
+	streamSize int64
+	copysets   map[core.NodeID][]*core.Member // guarded by placement.mu
 }
 
 func newPlacementGroups(members []core.Member) *placementGroups {
@@ -56,8 +62,24 @@ func newPlacementGroups(members []core.Member) *placementGroups {
 		countRings:  countRings,
 		topology:    redundancy.NewTopology(members, 0), // the block size affects only the choice of a scheme
 		utilization: getUtilization(&total),
+		streamSize:  computeStreamSize(members),
 		copysets:    map[core.NodeID][]*core.Member{},
 	}
+}
+
+// computeStreamSize returns nearly the size of the largest blob that two hosts can store, up to maxStreamSize.
+func computeStreamSize(members []core.Member) int64 {
+	spaceByHost := map[string]int64{}
+	for _, member := range members {
+		if member.AcceptsReplicas() {
+			spaceByHost[member.Host] = max(spaceByHost[member.Host], member.GetUsableBytes(false))
+		}
+	}
+	if len(spaceByHost) < redundancy.MinReplicaCount {
+		return 0
+	}
+	size := slices.Sorted(maps.Values(spaceByHost))[len(spaceByHost)-redundancy.MinReplicaCount]
+	return min(size-2*size/core.FreeSpaceSteps, maxStreamSize) // The records of equal hosts differ by up to two steps.
 }
 
 func getUtilization(member *core.Member) float64 {
@@ -113,10 +135,12 @@ func (g *placementGroups) computeCopyset(anchor core.Member) (copyset []*core.Me
 	return copyset
 }
 
-// ChooseNodes returns the nodes that complete keep to a placement group for size bytes of content under
-// scheme. They are alive, active, on distinct hosts and not in exclude. A zone exceeds
+// ChooseNodes returns the nodes that complete keep to a placement group of scheme, for content whose replica has
+// size. They are alive, active, on distinct hosts and not in exclude. A zone exceeds
 // Topology.GetZoneLimit only if no other host is left. The error is core.ErrNoSpace or core.ErrUnavailable.
-func (p *Placer) ChooseNodes(scheme core.Scheme, size int64, keep, exclude []core.NodeID) ([]core.NodeID, error) {
+func (p *Placer) ChooseNodes(
+	scheme core.Scheme, size core.BlobSize, keep, exclude []core.NodeID,
+) ([]core.NodeID, error) {
 	var kept []*core.Member
 	for _, node := range keep {
 		member, isKnown := p.members.GetMember(node)
@@ -131,10 +155,10 @@ func (p *Placer) ChooseNodes(scheme core.Scheme, size int64, keep, exclude []cor
 		switch {
 		case !member.AcceptsReplicas() || slices.Contains(exclude, member.ID):
 			return ring.Excluded
-		case lacksSpace(member, size/int64(scheme.DataCount)):
+		case !member.CanStore(size.Divide(scheme)):
 			errorClass = core.ErrNoSpace
 			return ring.Excluded
-		case getUtilization(member) > groups.utilization+maxExcessUtilization || p.getPenalty(member, 0) > 0:
+		case getUtilization(member) > groups.utilization+maxExcessUtilization, p.getPenalty(member, core.BlobSize{}) > 0:
 			return ring.Fallback
 		}
 		return ring.Preferred
@@ -151,12 +175,10 @@ func (p *Placer) ChooseNodes(scheme core.Scheme, size int64, keep, exclude []cor
 	return added, nil
 }
 
-func lacksSpace(member *core.Member, size int64) bool {
-	return member.CapacityBytes > 0 && member.FreeBytes < max(size, 1)
-}
-
 // chooseFurtherReplica returns the next node of the group of two or more holders, if it is healthy.
-func (p *Placer) chooseFurtherReplica(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+func (p *Placer) chooseFurtherReplica(
+	size core.BlobSize, holders []core.Member, tried []core.NodeID,
+) (core.NodeID, bool) {
 	var keep []core.NodeID
 	for _, holder := range holders {
 		keep = append(keep, holder.ID)

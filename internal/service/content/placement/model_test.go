@@ -75,7 +75,7 @@ func (m placementModel) placeFiles(b *testing.B) (files [][]core.NodeID, members
 			}
 		} else {
 			var err error
-			nodes, err = p.ChooseNodes(m.scheme, 1, nil, nil)
+			nodes, err = p.ChooseNodes(m.scheme, oneByte, nil, nil)
 			require.NoError(b, err)
 		}
 		for _, node := range nodes {

@@ -48,10 +48,18 @@ func (p *Placer) GetRegisteredHost(node core.NodeID) string {
 	return cmp.Or(member.DefaultHost, member.Host)
 }
 
-// NewWriteSelector returns preferred in order, and then nodes for a blob of size bytes. Those never
+// NewWriteSelector returns preferred in order, and then nodes for a blob of size. Those never
 // share a host with an active attempt or with keep, and are not among excluded.
 func (p *Placer) NewWriteSelector(
-	size int64, preferred []core.NodeID, keep []core.Location, excluded ...core.NodeID,
+	size core.BlobSize, preferred []core.NodeID, keep []core.Location, excluded ...core.NodeID,
+) hedge.Selector {
+	return p.newSelector(func([]core.Member) core.BlobSize { return size }, preferred, keep, excluded)
+}
+
+// newSelector is NewWriteSelector for a size that depends on the nodes that already hold the blob.
+func (p *Placer) newSelector(
+	getSize func(holders []core.Member) core.BlobSize, preferred []core.NodeID, keep []core.Location,
+	excluded []core.NodeID,
 ) hedge.Selector {
 	var tried []core.NodeID
 	return func(active []core.NodeID) (node core.NodeID, ok bool) {
@@ -69,7 +77,7 @@ func (p *Placer) NewWriteSelector(
 			for _, node := range active {
 				holders = append(holders, p.GetMember(node))
 			}
-			node, ok = p.chooseNode(size, holders, slices.Concat(tried, excluded))
+			node, ok = p.chooseNode(getSize(holders), holders, slices.Concat(tried, excluded))
 		}
 		if ok {
 			tried = append(tried, node)
@@ -78,19 +86,35 @@ func (p *Placer) NewWriteSelector(
 	}
 }
 
-// NewUploadSelector is NewWriteSelector with a preference for the local disk, if it is healthy.
-func (p *Placer) NewUploadSelector(size int64) hedge.Selector {
-	var preferred []core.NodeID
-	member, status := p.GetMember(p.self), p.peers.GetStatus(p.self)
-	if member.Role == core.Active && status.Health == peerhealth.Healthy && !status.IsFull {
-		preferred = append(preferred, p.self)
+// NewUploadSelector is NewWriteSelector with a preference for the local disk, if it is healthy and has space.
+func (p *Placer) NewUploadSelector(size core.BlobSize) hedge.Selector {
+	return p.NewWriteSelector(size, p.listPreferredNodes(size), nil)
+}
+
+// NewStreamSelector is NewUploadSelector for a large body of which only minSize bytes have arrived. The upload fails if
+// both of its hosts become full, so one of them gets about as much space as any two hosts have.
+func (p *Placer) NewStreamSelector(minSize int64) hedge.Selector {
+	maxSize := core.BlobSize{StoredBytes: max(minSize, p.getGroups().streamSize)}
+	getSize := func(holders []core.Member) core.BlobSize {
+		if slices.ContainsFunc(holders, func(holder core.Member) bool { return holder.CanStore(maxSize) }) {
+			return core.BlobSize{StoredBytes: minSize}
+		}
+		return maxSize
 	}
-	return p.NewWriteSelector(size, preferred, nil)
+	return p.newSelector(getSize, p.listPreferredNodes(maxSize), nil, nil)
+}
+
+func (p *Placer) listPreferredNodes(size core.BlobSize) []core.NodeID {
+	member, status := p.GetMember(p.self), p.peers.GetStatus(p.self)
+	if member.Role == core.Active && status.Health == peerhealth.Healthy && !status.IsFull && member.CanStore(size) {
+		return []core.NodeID{p.self}
+	}
+	return nil
 }
 
 // chooseNode takes the better of two random healthy nodes from the copyset of holders[0]. That choice
 // selects a placement group, which determines the further replicas.
-func (p *Placer) chooseNode(size int64, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
+func (p *Placer) chooseNode(size core.BlobSize, holders []core.Member, tried []core.NodeID) (core.NodeID, bool) {
 	if len(holders) > 1 {
 		if node, ok := p.chooseFurtherReplica(size, holders, tried); ok {
 			return node, true
@@ -131,10 +155,10 @@ func (p *Placer) chooseNode(size int64, holders []core.Member, tried []core.Node
 	return slices.MinFunc(choices, func(a, b *core.Member) int { return getCost(a) - getCost(b) }).ID, true
 }
 
-// getPenalty counts the reasons to expect that member fails to store size bytes. Each outweighs a slow host.
-func (p *Placer) getPenalty(member *core.Member, size int64) int {
+// getPenalty counts the reasons to expect that member fails to store a blob. Each outweighs a slow host.
+func (p *Placer) getPenalty(member *core.Member, size core.BlobSize) int {
 	status := p.peers.GetStatus(member.ID)
-	return int(status.Health) + 2*countTrue(member.Role != core.Active, status.IsFull, lacksSpace(member, size))
+	return int(status.Health) + 2*countTrue(member.Role != core.Active, status.IsFull, !member.CanStore(size))
 }
 
 func (p *Placer) getWeight(member *core.Member) float64 {

@@ -12,6 +12,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
+var oneByte = core.BlobSize{StoredBytes: 1}
+
 func TestPlacement(t *testing.T) {
 	c := rpctest.NewMembership(1000)
 	c.UpdateMembers(func(index int, member *core.Member) {
@@ -19,7 +21,7 @@ func TestPlacement(t *testing.T) {
 	})
 	p := New(1, c, peerhealth.NewTracker(1, c, isNeverSilent))
 	selectMember := func() core.Member {
-		node, ok := p.NewWriteSelector(1, nil, []core.Location{{Node: 1}})(nil)
+		node, ok := p.NewWriteSelector(oneByte, nil, []core.Location{{Node: 1}})(nil)
 		require.True(t, ok)
 		return p.GetMember(node)
 	}
@@ -46,7 +48,7 @@ func TestPlacement(t *testing.T) {
 		}
 	})
 	require.NotContains(t, chosen, selectMember().ID, "a full copyset overflows")
-	_, ok := p.NewWriteSelector(1, nil, []core.Location{{Node: 5000}})(nil)
+	_, ok := p.NewWriteSelector(oneByte, nil, []core.Location{{Node: 5000}})(nil)
 	require.False(t, ok, "the host of a kept replica is unknown")
 }
 
@@ -63,7 +65,7 @@ func TestGroupsSpreadOverHostsAndZones(t *testing.T) {
 	})
 	groups := map[string]bool{}
 	for range 5000 {
-		nodes, err := p.ChooseNodes(core.Scheme{DataCount: 8, ParityCount: 4}, 1, nil, nil)
+		nodes, err := p.ChooseNodes(core.Scheme{DataCount: 8, ParityCount: 4}, oneByte, nil, nil)
 		require.NoError(t, err)
 		hosts, zoneCounts := map[string]bool{}, map[string]int{}
 		for _, node := range nodes {
@@ -81,7 +83,7 @@ func TestReplacementYieldsAGroupOfTheRemainingHosts(t *testing.T) {
 	scheme := core.Scheme{DataCount: 4, ParityCount: 2}
 	p, _ := newTestPlacement(50, func(int, *core.Member) {})
 	chooseGroup := func(keep, exclude []core.NodeID) []core.NodeID {
-		added, err := p.ChooseNodes(scheme, 1, keep, exclude)
+		added, err := p.ChooseNodes(scheme, oneByte, keep, exclude)
 		require.NoError(t, err)
 		return slices.Sorted(slices.Values(slices.Concat(keep, added)))
 	}
@@ -101,13 +103,13 @@ func TestGroupsAvoidFullHosts(t *testing.T) {
 	p, _ := newTestPlacement(7, func(index int, member *core.Member) {
 		member.CapacityBytes, member.FreeBytes = 100, []int64{0, 20, 60}[min(index, 2)]
 	})
-	nodes, err := p.ChooseNodes(core.Scheme{DataCount: 3, ParityCount: 2}, 1, nil, nil)
+	nodes, err := p.ChooseNodes(core.Scheme{DataCount: 3, ParityCount: 2}, oneByte, nil, nil)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []core.NodeID{3, 4, 5, 6, 7}, nodes)
-	nodes, err = p.ChooseNodes(core.Scheme{DataCount: 4, ParityCount: 2}, 1, nil, nil)
+	nodes, err = p.ChooseNodes(core.Scheme{DataCount: 4, ParityCount: 2}, oneByte, nil, nil)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []core.NodeID{2, 3, 4, 5, 6, 7}, nodes)
-	_, err = p.ChooseNodes(core.Scheme{DataCount: 5, ParityCount: 2}, 1, nil, nil)
+	_, err = p.ChooseNodes(core.Scheme{DataCount: 5, ParityCount: 2}, oneByte, nil, nil)
 	require.ErrorIs(t, err, core.ErrNoSpace)
 }
 
@@ -116,7 +118,7 @@ func TestOnlyHostOfAZoneGetsItsShareOfFragments(t *testing.T) {
 	p, _ := newTestPlacement(nodeCount, func(index int, member *core.Member) { member.Zone = fmt.Sprint(index == 0) })
 	scheme, fragmentCount := core.Scheme{DataCount: 16, ParityCount: 4}, 0
 	for range fileCount {
-		nodes, err := p.ChooseNodes(scheme, 1, nil, nil)
+		nodes, err := p.ChooseNodes(scheme, oneByte, nil, nil)
 		require.NoError(t, err)
 		fragmentCount += countTrue(slices.Contains(nodes, 1))
 	}

@@ -78,7 +78,8 @@ func (w *FragmentWriter) forEachUpload(run func(*fragmentUpload) error) error {
 				if core.IsLost(err) {
 					err = blobrpc.NewUnavailableError(err)
 				}
-				return fmt.Errorf("write fragment %d to node %s: %w", upload.fragment, upload.node, err)
+				err = fmt.Errorf("write fragment %d to node %s: %w", upload.fragment, upload.node, err)
+				return &blobrpc.TargetError{Node: upload.node, Err: err}
 			}
 			return nil
 		})

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -37,12 +38,15 @@ func (u *Uploader) ReplicateInBackground(
 
 func (u *Uploader) replicateContent(
 	ctx context.Context, source pullSource, keep []core.Location, excluded []core.NodeID,
-) (core.Location, core.Epoch, error) {
-	copyBlob := u.copyLargeBlob
-	if u.IsSmall(source.Content.Size) {
-		copyBlob = u.copySmallBlob
+) (_ core.Location, _ core.Epoch, err error) {
+	size := u.EstimateReplicaSize(ctx, source.Content)
+	selectNode := u.Placer.NewWriteSelector(size, nil, keep, excluded...)
+	var sealed sealedBlob
+	if size.IsSmall {
+		sealed, err = u.copySmallBlob(ctx, source, selectNode)
+	} else {
+		sealed, err = u.copyLargeBlob(ctx, source, size.StoredBytes, selectNode)
 	}
-	sealed, err := copyBlob(ctx, source, u.Placer.NewWriteSelector(source.Content.Size, nil, keep, excluded...))
 	if err != nil {
 		return core.Location{}, 0, fmt.Errorf("replicate content %s: %w", source.Content.Fingerprint, err)
 	}
@@ -76,15 +80,22 @@ func (u *Uploader) copySmallBlob(
 	return outcomes[0].Result, outcomes[0].Err
 }
 
+// copyLargeBlob tries the next node of selectNode if one becomes full.
 func (u *Uploader) copyLargeBlob(
-	ctx context.Context, source pullSource, selectNode hedge.Selector,
+	ctx context.Context, source pullSource, storedSize int64, selectNode hedge.Selector,
 ) (sealedBlob, error) {
-	sessions, err := u.openSessions(ctx, 1, source.Content.Size, selectNode)
+	sessions, err := u.openSessions(ctx, 1, storedSize, selectNode)
 	if err != nil {
 		return sealedBlob{}, err
 	}
-	defer closeSessions(sessions)
-	return sessions[0].copyBlob(ctx, source)
+	sealed, err := sessions[0].copyBlob(ctx, source)
+	if closeSessions(sessions); errors.Is(err, core.ErrNoSpace) {
+		u.Peers.RecordFailure(sessions[0].node, err)
+		if next, nextErr := u.copyLargeBlob(ctx, source, storedSize, selectNode); nextErr == nil {
+			return next, nil
+		}
+	}
+	return sealed, err
 }
 
 // copyBlob fills an empty session from source and seals it.

@@ -90,7 +90,7 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 	sealed, err := hedge.Operation[sealedBlob]{
 		RequiredCount: redundancy.MinReplicaCount,
 		Delay:         hedge.StallDelay,
-		SelectNode:    u.uploader.Placer.NewWriteSelector(u.size, nodes, nil),
+		SelectNode:    u.uploader.Placer.NewWriteSelector(core.BlobSize{StoredBytes: u.size}, nodes, nil),
 		Attempt: func(ctx context.Context, node core.NodeID) (sealedBlob, error) {
 			if index := slices.Index(nodes, node); index >= 0 {
 				result, err := sessions[index].sealBlob(ctx, u.fingerprint, u.size)
@@ -106,7 +106,8 @@ func (u *Upload) sealSessions(ctx context.Context) ([]sealedBlob, error) {
 				return sealedBlob{}, fmt.Errorf("%w: %w", peerhealth.ErrNoSource, sourceErr)
 			}
 			coverage.Mark("seal replaced a failed host")
-			replacement, err := u.uploader.openSession(ctx, node, u.size)
+			size := u.uploader.EstimateReplicaSize(ctx, source)
+			replacement, err := u.uploader.openSession(ctx, node, size.StoredBytes)
 			if err != nil {
 				return sealedBlob{}, err
 			}

@@ -71,7 +71,7 @@ func (u *Uploader) sealPack(ctx context.Context, uploads []*Upload) ([][]sealedB
 	ctx, cancel := context.WithTimeout(ctx, blobrpc.ProgressTimeout)
 	defer cancel()
 	defer u.sealLatency.RecordSince(time.Now())
-	selectNode := u.Placer.NewUploadSelector(int64(len(memory.Data)))
+	selectNode := u.Placer.NewUploadSelector(core.BlobSize{StoredBytes: int64(len(memory.Data)), IsSmall: true})
 	return hedge.Operation[[]sealedBlob]{
 		RequiredCount: redundancy.MinReplicaCount,
 		Delay:         u.sealLatency.GetDelay(),

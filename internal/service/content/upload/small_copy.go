@@ -33,8 +33,8 @@ type SmallCopy struct {
 func (u *Uploader) ReplicateSmall(ctx context.Context, copies []*SmallCopy) {
 	copiesByTarget := map[core.NodeID][]*SmallCopy{}
 	for _, current := range copies {
-		selectNode := u.Placer.NewWriteSelector(current.Content.Size, nil, current.Content.Replicas,
-			current.Excluded...)
+		size := core.BlobSize{StoredBytes: current.Content.Size, IsSmall: true}
+		selectNode := u.Placer.NewWriteSelector(size, nil, current.Content.Replicas, current.Excluded...)
 		if target, ok := selectNode(nil); ok {
 			copiesByTarget[target] = append(copiesByTarget[target], current)
 		}

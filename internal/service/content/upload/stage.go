@@ -101,7 +101,11 @@ func (u *Upload) receiveBody(ctx context.Context, source *bodyReader) (err error
 			return nil
 		}
 	}
-	selectNode := u.uploader.Placer.NewUploadSelector(size)
+	selectNode := u.uploader.Placer.NewUploadSelector(core.BlobSize{StoredBytes: size})
+	if size == core.UnknownSize {
+		size = source.size
+		selectNode = u.uploader.Placer.NewStreamSelector(size)
+	}
 	u.sessions, err = u.uploader.openSessions(ctx, redundancy.MinReplicaCount, size, selectNode)
 	if err != nil {
 		return fmt.Errorf("start upload: %w", err)
