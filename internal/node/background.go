@@ -34,7 +34,7 @@ func (n *Node) measureUsage() control.Usage {
 		BlobCount:         usage.BlobCount,
 		PendingCount:      usage.PendingCount,
 		CorruptCount:      usage.CorruptCount,
-		Disks:             n.Blobs.ListDisks(),
+		Disks:             append(n.Blobs.ListDisks(), n.Blobs.ListRemovedDisks()...),
 		DataFreePercent:   100 * dataFreeBytes / max(dataCapacityBytes, 1),
 		CapacityBytes:     usage.CapacityBytes,
 		FreeBytes:         usage.FreeBytes,

@@ -26,8 +26,21 @@ func (h *Handler) addDiskRoutes() {
 
 func (h *Handler) listDisks(r *http.Request) (any, error) {
 	list := schema.DiskList{Disks: []schema.Disk{}}
-	for _, node := range h.buildStatus(h.config.Control.CollectSurvey(r.Context())).Nodes {
+	includesRemoved, err := parseFlag(r, "removed")
+	if err != nil {
+		return nil, err
+	}
+	survey := h.config.Control.CollectSurvey(r.Context())
+	for _, node := range h.buildStatus(survey).Nodes {
 		list.Disks = append(list.Disks, node.Disks...)
+	}
+	for _, report := range survey.Reports {
+		member, _ := h.config.Mirror.GetMember(report.Node)
+		for _, status := range report.Usage.Disks {
+			if includesRemoved && status.Role == core.Removed {
+				list.Removed = append(list.Removed, describeDisk(describeMember(member), status))
+			}
+		}
 	}
 	return list, nil
 }
@@ -52,21 +65,27 @@ func describeDisks(node *schema.Node, statuses []disk.Status) (disks []schema.Di
 		return nil
 	}
 	for _, status := range statuses {
-		described := schema.Disk{
-			Node: node.ID, Host: node.Host, Directory: status.Directory,
-			State: status.State.String(), Reason: status.Reason, Role: status.Role.String(),
-			PhysicalBytes: status.ContentBytes, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes,
-			BlobCount: status.BlobCount, FailureCount: status.FailureCount,
+		if status.Role != core.Removed {
+			disks = append(disks, describeDisk(node, status))
 		}
-		if status.ID != 0 {
-			described.ID = status.ID.String()
-		}
-		if !isAlive(node) {
-			described.State, described.Reason = "unknown", "its node does not answer"
-		}
-		disks = append(disks, described)
 	}
 	return disks
+}
+
+func describeDisk(node *schema.Node, status disk.Status) schema.Disk {
+	described := schema.Disk{
+		Node: node.ID, Host: node.Host, Directory: status.Directory,
+		State: status.State.String(), Reason: status.Reason, Role: status.Role.String(),
+		PhysicalBytes: status.ContentBytes, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes,
+		BlobCount: status.BlobCount, FailureCount: status.FailureCount,
+	}
+	if status.ID != 0 {
+		described.ID = status.ID.String()
+	}
+	if !isAlive(node) {
+		described.State, described.Reason = "unknown", "its node does not answer"
+	}
+	return described
 }
 
 func (b *statusBuilder) diagnoseDisks(node *schema.Node) {

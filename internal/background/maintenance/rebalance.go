@@ -18,6 +18,7 @@ func (s *Service) rebalanceBlobs(ctx context.Context) {
 	for core.Sleep(ctx, rebalanceInterval) {
 		for _, id := range s.config.Blobs.ListDrainingDisks() {
 			s.logFailure(ctx, "evacuate a draining disk", s.evacuateDisk(ctx, id))
+			s.config.Blobs.AllowDrainToData(id) // No other host has taken the remaining blobs.
 		}
 		usage, topology := s.config.Blobs.GetUsage(), s.config.Repairer.GetTopology()
 		excessBytes := topology.ComputeExcessBytes(usage.CapacityBytes, usage.FreeBytes+usage.GarbageBytes)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/urfave/cli/v3"
@@ -37,13 +38,17 @@ func printDisks(w io.Writer, list *schema.DiskList) {
 // resolveDiskRoutes returns the routes of the disks that the arguments name.
 func resolveDiskRoutes(ctx context.Context, command *cli.Command) (routes []string, _ error) {
 	var list schema.DiskList
-	if err := callAPI(ctx, command, http.MethodGet, "/v1/disks", nil, &list); err != nil {
+	// A removal can be repeated, so its arguments may name former disks.
+	target := "/v1/disks?removed=" + strconv.FormatBool(command.Name == "remove")
+	if err := callAPI(ctx, command, http.MethodGet, target, nil, &list); err != nil {
 		return nil, err
 	}
 	for _, name := range command.Args().Slice() {
-		matches := slices.DeleteFunc(slices.Clone(list.Disks), func(d schema.Disk) bool {
-			return !matchesDisk(name, &d)
-		})
+		isNamed := func(d schema.Disk) bool { return matchesDisk(name, &d) }
+		matches := slices.DeleteFunc(slices.Clone(list.Disks), func(d schema.Disk) bool { return !isNamed(d) })
+		if index := slices.IndexFunc(list.Removed, isNamed); len(matches) == 0 && index >= 0 {
+			matches = list.Removed[index:][:1]
+		}
 		switch len(matches) {
 		case 0:
 			return nil, fmt.Errorf("no disk has the ID or directory %q; see `dedupvol disk ls`", name)

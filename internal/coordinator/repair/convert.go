@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -123,6 +124,7 @@ func (c *converter) convertContent(ctx context.Context, stored core.Content) {
 	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint, isConversion: true})
 	if err == nil {
 		c.conversionFailures.recordSuccess(fingerprint)
+		c.resolveObsoleteFailure(ctx)
 	}
 	if c.countFailure(ctx, err) {
 		c.conversionFailures.recordFailure(fingerprint)
@@ -131,6 +133,19 @@ func (c *converter) convertContent(ctx context.Context, stored core.Content) {
 	}
 	if c.isRecoding {
 		core.Sleep(ctx, time.Since(start))
+	}
+}
+
+// resolveObsoleteFailure forgets the repeated failure if its content was deleted, or converted by another node.
+func (r *Repairer) resolveObsoleteFailure(ctx context.Context) {
+	repeated := r.conversionFailures.repeated.Load()
+	if repeated == nil {
+		return
+	}
+	entry, err := r.index.Lookup(ctx, *repeated)
+	class := entry.GetClass()
+	if errors.Is(err, core.ErrContentMissing) || err == nil && (class.IsReleased || r.GetTopology().IsFinal(class)) {
+		r.conversionFailures.repeated.CompareAndSwap(repeated, nil)
 	}
 }
 

@@ -64,7 +64,8 @@ func (r *Repairer) repairContent(ctx context.Context, target goal) (core.Content
 		}
 		next := &step{Repairer: r, goal: target, entry: entry, stored: entry.ToContent(target.fingerprint)}
 		isDone, err := next.runStep(ctx)
-		if err == nil && isDone {
+		mayExceedZoneLimit := target.evacuated != 0 && !target.isRebalancing
+		if err == nil && isDone && !mayExceedZoneLimit {
 			return next.stored, nil
 		}
 		if err != nil && !errors.Is(err, core.ErrPrecondition) && !errors.Is(err, core.ErrFenced) {

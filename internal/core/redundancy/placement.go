@@ -87,17 +87,19 @@ func (t *Topology) findZoneMove(holders holderList, scheme core.Scheme, size cor
 			continue
 		}
 		others := slices.Delete(slices.Clone(holders), index, index+1)
-		if t.hasDestination(others, scheme, func(member *core.Member) bool { return member.CanStore(size) }) {
+		canStore := func(member *core.Member) bool { return member.CanStore(size) }
+		if t.hasDestination(others, scheme.ParityCount, canStore) {
 			return index, true
 		}
 	}
 	return 0, false
 }
 
-// hasDestination reports whether a node that isEligible can take a blob beside others.
-func (t *Topology) hasDestination(others holderList, scheme core.Scheme, isEligible func(*core.Member) bool) bool {
+// hasDestination reports whether a node that isEligible can take a blob beside others, in a zone that has fewer than
+// zoneLimit of them.
+func (t *Topology) hasDestination(others holderList, zoneLimit int, isEligible func(*core.Member) bool) bool {
 	for _, zone := range slices.Sorted(maps.Keys(t.destinations)) {
-		if t.isZoneFull(others, scheme, zone) {
+		if others.countInZone(zone) >= zoneLimit {
 			continue
 		}
 		for _, candidate := range t.destinations[zone] {
@@ -107,9 +109,4 @@ func (t *Topology) hasDestination(others holderList, scheme core.Scheme, isEligi
 		}
 	}
 	return false
-}
-
-// isZoneFull reports whether a further blob beside holders would exceed the limit of zone.
-func (t *Topology) isZoneFull(holders holderList, scheme core.Scheme, zone string) bool {
-	return t.spansZones(scheme) && holders.countInZone(zone) >= scheme.ParityCount
 }

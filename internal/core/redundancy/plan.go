@@ -130,11 +130,15 @@ func (t *Topology) planBlobs(blobs ProbeResult, plan Plan, evacuated evacuation)
 func (t *Topology) planMove(plan Plan, size core.BlobSize, evacuated evacuation) (Plan, bool) {
 	holders := t.listHolders(plan.Keep)
 	isExcluded := func(member core.Member) bool {
-		return member.ID == evacuated.source || evacuated.isRebalancing &&
-			(!t.staysBalanced(&member, size) || t.isZoneFull(holders, plan.Scheme, member.Zone))
+		// A zone that is full, and so ignored, would get the blob back as soon as the move has freed space there.
+		isOverLimit := holders.countInZone(member.Zone) >= plan.Scheme.ParityCount && t.hasZoneLimit(plan.Scheme) &&
+			member.Zone != t.members[evacuated.source].Zone
+		return member.ID == evacuated.source ||
+			evacuated.isRebalancing && (isOverLimit || !t.staysBalanced(&member, size))
 	}
 	isEligible := func(member *core.Member) bool { return member.CanStore(size) && !isExcluded(*member) }
-	if !plan.IsComplete() && !t.hasDestination(holders, plan.Scheme, isEligible) {
+	// As in the drain of a node, the blob of a draining disk may exceed the limit of a zone.
+	if !plan.IsComplete() && !t.hasDestination(holders, plan.Scheme.CountBlobs(), isEligible) {
 		return plan, false
 	}
 	plan.Excluded, plan.IsOptional = t.ListNodes(isExcluded), true

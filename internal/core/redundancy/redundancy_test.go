@@ -215,7 +215,7 @@ func TestPlanReplicas(t *testing.T) {
 		"two nodes on one host": {members, 2, listLocations(1, 5), 0, "copy keep=[1] excluded=[5]"},
 	} {
 		probed := NewProbeResult(core.Content{Replicas: test.present}, confirmAll)
-		plan := NewTopology(test.members, blockSize).PlanStep(probed,
+		plan := NewTopology(test.members, blockSize).PlanRebalancing(probed,
 			core.NewReplicaScheme(test.replicaCount), test.evacuated)
 		require.Equal(t, test.expected, formatPlan(plan), name)
 	}

@@ -129,7 +129,12 @@ func (t *Topology) FormatDestinations() string { return fmt.Sprintf("%#v", t.des
 
 // spansZones reports whether the blobs of scheme are spread to survive the loss of a zone.
 func (t *Topology) spansZones(scheme core.Scheme) bool {
-	return t.HasSeveralZones() && (!scheme.IsCoded() || t.zoneHostCounts != nil)
+	return t.HasSeveralZones() && t.hasZoneLimit(scheme)
+}
+
+// hasZoneLimit is spansZones if several zones have space.
+func (t *Topology) hasZoneLimit(scheme core.Scheme) bool {
+	return !scheme.IsCoded() || t.zoneHostCounts != nil
 }
 
 // GetZoneLimit returns the most blobs of scheme that one zone should hold.

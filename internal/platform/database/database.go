@@ -56,7 +56,7 @@ func Open(config Config) (*pebble.DB, error) {
 		FS:                 &walFS{FS: &readCheckingFS{config.FS, onReadError}, onError: onLogError},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          cmp.Or(config.CacheBytes, 256<<20),
-		MemTableSize:       cmp.Or(config.MemTableBytes, 32<<20),
+		MemTableSize:       cmp.Or(config.MemTableBytes, chooseMemTableSize(config)),
 		// A higher threshold for compacting level 0 halves the rewrites of the level below it.
 		L0CompactionThreshold: 8,
 		// A write stall would also stall every Raft log, so tolerate a long compaction backlog.

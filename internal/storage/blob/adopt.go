@@ -129,7 +129,8 @@ func searchMounts(mounts []*mount, key Key) error {
 // adoptFile is adoptCopy for the file of key, if there is one.
 func (m *mount) adoptFile(key Key) error {
 	err := m.adoptCopy(key, func() (record, error) { return m.describeFile(key) })
-	if errors.Is(err, fs.ErrNotExist) || isDamage(err) && m.disk != nil { // One inode must not block the others.
+	// One inode must not block the others.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || isDamage(err) {
 		return nil
 	}
 	return err

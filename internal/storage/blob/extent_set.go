@@ -82,7 +82,7 @@ func (x *extentSet) abandonExtent(extent uint64) {
 // compareLength is checkLength for a caller without extentLock. The extent is pinned, so it needs no I/O.
 func (x *extentSet) compareLength(extent uint64) (fileLength, error) {
 	isActive, usage := x.active.Load() == extent, x.getUsage(extent)
-	info, err := x.mount.fs.Stat(x.mount.getExtentPath(extent))
+	info, err := x.mount.statReadableFile(x.mount.getExtentPath(extent))
 	if err != nil {
 		if errors.Is(err, fs.ErrNotExist) && usage.Length > 0 {
 			core.Notify(x.mismatchFound)

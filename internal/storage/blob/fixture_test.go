@@ -46,6 +46,8 @@ type fixture struct {
 	disksConfig    disk.Config
 	// usedPercents has the used share of each mount that is not empty, if the store has disks.
 	usedPercents sync.Map
+	// deniedPaths has the files whose mode permits nothing.
+	deniedPaths sync.Map
 }
 
 // usageFS gives each mount of a fixture a usage of its own.
@@ -92,7 +94,7 @@ func (f *fixture) open() {
 		files = usageFS{FS: memory, usedPercents: &f.usedPercents}
 	}
 	f.Store, err = Open(Config{
-		FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		FS: errorfs.Wrap(permissionFS{files, &f.deniedPaths}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if intercept := f.interceptor.Load(); intercept != nil && *intercept != nil {
 				return (*intercept)(op)
 			}

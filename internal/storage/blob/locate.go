@@ -97,14 +97,14 @@ func (m *mount) checkCopy(b storedBlob) error {
 	return nil
 }
 
-// checkRead marks b as corrupt if err reports a truncated file or an unreadable sector.
+// checkRead marks b as corrupt if err reports a truncated file, an unreadable sector or a lack of permission.
 func (m *mount) checkRead(b storedBlob, err error) error {
 	switch {
 	case IsLost(err):
 		return err
 	case errors.Is(err, disk.ErrOffline):
 		return fmt.Errorf("%w: read blob %s: %w", core.ErrContentMissing, b.key, err)
-	case isDamage(err):
+	case isDamage(err), errors.Is(err, fs.ErrPermission):
 		// Callers must not mistake the result for io.EOF, so it holds only the text of err.
 		return m.catalog.markCorrupt(b, fmt.Errorf("%w: read blob %s: %s", core.ErrCorrupt, b.key, err.Error()))
 	}

@@ -53,6 +53,8 @@ type mount struct {
 	queuedMoveCount atomic.Int64
 	// hasHotFiles covers the files that queuedMoveCount omits because they are hot.
 	hasHotFiles atomic.Bool
+	// mayDrainToData is set by AllowDrainToData.
+	mayDrainToData atomic.Bool
 }
 
 func (t *mountTable) newMount(files disk.FS, directory string) *mount {
@@ -142,21 +144,27 @@ func (m *mount) syncDirectory(path string) error {
 	return errors.Join(m.checkSync(directory.Sync()), directory.Close())
 }
 
-// removeFile is idempotent.
+// removeFile is idempotent. It leaves a file with a corrupt inode, which only a repair of the file system can remove.
 func (m *mount) removeFile(path string) error {
-	if err := m.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+	switch err := m.fs.Remove(path); {
+	case isDamage(err) && m.hasCorruptInode(path):
+		m.config.Logger.Error("a file with a corrupt inode cannot be removed", "path", path, "error", err)
+	case !errors.Is(err, fs.ErrNotExist):
 		return ignoreOffline(err)
 	}
 	return nil
 }
 
-// unlinkFiles durably removes the files of keys.
-func (m *mount) unlinkFiles(keys ...Key) error {
+func (m *mount) hasCorruptInode(path string) bool {
+	_, err := m.fs.Stat(path)
+	return isDamage(err)
+}
+
+// unlinkFiles durably removes the files of keys. It continues after a failure, because their rows are gone.
+func (m *mount) unlinkFiles(keys ...Key) (removalErr error) {
 	directories := map[string]struct{}{}
 	for _, key := range keys {
-		if err := m.removeBlobFile(key); err != nil {
-			return err
-		}
+		removalErr = errors.Join(removalErr, m.removeBlobFile(key))
 		directories[m.config.FS.PathDir(m.getFilePath(key))] = struct{}{}
 	}
 	// Without this sync, a crash could restore a file, and the deleted blob would be adopted.
@@ -165,7 +173,7 @@ func (m *mount) unlinkFiles(keys ...Key) error {
 			return ignoreOffline(err)
 		}
 	}
-	return nil
+	return removalErr
 }
 
 // ignoreOffline is for work on surplus files. Those of an offline disk are found when it returns.

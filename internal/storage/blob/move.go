@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
 const (
@@ -71,8 +72,10 @@ func (m *mount) selectMoveTarget(size int64) *mount {
 			return nil
 		}
 		return m
-	case len(t.listActiveMounts()) == 0 && t.hasHeadroom(size, uploadHeadroomPercent):
-		return t.data
+	case len(t.listActiveMounts()) == 0, m.mayDrainToData.Load() && t.selectDisk(size, m.id) == nil:
+		if t.hasHeadroom(size, uploadHeadroomPercent) {
+			return t.data
+		}
 	}
 	return t.selectDisk(size, m.id) // The drain may have been canceled since the check above.
 }
@@ -97,6 +100,13 @@ func (t *mountTable) LacksMoveTarget(key Key) bool {
 	row, exists, _ := t.catalog.getRecord(key)
 	m := t.findMount(row.Disk)
 	return exists && m != nil && m.isDraining() && m.selectMoveTarget(t.config.getPackedSize(row)) == nil
+}
+
+// AllowDrainToData lets the blobs of draining disk id move to Config.Directory if no other disk has space for them.
+func (t *mountTable) AllowDrainToData(id disk.ID) {
+	if m := t.findMount(id); m != nil {
+		m.mayDrainToData.Store(true)
+	}
 }
 
 // isShortOfSpace reports whether m is Config.Directory, and should give up its files before they are due.

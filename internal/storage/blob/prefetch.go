@@ -36,7 +36,8 @@ func (r *Reader) prefetchBlock(ctx context.Context, index int64, load disk.Load)
 	// A blob of one window is loaded before its offset table is read, which would cost another seek.
 	size := r.getSpan().Size
 	if size > config.getWindowSize() || !load.IsSequential && size > config.getWindowSize()/2 {
-		offset, size, _ := r.locateBlock(index) // the read reports an error
+		offset, size, err := r.locateBlock(index)
+		_ = r.checkRead(err) // The read reports the error, unless ctx has ended.
 		load.Offset, load.Size = offset, int64(size)
 	} else if load.Span != (disk.Span{}) {
 		load.Size = config.getFileSize(r.row)
@@ -59,7 +60,8 @@ func (r *Reader) getSpan() disk.Span {
 	return disk.Span{Size: r.mount.config.getFileSize(r.row)}
 }
 
-// prefetchRange takes a load whose offset is relative to the first stored byte.
+// prefetchRange takes a load whose offset is relative to the first stored byte. It marks a blob with a bad sector
+// as corrupt, because a hedge may have ended ctx, so that no read follows. The blocks of one that does may be intact.
 func (r *Reader) prefetchRange(ctx context.Context, load disk.Load) error {
 	queued, isOnDisk := r.file.(*disk.File)
 	if !isOnDisk {
@@ -69,7 +71,10 @@ func (r *Reader) prefetchRange(ctx context.Context, load disk.Load) error {
 		load.Span = r.getSpan()
 	}
 	load.Offset += r.row.Offset - load.Span.Offset
-	return queued.LoadRange(ctx, load)
+	if err := queued.LoadRange(ctx, load); load.Span == r.getSpan() {
+		_ = r.checkRead(err)
+	}
+	return ctx.Err()
 }
 
 // describeScan returns the load for background work that reads the neighbors of the blob too.

@@ -60,5 +60,5 @@ func (m *mount) loadSpan(ctx context.Context, extent uint64, span disk.Span) {
 	}
 	defer file.Close()
 	load := disk.Load{Span: span, Size: span.Size, IsSequential: true, Priority: disk.Background}
-	_ = file.(*disk.File).LoadRange(ctx, load) // fails only if ctx ends
+	_ = file.(*disk.File).LoadRange(ctx, load) // The reads that follow report an error.
 }

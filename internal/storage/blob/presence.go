@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
@@ -128,11 +130,24 @@ func (m *mount) measureFile(b storedBlob) (fileLength, error) {
 	if b.isInDiskExtent() {
 		return m.extents.compareLength(b.Extent)
 	}
-	info, err := m.fs.Stat(m.getPath(b))
+	info, err := m.statReadableFile(m.getPath(b))
 	if err != nil {
 		return fileLength{}, err
 	}
 	return fileLength{bytes: info.Size(), isExpected: true}, nil
+}
+
+// statReadableFile is Stat, but also fails if this process may not read the file.
+func (m *mount) statReadableFile(path string) (vfs.FileInfo, error) {
+	info, err := m.fs.Stat(path)
+	if err != nil || info.Mode()&0o400 != 0 && !disk.HasOtherOwner(info) {
+		return info, err
+	}
+	file, err := m.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return info, file.Close()
 }
 
 // getCheckedEnd returns the least length of a file that holds the blob of row. A file of its own may lack its header.

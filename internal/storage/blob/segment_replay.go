@@ -23,7 +23,12 @@ func (s *segmentSet) recoverSegments() ([]uint64, error) {
 	}
 	for _, segment := range files {
 		if segment&1 == logSegment && segment >= s.catalog.state.TailSegment {
-			if err := s.replaySegment(segment); err != nil {
+			err := s.replaySegment(segment)
+			if isDamage(err) { // A rescan also finds the records after a bad sector.
+				s.config.Logger.Warn("the end of the log is unreadable, so the segments are rescanned", "error", err)
+				err = s.resetCatalog(true)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("replay segment %016x: %w", segment, err)
 			}
 		}

@@ -34,11 +34,11 @@ func (s *segmentSet) finishRescan() error {
 
 // rescanSegment gives each intact record of segment a row, and marks its other rows as corrupt.
 func (s *segmentSet) rescanSegment(segment uint64) error {
-	if err := s.mount.syncExtent(segment); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.mount.syncExtent(segment); ignoreDamage(err) != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	data, err := s.readSegment(segment)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if ignoreDamage(err) != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	found, garbageBytes := findRecords(segment, data, s.config.BlockSize)

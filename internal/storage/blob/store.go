@@ -33,6 +33,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -234,7 +235,11 @@ func (s *Store) Delete(keys []Key) error {
 
 // RemoveDisk durably removes a draining or offline disk. It fails with core.ErrPrecondition while the disk
 // has any blob. That includes pending ones, so no command that is still in flight can list a blob on it.
+// It is idempotent.
 func (s *Store) RemoveDisk(id disk.ID) error {
+	if slices.ContainsFunc(s.ListRemovedDisks(), func(removed disk.Status) bool { return removed.ID == id }) {
+		return nil
+	}
 	if m := s.findMount(id); m != nil && m.isDraining() && m.isAdopted() && s.getDiskTotals(id).BlobCount == 0 {
 		if err := newCollector(m, m.extents, s.readerTable).flushEmptyExtents(); ignoreOffline(err) != nil {
 			return err
@@ -245,6 +250,9 @@ func (s *Store) RemoveDisk(id disk.ID) error {
 	}
 	return s.forgetExtents(id, s.listExtents(id, isExtentEmpty))
 }
+
+// ListRemovedDisks describes the disks that ListDisks omits, because they were removed.
+func (s *Store) ListRemovedDisks() []disk.Status { return s.disks.ListRemovedStatuses() }
 
 // IsLost reports whether err means that a blob is definitely absent or damaged.
 func IsLost(err error) bool {

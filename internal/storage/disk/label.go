@@ -100,7 +100,8 @@ func (d *Disk) writeTemporaryLabel() error {
 
 // replaceLabel atomically writes d.label. The caller syncs the directory.
 func (d *Disk) replaceLabel() error {
-	if err := d.writeTemporaryLabel(); err != nil {
+	// The directory may hold another disk by the time that an abandoned request continues.
+	if err := errors.Join(d.writeTemporaryLabel(), d.Err()); err != nil {
 		return err
 	}
 	return d.fs.Rename(d.fs.PathJoin(d.directory, temporaryLabelFile), d.fs.PathJoin(d.directory, labelFile))

@@ -22,6 +22,9 @@ const (
 	retryDelay = 5 * time.Second
 	// MaxFailureCount failures keep a disk offline until it is unmounted or the node restarts.
 	MaxFailureCount = 3
+	// maxHungDiskCount bounds the threads that the inspections of a directory block while it hangs.
+	maxHungDiskCount = 256
+	mountTablePath   = "/proc/self/mountinfo"
 )
 
 // slot is one of Config.Directories.
@@ -31,6 +34,10 @@ type slot struct {
 	// These end after the first inspection, and after the first attempt to attach a disk.
 	inspected, attempted         context.Context
 	markInspected, markAttempted context.CancelFunc
+	// hungDisks are offline, and had requests in progress at the last check. unmountWatch is nil unless one more failure
+	// keeps the disk offline, or has. Both belong to watchDirectory.
+	hungDisks    []*Disk
+	unmountWatch *unmountWatch
 
 	// The remaining fields are guarded by set.mu.
 
@@ -58,11 +65,12 @@ func (s *slot) isOnline() bool { return s.disk != nil && s.disk.Err() == nil }
 // watchDirectory attaches each usable disk that appears in the directory, until ctx ends.
 func (s *slot) watchDirectory(ctx context.Context) {
 	defer s.markInspected()
+	defer s.replaceUnmountWatch(nil)
 	for s.set.config.GetCluster() == 0 && ctx.Err() == nil {
 		core.Sleep(ctx, joinPollInterval)
 	}
 	for ctx.Err() == nil {
-		d := newDisk(&s.set.config, s.directory)
+		d, mountTable := newDisk(&s.set.config, s.directory), s.readMountTable()
 		stop := context.AfterFunc(ctx, func() { d.cancel(newOfflineError(Missing, "the node is stopping")) })
 		cause := toOfflineError(d.takeOffline(s.useDisk(d)))
 		if !stop() {
@@ -70,16 +78,44 @@ func (s *slot) watchDirectory(ctx context.Context) {
 		}
 		s.recordCause(d, cause)
 		s.markAttempted()
-		select {
-		case <-d.idle:
-		case <-ctx.Done():
-		}
+		s.waitForReplacement(ctx, d, mountTable)
 		if cause.isFailure() {
 			core.Sleep(ctx, retryDelay)
 		}
 		core.Sleep(ctx, core.ComputeTickDelay(checkInterval))
 	}
 }
+
+// waitForReplacement returns once the requests of d have completed, or the mounts differ from mountTable, so that the
+// directory may hold another disk. It does not access the directory, since each access may block another thread.
+func (s *slot) waitForReplacement(ctx context.Context, d *Disk, mountTable string) {
+	s.hungDisks = append(slices.DeleteFunc(s.hungDisks, (*Disk).isIdle), d)
+	for {
+		select {
+		case <-d.idle:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(checkInterval):
+		}
+		if len(s.hungDisks) < maxHungDiskCount && s.readMountTable() != mountTable {
+			return
+		}
+	}
+}
+
+// readMountTable returns no text for a file system in memory.
+func (s *slot) readMountTable() string {
+	text, _ := readTextFile(s.set.config.FS, mountTablePath)
+	return text
+}
+
+func (s *slot) replaceUnmountWatch(watch *unmountWatch) {
+	s.unmountWatch.close()
+	s.unmountWatch = watch
+}
+
+func (d *Disk) isIdle() bool { return core.IsClosed(d.idle) }
 
 func (e *offlineError) isFailure() bool { return e.state == Failed || e.state == Hung }
 
@@ -101,6 +137,10 @@ func (s *slot) useDisk(d *Disk) error {
 		return err
 	}
 	defer lock.Close()
+	if s.failureCount == MaxFailureCount-1 { // Only this goroutine changes it.
+		watch, _ := runRequest(d, func() (*unmountWatch, error) { return watchUnmount(lock), nil })
+		s.replaceUnmountWatch(watch)
+	}
 	if err := d.checkHealth(d.probeWrite); err != nil {
 		return err
 	}
@@ -123,7 +163,7 @@ func (s *slot) useDisk(d *Disk) error {
 func (s *slot) inspectDisk(d *Disk) (inspection, error) {
 	found, err := runRequest(d, func() (inspection, error) { return d.inspectDirectory(s.set.config.DataDirectory) })
 	s.set.mu.Lock()
-	if err == nil && found.label.disk != s.labelID {
+	if err == nil && (s.unmountWatch.pollUnmount() || found.label.disk != s.labelID) {
 		s.labelID, s.failureCount = found.label.disk, 0
 	}
 	known := s.set.registry.findRecord(found.label.disk)
@@ -131,6 +171,11 @@ func (s *slot) inspectDisk(d *Disk) (inspection, error) {
 	s.markInspected()
 	if err != nil {
 		return found, err
+	}
+	for _, hung := range s.hungDisks {
+		if found.label.disk != 0 && found.label.disk == hung.ID() && !hung.isIdle() {
+			return found, hung.Err()
+		}
 	}
 	// A disk has moved only if its previous directory no longer has it. Otherwise this is a copy.
 	if known != nil {

@@ -64,3 +64,16 @@ func (s *slot) isUnusable() bool {
 	isStarting := s.attempted.Err() == nil
 	return cause != nil && !isStarting && !errors.Is(cause, errRemoved) && (cause.state == Refused || !s.isVacated)
 }
+
+// ListRemovedStatuses describes the disks that were removed.
+func (s *Set) ListRemovedStatuses() (statuses []Status) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, known := range s.registry.Records {
+		if known.Role == core.Removed {
+			status := Status{ID: known.ID, Directory: known.Directory, State: Missing, Role: core.Removed}
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}

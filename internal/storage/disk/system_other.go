@@ -8,3 +8,12 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func lockFile(vfs.File) error { return nil }
 
 func getDescriptorLimit() int64 { return 0 }
+
+// HasOtherOwner returns false, because a node runs only on Linux.
+func HasOtherOwner(vfs.FileInfo) bool { return false }
+
+type unmountWatch struct{}
+
+func watchUnmount(vfs.File) *unmountWatch { return nil }
+func (*unmountWatch) pollUnmount() bool   { return false }
+func (*unmountWatch) close()              {}

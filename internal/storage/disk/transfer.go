@@ -3,6 +3,8 @@ package disk
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,22 +94,24 @@ type Load struct {
 }
 
 // LoadRange queues for the disk, and brings the bytes of load into the page cache. It loads the whole windows around
-// them if their span is read sequentially, or is at most half a window. It fails only if ctx ends, and leaves
-// I/O errors to the ReadAt that follows, whose own range may be intact.
+// them if their span is read sequentially, or is at most half a window. An I/O error may therefore concern
+// any part of the span. It takes precedence over that of ctx, since a drive can need seconds to report a bad sector.
 func (f *File) LoadRange(ctx context.Context, load Load) error {
 	windowSize := f.disk.readahead.windowSize
 	load.IsSequential = load.IsSequential || load.Span.Size <= windowSize/2
 	for end := min(load.Offset+load.Size, load.Span.Size); load.Offset < end && ctx.Err() == nil; {
 		_, _, windowEnd := load.Span.locateWindow(load.Offset, windowSize)
 		load.Size = min(end, windowEnd) - load.Offset
-		f.loadWindow(ctx, load)
+		if err := f.loadWindow(ctx, load); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
 		load.Offset += load.Size
 	}
 	return ctx.Err()
 }
 
 // loadWindow is LoadRange within one window.
-func (f *File) loadWindow(ctx context.Context, load Load) {
+func (f *File) loadWindow(ctx context.Context, load Load) error {
 	d, windowSize := f.disk, f.disk.readahead.windowSize
 	index, start, end := load.Span.locateWindow(load.Offset, windowSize)
 	target := d.readahead.recordRead(windowKey{path: f.path, span: load.Span, index: index})
@@ -115,7 +119,7 @@ func (f *File) loadWindow(ctx context.Context, load Load) {
 		target.isSequential.Store(true)
 	}
 	if core.IsClosed(target.loaded) {
-		return
+		return nil
 	}
 	admitted := d.queue.addTicket(load.Priority)
 	defer d.queue.removeTicket(admitted)
@@ -125,7 +129,7 @@ func (f *File) loadWindow(ctx context.Context, load Load) {
 	case <-ctx.Done():
 	}
 	if core.IsClosed(target.loaded) || ctx.Err() != nil {
-		return
+		return nil
 	}
 	if target.isSequential.Load() {
 		load.Offset, load.Size = start, end-start
@@ -135,7 +139,8 @@ func (f *File) loadWindow(ctx context.Context, load Load) {
 		d.readahead.discardBuffer = make([]byte, windowSize+windowSize/2)
 	}
 	buffer := d.readahead.discardBuffer[:load.Size]
-	_, _ = runRequest(d, func() (int, error) { return f.raw.ReadAt(buffer, load.Span.Offset+load.Offset) })
+	_, err := runRead(d, func() (int, error) { return f.raw.ReadAt(buffer, load.Span.Offset+load.Offset) })
+	return err
 }
 
 // WriteBack queues for the disk, and sends it the size bytes at offset. It makes nothing durable.

@@ -23,4 +23,6 @@ type Disk struct {
 // DiskList is the response to GET /v1/disks.
 type DiskList struct {
 	Disks []Disk `json:"disks"`
+	// Removed lists the former disks, if the query has removed=true.
+	Removed []Disk `json:"removed,omitempty"`
 }

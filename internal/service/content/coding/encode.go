@@ -9,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
+	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/platform/pacing"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
@@ -94,20 +95,28 @@ func (c *Coder) readLocalReplica(ctx context.Context, key blob.Key, consume bloc
 		return core.ErrStopped
 	}
 	defer c.Group.Leave()
-	reader, err := c.Store.OpenReader(key)
+	openReader := func() (*blob.Reader, error) { return c.Store.OpenReader(key) }
+	reader, err := readWithTimeout(c.Group, openReader, (*blob.Reader).Close)
 	if err != nil {
 		return newUnverifiedError(err)
 	}
 	defer reader.Close()
 	scratch := buffer.New(reader.Layout().GetDataSize(0))
-	defer scratch.Release()
 	for index := range reader.Layout().CountBlocks() {
 		if err := reader.PrefetchRun(ctx, index, disk.Background); err != nil {
 			return err
 		}
-		encoded, err := reader.ReadUnverifiedBlock(index, scratch.Data)
+		readBlock := func() ([]byte, error) {
+			shared, err := c.Store.OpenReader(key) // An abandoned read outlasts reader.
+			if err != nil {
+				return nil, err
+			}
+			defer shared.Close()
+			return shared.ReadUnverifiedBlock(index, scratch.Data)
+		}
+		encoded, err := readWithTimeout(c.Group, readBlock, func([]byte) {})
 		if err != nil {
-			return newUnverifiedError(err)
+			return newUnverifiedError(err) // The read may still write to scratch, which is therefore not released.
 		}
 		if len(encoded) <= reader.Layout().GetProofSize(index) {
 			return fmt.Errorf("%w: block %d of blob %s is empty", errUnverified, index, key)
@@ -117,7 +126,34 @@ func (c *Coder) readLocalReplica(ctx context.Context, key blob.Key, consume bloc
 			return err
 		}
 	}
+	scratch.Release()
 	return nil
+}
+
+// readWithTimeout runs read in group, and abandons it after blobrpc.ProgressTimeout. A read in the data directory has
+// no timeout of its own, and the keepalives of its job would continue. discard receives a late result.
+func readWithTimeout[Result any](
+	group *core.Group, read func() (Result, error), discard func(Result),
+) (zero Result, _ error) {
+	ctx, cancel := context.WithTimeout(group.Context(), blobrpc.ProgressTimeout)
+	defer cancel()
+	outcomes := make(chan hedge.Outcome[Result])
+	group.Go(func() {
+		result, err := read()
+		select {
+		case outcomes <- hedge.Outcome[Result]{Result: result, Err: err}:
+		case <-ctx.Done():
+			if err == nil {
+				discard(result)
+			}
+		}
+	})
+	select {
+	case outcome := <-outcomes:
+		return outcome.Result, outcome.Err
+	case <-ctx.Done():
+		return zero, fmt.Errorf("read the local replica: %w", ctx.Err())
+	}
 }
 
 func (c *Coder) encodeBlocks(ctx context.Context, job *Job, readBlocks func(blockConsumer) error) (*jobResult, error) {

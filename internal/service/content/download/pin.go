@@ -15,7 +15,7 @@ type sourcePin struct {
 	fragments *codedSource
 }
 
-// pinContent pins the nearest replica that responds, or enough fragments.
+// pinContent pins the nearest replica that responds, or enough fragments. For a client, it also leases the other blobs.
 func (f *fetcher) pinContent(ctx context.Context, blockCount int64) (blobrpc.Pin, error) {
 	f.blockCount = blockCount
 	pinned, err := sourceOperation[sourcePin]{
@@ -31,6 +31,13 @@ func (f *fetcher) pinContent(ctx context.Context, blockCount int64) (blobrpc.Pin
 	}.runOnSources(ctx, f)
 	f.pinned, f.affinity.isEnabled = pinned.replicas, pinned.IsOnDisk
 	f.pinnedFragments = pinned.fragments
+	if err == nil && !f.isBackground {
+		releasePin, releaseLeases := pinned.Release, f.downloader.fragments.LeaseBlobs(f.sources.Load().listed)
+		pinned.Release = func() {
+			releasePin()
+			releaseLeases()
+		}
+	}
 	return pinned.Pin, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/hedge"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
 // A lease pins a fragment for blobrpc.IdleTimeout, or until it is released. Unlike the pin of a replica it occupies
@@ -19,7 +20,11 @@ var (
 	releaseMethod = rpc.NewMethod[lease, codec.Empty]("content.Release")
 )
 
-const leaseRenewalInterval = blobrpc.IdleTimeout / 3
+const (
+	leaseRenewalInterval = blobrpc.IdleTimeout / 3
+	// spareLeaseDelay saves short reads the calls of LeaseBlobs. A deletion takes at least an epoch to reach a blob.
+	spareLeaseDelay = 250 * time.Millisecond
+)
 
 // PinFragments keeps count fragments readable, even if they are deleted, until the pin is released.
 func (s *Set) PinFragments(ctx context.Context, count int) (blobrpc.Pin, error) {
@@ -44,6 +49,26 @@ func (s *Set) PinFragments(ctx context.Context, count int) (blobrpc.Pin, error) 
 	}
 	isOnDisk := func(response *blobrpc.PinResponse) bool { return response != nil && response.IsOnDisk }
 	return blobrpc.Pin{Release: cancel, IsOnDisk: slices.ContainsFunc(responses, isOnDisk)}, nil
+}
+
+// LeaseBlobs leases all blobs of content in the background, until the caller calls release. A long read then survives
+// a delete even if a blob that it has pinned is corrupt, or its host fails.
+func (c *Client) LeaseBlobs(content core.Content) (release func()) {
+	ctx, cancel := context.WithCancel(c.Group.Context())
+	timer := time.AfterFunc(spareLeaseDelay, func() {
+		for _, location := range content.ListLocations() {
+			key := blob.Key{Fingerprint: content.Fingerprint, ID: location.Blob}
+			request := &lease{Key: key, ID: core.NewShortID[uint64]()}
+			go func() {
+				callLeaseMethod(c.Host, leaseMethod, location.Node, request)
+				c.holdLease(ctx, location.Node, request)
+			}()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // holdLease renews a lease until ctx ends, and then releases it. After a failed call, the lease at worst expires.

@@ -1,0 +1,46 @@
+package content
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+)
+
+// requireReadAfterFault opens a read on the last node, and finishes it after a delete and injectFault.
+func (c *testCluster) requireReadAfterFault(content core.Content, expected []byte, injectFault func()) {
+	reader, err := c.nodes[len(c.nodes)-1].Open(c.t.Context(), content, 0, content.Size, nil)
+	require.NoError(c.t, err)
+	defer reader.Close()
+	time.Sleep(time.Second)
+	c.deleteContent(content)
+	time.Sleep(2 * blobrpc.IdleTimeout)
+	injectFault()
+	actual, err := io.ReadAll(reader)
+	require.NoError(c.t, err)
+	require.True(c.t, bytes.Equal(expected, actual))
+}
+
+func TestReadOfDeletedContentSurvivesTheLossOfEitherReplica(t *testing.T) {
+	for _, nodeIndex := range []int{0, 1} {
+		runWithCluster(t, 3, func(_ *testing.T, c *testCluster) {
+			c.preferSecondNode()
+			data := c.generateData(largeSize)
+			c.requireReadAfterFault(c.saveData(data), data, func() { c.network.Detach(c.nodes[nodeIndex].address) })
+		})
+	}
+}
+
+func TestReadOfDeletedContentSurvivesACorruptFragment(t *testing.T) {
+	runWithCluster(t, 10, func(_ *testing.T, c *testCluster) {
+		data := c.generateData(largeSize)
+		content := c.encodeContent(c.saveData(data), testScheme)
+		c.corruptFragment(content, 0, 8*testBlockSize+500)
+		c.requireReadAfterFault(content, data, func() {})
+	})
+}

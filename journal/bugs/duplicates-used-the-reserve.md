@@ -1,0 +1,21 @@
+# Duplicates used the reserve of a full cluster
+
+**Found by** a model's independent test of content storage.
+
+**Symptom.** A full cluster kept accepting duplicates, until their metadata had filled the file systems. Nodes exited, some again at each
+start, and nothing could be read or deleted.
+
+**Cause.** Only blobs respected `--reserve`.
+
+**Fix.** A node reports a *low reserve* once a quarter of it is used. The balancer moves its shard replicas to hosts with space, and a save
+gets 507 while the quorum of its namespace or index shard depends on such a node. A refusal's log entry omits the attributes. It costs two
+lookups in the shard map for each save.
+
+**First attempt.** With the refusal alone, one node still ran out of space after 16 MB of metadata: its write-ahead logs had grown by most of
+the reserve of 256 MiB. Memtables, and so those logs, are now smaller on file systems below 16 GiB.
+
+**Rejected.** A refusal for any one full voter would let a single full host stop all saves. A full minority that has no host to move to can
+therefore still fill its disk and exit, while the majority serves. The flag travels through the control shard, so it does not change without
+that quorum.
+
+**Test.** `TestSavesLeaveTheReserveToDeletes` and `TestWriteAheadLogsFitTheReserveOfASmallDisk`.

@@ -1,0 +1,13 @@
+# A read of a deleted file depended on exactly the blobs that it had pinned
+
+**Found by** a model's independent test of content storage, and one with failing block devices.
+
+**Symptom.** A read in progress failed after a delete if the host of its pinned replica had restarted, or if one of its leased fragments was
+corrupt.
+
+**Cause.** It pinned one replica or k fragments, and never replaced a pin.
+
+**Fix.** After 250 ms, a client's read also leases all blobs of the content, and renews the leases every 10 s. That costs two calls for each
+blob, and a slow read keeps all copies of a deleted file allocated.
+
+**Test.** `TestReadOfDeletedContentSurvivesTheLossOfEitherReplica` and `TestReadOfDeletedContentSurvivesACorruptFragment`.

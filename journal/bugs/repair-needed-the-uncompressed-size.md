@@ -1,0 +1,12 @@
+# A repair needed space for the uncompressed size
+
+**Found by** a model's independent test of content storage.
+
+**Symptom.** A sparse image of 64 MiB that took 1 MiB stayed on one host, because the others had 50 MiB free.
+
+**Cause.** Copies and encodings were placed and admitted by the size of the content.
+
+**Fix.** They use the stored size. That costs a call to a host of a replica, which is made only if some node has less than twice the
+uncompressed size free.
+
+**Test.** `TestRepairNeedsOnlyTheStoredSize`.

@@ -1,0 +1,15 @@
+# Repair and encoding retried a full SSD without end
+
+**Found by** a model's independent test of content storage, and one of the operator's procedures.
+
+**Symptom.** With a full `--data` and free hard disks on a few hosts, small files never got their code, and the fragments of a dead host
+were never rebuilt. With more than eight such hosts, small saves got 507. A rebuild also never ended if all spare hosts were full.
+
+**Cause.** A member's free space was the sum of all its disks. A rebuild always took the next node of the ring, and only the node that ran
+the job saw the refusal.
+
+**Fix.** A member also records the free space of `--data` and of its emptiest disk, and `Member.CanStore` is the one test for space. A job
+names the target that failed, and the index leader replaces it. A rebuild without space falls back to a narrower scheme.
+
+**Test.** `TestEncodingAvoidsFullDataDirectories`, `TestSmallSavesFindTheLastFreeDataDirectories`, `TestRebuildReplacesATargetThatRefuses`,
+`TestRebuildFallsBackToANarrowerCode` and the property test `TestRepairAndRebalancingEndForAnySizesAndZones`.
