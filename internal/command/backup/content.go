@@ -45,7 +45,7 @@ func findContent(ctx context.Context, store Store, item content) (name string, e
 	case err == nil && size != item.Size:
 		return name, fmt.Errorf("%w: %s has %d bytes, expected %d", errDamaged, name, size, item.Size)
 	}
-	return name, err
+	return name, classifyStoreError(err)
 }
 
 // writeContent requires a source that fails unless its bytes are those of item. Empty content needs no object.
@@ -76,15 +76,6 @@ func useContent(ctx context.Context, store Store, item content, use func(io.Read
 		return err
 	}
 	return useObject(ctx, store, name, item.Size, use)
-}
-
-func useObject(ctx context.Context, store Store, name string, size int64, use func(io.Reader) error) error {
-	opened, err := store.openObject(ctx, name)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	return use(io.NewSectionReader(opened, 0, size))
 }
 
 // copyVerified writes the bytes of item to destination, and then fails if they have another hash.

@@ -16,8 +16,13 @@ import (
 	"github.com/wutong-build/dedupvol/internal/command/compare"
 )
 
-// maxReadAttempts bounds the versions of one path or tag that a backup tries to read.
-const maxReadAttempts = 8
+// A backup tries to read at most maxReadAttempts versions of a path or tag, and opens at most maxOpenAttempts for each.
+const (
+	maxReadAttempts = 8
+	maxOpenAttempts = 256
+)
+
+var errUnstable = errors.New("it was overwritten or deleted during every attempt")
 
 type creator struct {
 	*job
@@ -50,7 +55,7 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 		return nil, err
 	}
 	if summary.LostCount > 0 {
-		return summary, fmt.Errorf("the backup lacks %d files or images whose bytes the cluster has lost",
+		return summary, fmt.Errorf("the backup lacks %d files or images that the cluster could not deliver",
 			summary.LostCount)
 	}
 	return summary, nil
@@ -94,7 +99,7 @@ func (c *creator) copySegment(ctx context.Context, files []client.File) error {
 		case err == nil:
 			records[index].File = &files[index]
 			c.reportProgress(records[index])
-		case isLost(err):
+		case isLost(err), errors.Is(err, errUnstable):
 			c.reportFailure(files[index].Path, err)
 		case !errors.Is(err, client.ErrNotFound): // A path may be deleted after its listing.
 			return err
@@ -108,57 +113,53 @@ func (c *creator) copySegment(ctx context.Context, files []client.File) error {
 }
 
 // copyFile stores the content of file. If the path was overwritten since, it updates file to what it stored.
-func (c *creator) copyFile(ctx context.Context, file *client.File) (err error) {
+func (c *creator) copyFile(ctx context.Context, file *client.File) error {
 	for range maxReadAttempts {
-		var replacement *client.File
-		replacement, err = c.copyContent(ctx, getContent(file), func() (*client.Reader, error) {
-			return c.remote.Get(ctx, file.Path, nil)
-		})
-		if err == nil && replacement != nil {
-			*file, err = c.completeAttributes(ctx, *replacement)
-		}
+		err := c.copyContent(ctx, getContent(file), func() (*client.Reader, error) { return c.openVersion(ctx, file) })
 		if !errors.Is(err, client.ErrPrecondition) { // An interrupted read cannot resume after an overwrite.
-			break
+			return err
 		}
+	}
+	return errUnstable
+}
+
+// openVersion reads the path of file, and updates file to a version with that content. Only a listing has all
+// attributes, so it repeats until the read agrees with the listing before or after it.
+func (c *creator) openVersion(ctx context.Context, file *client.File) (*client.Reader, error) {
+	for range maxOpenAttempts {
+		reader, err := c.remote.Get(ctx, file.Path, nil)
+		if err != nil || reader.SHA256 == file.SHA256 {
+			return reader, err
+		}
+		current, err := compare.StatWithHeaders(ctx, c.remote, file.Path)
+		if err != nil {
+			return nil, errors.Join(err, reader.Close())
+		}
+		if *file = current; reader.SHA256 == file.SHA256 {
+			return reader, nil
+		}
+		_ = reader.Close()
+	}
+	return nil, errUnstable
+}
+
+// copyContent makes the store hold expected, or else whatever open yields.
+func (c *creator) copyContent(ctx context.Context, expected content, open func() (*client.Reader, error)) (err error) {
+	// A concurrent copy reads another path, which may have changed, so only its success counts.
+	for isOwnCopy := false; !isOwnCopy && !c.stored.Contains(expected); {
+		_, _, _ = c.copies.Do(expected.SHA256, func() (any, error) {
+			isOwnCopy, err = true, c.copyIfMissing(ctx, expected, open)
+			return nil, nil
+		})
 	}
 	return err
 }
 
-// completeAttributes adds what only a listing returns, unless the path has changed once more.
-func (c *creator) completeAttributes(ctx context.Context, file client.File) (client.File, error) {
-	current, err := compare.StatWithHeaders(ctx, c.remote, file.Path)
-	if err == nil && current.SHA256 == file.SHA256 {
-		return current, nil
-	}
-	return file, ignoreAbsence(err)
-}
-
-// copyContent makes the store hold expected, or else whatever open yields, which it then returns.
-func (c *creator) copyContent(
-	ctx context.Context, expected content, open func() (*client.Reader, error),
-) (replacement *client.File, err error) {
-	// A concurrent copy reads another path, which may have changed, so only its success counts.
-	for isOwnCopy := false; !isOwnCopy && !c.stored.Contains(expected); {
-		_, _, _ = c.copies.Do(expected.SHA256, func() (any, error) {
-			isOwnCopy = true
-			replacement, err = c.copyIfMissing(ctx, expected, open)
-			return nil, nil
-		})
-	}
-	return replacement, err
-}
-
-func (c *creator) copyIfMissing(
-	ctx context.Context, expected content, open func() (*client.Reader, error),
-) (replacement *client.File, _ error) {
+func (c *creator) copyIfMissing(ctx context.Context, expected content, open func() (*client.Reader, error)) error {
 	if isMissing, err := c.checkMissing(ctx, expected); !isMissing {
-		return nil, err
+		return err
 	}
-	file, err := c.copyStream(ctx, expected.Size, open)
-	if err != nil || getContent(&file) == expected {
-		return nil, err
-	}
-	return &file, nil
+	return retryInterrupted(ctx, func() error { return c.copyStream(ctx, expected.Size, open) })
 }
 
 // checkMissing asks the store about item, and remembers it if it is present.
@@ -173,23 +174,20 @@ func (c *creator) checkMissing(ctx context.Context, item content) (isMissing boo
 	return false, err
 }
 
-// copyStream stores and describes what open yields. The reader verifies the hash before its last bytes.
-func (c *creator) copyStream(
-	ctx context.Context, expectedSize int64, open func() (*client.Reader, error),
-) (file client.File, _ error) {
-	err := c.runTransfer(ctx, expectedSize, func() error {
+// copyStream stores what open yields. The reader verifies the hash before its last bytes.
+func (c *creator) copyStream(ctx context.Context, expectedSize int64, open func() (*client.Reader, error)) error {
+	return c.runTransfer(ctx, expectedSize, func() error {
 		reader, err := open()
 		if err != nil {
 			return err
 		}
 		defer reader.Close()
-		file = reader.File
-		return writeContent(ctx, c.Store, getContent(&file), reader)
+		item := getContent(&reader.File)
+		if err = writeContent(ctx, c.Store, item, reader); err == nil {
+			c.recordCopy(item)
+		}
+		return err
 	})
-	if err == nil {
-		c.recordCopy(getContent(&file))
-	}
-	return file, err
 }
 
 func (c *creator) recordCopy(item content) {

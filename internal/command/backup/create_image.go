@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -39,6 +40,8 @@ func (c *creator) copyImages(ctx context.Context) error {
 type repositoryCopier struct {
 	*creator
 	name string
+	// listed holds the listing of the repository, by digest.
+	listed map[string]schema.Image
 
 	imagesMu sync.Mutex
 	// images maps a digest to the function that copies its image once.
@@ -47,6 +50,10 @@ type repositoryCopier struct {
 }
 
 func (r *repositoryCopier) copyRepository(ctx context.Context, images []schema.Image) error {
+	r.listed = make(map[string]schema.Image, len(images))
+	for _, image := range images {
+		r.listed[image.Digest] = image
+	}
 	err := r.runParallel(ctx, len(images), func(ctx context.Context, index int) error {
 		_, err := r.copyImageOnce(ctx, images[index].Digest)
 		return ignoreAbsence(err)
@@ -101,7 +108,19 @@ func (r *repositoryCopier) recordResult(manifestDigest string, image *imageRecor
 	}
 }
 
+// readManifest takes a listed manifest that the cluster has lost from the store, if that has it.
 func (r *repositoryCopier) readManifest(ctx context.Context, reference string) (client.File, []byte, error) {
+	file, data, err := r.fetchManifest(ctx, reference)
+	if image, isListed := r.listed[reference]; isListed && isLost(err) {
+		stored := client.File{SHA256: image.ManifestSHA256, Size: image.ManifestSize, ContentType: image.MediaType}
+		if data, err := readVerified(ctx, r.Store, getContent(&stored)); err == nil {
+			return stored, data, nil
+		}
+	}
+	return file, data, err
+}
+
+func (r *repositoryCopier) fetchManifest(ctx context.Context, reference string) (client.File, []byte, error) {
 	reader, err := r.remote.GetManifest(ctx, r.name, reference)
 	if err != nil {
 		return client.File{}, nil, err
@@ -118,16 +137,19 @@ func (r *repositoryCopier) copyImage(ctx context.Context, manifestDigest string)
 	}
 	image := &imageRecord{
 		Repository: r.name, Digest: manifestDigest, MediaType: file.ContentType, content: getContent(&file),
+		Modified: cmp.Or(r.listed[manifestDigest].Modified, file.Modified),
 	}
 	err = r.copyReferences(ctx, image, data)
-	if errors.Is(err, client.ErrNotFound) || isLost(err) {
+	if errors.Is(err, client.ErrNotFound) || isLost(err) || len(image.AbsentChildren) > 0 {
 		// References outlive their manifest. So either that was deleted, and perhaps pushed again, or they are lost.
 		if _, _, err := r.readManifest(ctx, manifestDigest); err != nil {
 			return nil, err
 		}
-		image.Blobs = nil
+		image.Blobs, image.AbsentChildren = nil, nil
 		if err = r.copyReferences(ctx, image, data); errors.Is(err, client.ErrNotFound) {
 			err = fmt.Errorf("%w: %s", client.ErrContentMissing, err.Error())
+		} else if err == nil && len(image.AbsentChildren) > 0 {
+			_, _, err = r.readManifest(ctx, manifestDigest) // The index must have outlived them.
 		}
 	}
 	if err != nil {
@@ -149,7 +171,7 @@ func (r *repositoryCopier) copyReferences(ctx context.Context, image *imageRecor
 	}
 	for _, blob := range manifest.Layers {
 		err := r.copyBlob(ctx, image, blob)
-		isOmitted := descriptor.IsForeign(blob) && errors.Is(err, client.ErrContentMissing)
+		isOmitted := descriptor.IsForeign(blob) && getStatus(err) == http.StatusNotFound
 		if err != nil && !isOmitted {
 			return err
 		}
@@ -168,6 +190,10 @@ func (r *repositoryCopier) copyItem(ctx context.Context, index *imageRecord, ite
 	if childErr == nil {
 		index.Height = max(index.Height, child.Height+1)
 	}
+	if descriptor.HasManifestType(item) && errors.Is(childErr, client.ErrNotFound) {
+		index.AbsentChildren = append(index.AbsentChildren, item.Digest.String())
+		return nil
+	}
 	if descriptor.HasManifestType(item) || childErr != nil && !errors.Is(childErr, client.ErrNotFound) {
 		return childErr
 	}
@@ -183,14 +209,15 @@ func (r *repositoryCopier) copyBlob(ctx context.Context, image *imageRecord, blo
 	item := content{SHA256: blob.Digest.Encoded(), Size: blob.Size}
 	// Only a response has the SHA-256 for another algorithm, or shows that a foreign layer was pushed.
 	if blob.Digest.Algorithm() != digest.SHA256 || descriptor.IsForeign(blob) {
-		reader, err := open()
-		if err != nil {
+		switch reader, err := open(); {
+		case err == nil:
+			item = getContent(&reader.File)
+			_ = reader.Close()
+		case !isLost(err) || getStatus(err) == http.StatusNotFound || blob.Digest.Algorithm() != digest.SHA256:
 			return err
 		}
-		item = getContent(&reader.File)
-		_ = reader.Close()
 	}
-	if _, err := r.copyContent(ctx, item, open); err != nil {
+	if err := r.copyContent(ctx, item, open); err != nil {
 		return err
 	}
 	image.Blobs = append(image.Blobs, blobRecord{Digest: blob.Digest.String(), content: item})

@@ -23,13 +23,15 @@ type listedTag struct {
 // copyTags returns one record for each tag, oldest first. That of a deleted tag or a lost image is empty.
 func (r *repositoryCopier) copyTags(ctx context.Context, images []schema.Image) ([]record, error) {
 	names, err := r.listTagNames(ctx)
-	if err != nil {
+	if err != nil && getStatus(err) != http.StatusNotFound { // The repository may be empty by now.
 		return nil, err
 	}
 	var records []record
 	for _, tag := range matchTags(names, images, time.Now()) {
 		copied, err := r.copyTag(ctx, tag)
-		if ignoreAbsence(err) != nil {
+		if errors.Is(err, errUnstable) {
+			r.reportFailure(r.name+":"+tag.Name, err)
+		} else if ignoreAbsence(err) != nil {
 			return nil, err
 		}
 		records = append(records, record{Tag: copied})
@@ -85,13 +87,12 @@ func (r *repositoryCopier) copyTag(ctx context.Context, tag listedTag) (*tagReco
 		case err == nil:
 			return &tagRecord{
 				Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType,
-				content: image.content,
+				content: image.content, Modified: tag.Modified,
 			}, nil
 		case !errors.Is(err, client.ErrNotFound):
 			return nil, err
 		}
 		tag.digest = ""
 	}
-	return nil, fmt.Errorf("%d successive images of %s:%s were deleted during their copy",
-		maxReadAttempts, r.name, tag.Name)
+	return nil, errUnstable
 }

@@ -12,6 +12,7 @@ package backup
 
 import (
 	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/client"
@@ -36,6 +37,9 @@ type Summary struct {
 	// Policies is keyed by policyKind.name.
 	Policies map[string][]policy `json:"policies,omitempty"`
 	Segments []content           `json:"segments,omitempty"`
+
+	// damagedEarlier holds, by ID, the errors of the earlier summaries that SelectBackup could not compare with this.
+	damagedEarlier map[string]error
 }
 
 // Counts measures records.
@@ -70,6 +74,10 @@ type imageRecord struct {
 	Blobs []blobRecord `json:"blobs,omitempty"`
 	// Height is zero for a manifest without children, and otherwise above that of each child.
 	Height int `json:"height,omitempty"`
+	// Modified is zero in the backups of the releases before disk format 4, here and in tagRecord.
+	Modified time.Time `json:"modified,omitzero"`
+	// AbsentChildren are the listed manifests that a client has deleted under disk format 1.
+	AbsentChildren []string `json:"absent_children,omitempty"`
 }
 
 type blobRecord struct {
@@ -84,6 +92,7 @@ type tagRecord struct {
 	Digest    string `json:"digest"`
 	MediaType string `json:"media_type"`
 	content
+	Modified time.Time `json:"modified,omitzero"`
 }
 
 // getPath returns the path by which a prefix selects r.
@@ -125,6 +134,7 @@ func getContent(file *client.File) content { return content{SHA256: file.SHA256,
 
 func (c *Counts) addRecord(r record) {
 	switch {
+	case r.File != nil && r.File.Size == 0 && strings.HasSuffix(r.File.Path, "/"): // a directory marker
 	case r.File != nil:
 		c.FileCount++
 	case r.Image != nil:

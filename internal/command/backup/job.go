@@ -127,6 +127,9 @@ func (j *job) runForItems(ctx context.Context, count int, action func(ctx contex
 
 // visitSegments passes the selected records of each segment to visit, and reports damaged segments.
 func (j *job) visitSegments(ctx context.Context, summary *Summary, visit func(context.Context, []record) error) error {
+	for id, err := range summary.damagedEarlier {
+		j.reportFailure(id, fmt.Errorf("this earlier backup may cover other prefixes: %w", err))
+	}
 	for index, segment := range summary.Segments {
 		records, err := readSegment(ctx, j.Store, segment, j.Prefix)
 		if errors.Is(err, errDamaged) {
@@ -147,4 +150,12 @@ func fetchGrants(ctx context.Context, remote *client.Client) ([]string, error) {
 	var token schema.Token
 	err := remote.CallJSON(ctx, http.MethodGet, "/v1/token", nil, &token)
 	return token.Grants, err
+}
+
+// getStatus returns the HTTP status with which the cluster has answered, or zero.
+func getStatus(err error) int {
+	if response, hasResponse := errors.AsType[*client.Error](err); hasResponse {
+		return response.Status
+	}
+	return 0
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/wutong-build/dedupvol/client"
 )
 
@@ -32,12 +34,17 @@ func (k policyKind) listPolicies(ctx context.Context, remote *client.Client, pre
 func (k policyKind) fetchPolicies(ctx context.Context, remote *client.Client) ([]policy, error) {
 	var response map[string][]policy
 	err := remote.CallJSON(ctx, http.MethodGet, k.route, nil, &response)
-	for _, p := range response[k.name] { // A quota comes with its usage.
+	return removeUsage(response[k.name]), err
+}
+
+// removeUsage deletes the fields with which the API, and so the backup of an old client, reports a quota's usage.
+func removeUsage(policies []policy) []policy {
+	for _, p := range policies {
 		for _, field := range []string{"file_count", "logical_bytes", "trash_bytes", "upload_bytes"} {
 			delete(p, field)
 		}
 	}
-	return response[k.name], err
+	return policies
 }
 
 // selectPolicies returns those of policies, which are sorted, that are under prefix. The protections of shorter
@@ -48,7 +55,7 @@ func (k policyKind) selectPolicies(policies []policy, prefix string) (selected [
 		switch {
 		case k == protectionKind && strings.HasPrefix(prefix, p.getPrefix()):
 			// As in core.Policies.FindProtection, any prefix makes a path immutable, and the longest sets its trash.
-			isImmutable := inherited.getField("immutable") == "true"
+			isImmutable := inherited.hasFlag("immutable")
 			maps.Copy(inherited, p)
 			if isImmutable {
 				inherited["immutable"] = json.RawMessage("true")
@@ -82,6 +89,14 @@ func (p policy) getField(name string) string {
 	text := string(p[name])
 	_ = json.Unmarshal(p[name], &text)
 	return text
+}
+
+func (p policy) hasFlag(name string) bool { return p.getField(name) == "true" }
+
+// getDuration returns zero for an absent field.
+func (p policy) getDuration(name string) model.Duration {
+	duration, _ := model.ParseDuration(p.getField(name))
+	return duration
 }
 
 func (p policy) formatQuery() string {

@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/command/compare"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
+
+const maxUploadAttempts = 3
 
 var errDiffers = errors.New("the cluster has another version, which stays without --overwrite")
 
@@ -40,8 +44,12 @@ type restorer struct {
 	canLink bool
 	// uploaded holds contents that this run has saved.
 	uploaded *lru.Cache[content, struct{}]
-	// result is guarded by job.mu.
+	// latestDefaultTime is the upper bound of the times that assignMissingTimes gives to the current segment.
+	latestDefaultTime time.Time
+	// result and restoredUsage are guarded by job.mu.
 	result RestoreResult
+	// restoredUsage is the part of result under the prefix of each policy that may delete data.
+	restoredUsage map[string]*schema.Usage
 }
 
 // Restore saves the records of a backup, and deletes nothing. Each save declares its hash, so the cluster
@@ -49,6 +57,7 @@ type restorer struct {
 func Restore(
 	ctx context.Context, remote *client.Client, summary *Summary, options Options, mode RestoreMode,
 ) (*RestoreResult, error) {
+	ctx = client.KeepLastRead(ctx)
 	grants, err := fetchGrants(ctx, remote)
 	if err != nil {
 		return nil, err
@@ -56,9 +65,10 @@ func Restore(
 	r := restorer{job: newJob(options), remote: remote, mode: mode, result: RestoreResult{ID: summary.ID}}
 	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
+	r.restoredUsage = map[string]*schema.Usage{}
+	r.latestDefaultTime = summary.Started.Add(-time.Duration(summary.TagCount) * time.Millisecond)
 	if !r.isAdmin {
-		options.OnWarning(errors.New("modification times and S3 headers are left out, " +
-			"because the token lacks the admin grant"))
+		options.OnWarning(errors.New("S3 headers are left out, because the token lacks the admin grant"))
 	}
 	if summary.LostCount > 0 {
 		options.OnWarning(fmt.Errorf("the backup lacks %d lost files or images, which an earlier one may have",
@@ -68,13 +78,13 @@ func Restore(
 	if err != nil {
 		return nil, err
 	}
-	if err := r.setPolicies(ctx, plan.beforeData); err != nil {
+	if err := r.setPolicies(ctx, plan, plan.beforeData); err != nil {
 		return nil, err
 	}
 	if err := r.visitSegments(ctx, summary, r.restoreSegment); err != nil {
 		return nil, err
 	}
-	if err := r.setPolicies(ctx, plan.afterData); err != nil {
+	if err := r.setPolicies(ctx, plan, plan.afterData); err != nil {
 		return nil, err
 	}
 	if r.result.FailedCount = r.failureCount; r.failureCount > 0 {
@@ -105,6 +115,9 @@ func planStages(records []record) (stages [][][]record) {
 
 func (r *restorer) restoreSegment(ctx context.Context, records []record) error {
 	records, err := r.restoreSmallFiles(ctx, records)
+	if err == nil {
+		err = r.assignMissingTimes(ctx, records)
+	}
 	if err != nil {
 		return err
 	}
@@ -121,7 +134,7 @@ func (r *restorer) restoreSegment(ctx context.Context, records []record) error {
 
 func (r *restorer) restoreSequence(ctx context.Context, records []record) error {
 	for _, item := range records {
-		if err := r.recordOutcome(item, r.restoreRecord(ctx, item)); err != nil {
+		if err := r.recordOutcome(ctx, item, r.restoreRecord(ctx, item)); err != nil {
 			return err
 		}
 	}
@@ -129,21 +142,31 @@ func (r *restorer) restoreSequence(ctx context.Context, records []record) error 
 }
 
 // recordOutcome returns err if it must end the run.
-func (r *restorer) recordOutcome(item record, err error) error {
+func (r *restorer) recordOutcome(ctx context.Context, item record, err error) error {
 	switch {
 	case err == nil:
 		r.reportProgress(item)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.result.addRecord(item)
+		r.addRestoredUsage(item)
 	case errors.Is(err, client.ErrHashMismatch), errors.Is(err, client.ErrContentMissing):
 		r.reportFailure(item.getName(), fmt.Errorf("%w: %w", errDamaged, err))
-	case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, client.ErrImmutable):
+	case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, errUnstable), isRefusal(err):
 		r.reportFailure(item.getName(), err)
+	case errors.Is(err, client.ErrNoProgress) && r.remote.CallJSON(ctx, http.MethodGet, "/-/ready", nil, nil) == nil:
+		r.reportFailure(item.getName(), err) // The cluster takes other saves.
 	default:
 		return err
 	}
 	return nil
+}
+
+// isRefusal reports whether the cluster has refused one item, and may accept others.
+func isRefusal(err error) bool {
+	status := getStatus(err)
+	return status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusTooManyRequests ||
+		status == http.StatusInsufficientStorage || errors.Is(err, client.ErrCorrupt)
 }
 
 func (r *restorer) restoreRecord(ctx context.Context, item record) error {
@@ -156,96 +179,15 @@ func (r *restorer) restoreRecord(ctx context.Context, item record) error {
 	return r.restoreFile(ctx, item.File)
 }
 
-func (r *restorer) uploadContent(ctx context.Context, item content, upload func(io.Reader) error) error {
-	return r.runTransfer(ctx, item.Size, func() error { return useContent(ctx, r.Store, item, upload) })
-}
-
-func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
-	return r.resolvePrecondition(ctx, file, r.saveFile(ctx, file, r.buildOptions(file)))
-}
-
-func (r *restorer) buildOptions(file *client.File) *client.WriteOptions {
-	options := &client.WriteOptions{SHA256: file.SHA256, ContentType: file.ContentType, Metadata: file.Metadata}
-	if r.isAdmin {
-		options.Modified, options.Headers = file.Modified, file.Headers
-	}
-	if !r.mode.Overwrites {
-		options.IfNoneMatch = "*"
-	}
-	return options
-}
-
-// resolvePrecondition returns saveErr, unless the save found an existing path. That is a success if it equals file.
-func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, saveErr error) error {
-	if !errors.Is(saveErr, client.ErrPrecondition) {
-		return saveErr
-	}
-	existing, err := compare.StatWithHeaders(ctx, r.remote, file.Path)
-	if err != nil {
-		return err
-	}
-	if !r.isAdmin { // This token restores no headers.
-		existing.Headers = file.Headers
-	}
-	if difference := compare.FindDifference(&existing, file); difference != "" {
-		return fmt.Errorf("%w: its %s differs", errDiffers, difference)
-	}
-	return nil
-}
-
-// saveFile links a duplicate, which spares the store two requests.
-func (r *restorer) saveFile(ctx context.Context, file *client.File, options *client.WriteOptions) error {
-	if _, isDuplicate := r.uploaded.Get(getContent(file)); isDuplicate && r.canLink {
-		if _, err := r.remote.Link(ctx, file.Path, file.SHA256, options); !errors.Is(err, client.ErrContentMissing) {
-			return err
+// uploadContent repeats an upload that has timed out while the store resumed a read.
+func (r *restorer) uploadContent(ctx context.Context, item content, upload func(io.Reader) error) (err error) {
+	for range maxUploadAttempts {
+		err = r.runTransfer(ctx, item.Size, func() error { return useContent(ctx, r.Store, item, upload) })
+		isTimeout := errors.Is(err, client.ErrNoProgress) ||
+			getStatus(err) == http.StatusBadRequest && !errors.Is(err, client.ErrHashMismatch)
+		if !isTimeout || !errors.Is(err, errDelayed) {
+			break
 		}
 	}
-	return r.uploadFile(ctx, file, options)
-}
-
-func (r *restorer) uploadFile(ctx context.Context, file *client.File, options *client.WriteOptions) error {
-	return r.uploadContent(ctx, getContent(file), func(source io.Reader) error {
-		_, err := r.remote.Put(ctx, file.Path, source, options)
-		if err == nil {
-			r.uploaded.Add(getContent(file), struct{}{})
-		}
-		return err
-	})
-}
-
-func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
-	for _, blob := range image.Blobs {
-		err := r.uploadContent(ctx, blob.content, func(source io.Reader) error {
-			return r.remote.PutBlob(ctx, image.Repository, blob.Digest, source)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	data, err := readVerified(ctx, r.Store, image.content)
-	if err != nil {
-		return err
-	}
-	return r.remote.PutManifest(ctx, image.Repository, client.Manifest{
-		Digest: image.Digest, MediaType: image.MediaType, Data: data,
-	})
-}
-
-func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
-	if existing, err := r.remote.GetManifest(ctx, tag.Repository, tag.Name); err == nil {
-		_ = existing.Close()
-		if existing.SHA256 == tag.SHA256 {
-			return nil
-		} else if !r.mode.Overwrites {
-			return errDiffers
-		}
-	} else if ignoreAbsence(err) != nil {
-		return err
-	}
-	data, err := readVerified(ctx, r.Store, tag.content)
-	if err != nil {
-		return err
-	}
-	return r.remote.PutManifest(ctx, tag.Repository,
-		client.Manifest{Digest: tag.Digest, MediaType: tag.MediaType, Data: data}, tag.Name)
+	return err
 }

@@ -69,7 +69,7 @@ func (r *restorer) uploadBatch(ctx context.Context, files []*client.File) error 
 		}
 	}
 	return r.runForItems(ctx, len(files), func(ctx context.Context, index int) error {
-		return r.recordOutcome(record{File: files[index]}, r.resolvePrecondition(ctx, files[index], errs[index]))
+		return r.recordOutcome(ctx, record{File: files[index]}, r.resolvePrecondition(ctx, files[index], errs[index]))
 	})
 }
 
@@ -81,9 +81,9 @@ func (r *restorer) linkBatch(ctx context.Context, files []*client.File) error {
 	results, _ := r.remote.ApplyBatch(ctx, &batch) // Each result has its own error.
 	return r.runForItems(ctx, len(files), func(ctx context.Context, index int) error {
 		file, err := files[index], results[index].Err
-		if errors.Is(err, client.ErrContentMissing) {
+		if needsUpload(err) {
 			err = r.uploadFile(ctx, file, r.buildOptions(file))
 		}
-		return r.recordOutcome(record{File: file}, r.resolvePrecondition(ctx, file, err))
+		return r.recordOutcome(ctx, record{File: file}, r.resolvePrecondition(ctx, file, err))
 	})
 }

@@ -2,11 +2,16 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
+
+var errPolicyOmitted = errors.New("the policy is left out")
 
 // policyPlan is the order in which a restore sets policies. No retention rule may run without the protections and
 // the nested rules that limit it, so protections precede rules, and longer prefixes precede shorter ones.
@@ -14,19 +19,28 @@ type policyPlan struct {
 	// beforeData holds the policies that limit a rule which the cluster already has. All others are in afterData,
 	// so that no quota or retention rule acts on a partial restore.
 	beforeData, afterData []plannedPolicy
+	// existing holds the cluster's policies at the time of the plan.
+	existing map[policyKind][]policy
+	// omitted holds the policies without which the rules that they limit must not be set.
+	omitted []plannedPolicy
 }
 
 type plannedPolicy struct {
 	policy
 	kind policyKind
+	// mayDelete means that retention may delete more with the policy than without it.
+	mayDelete bool
+	// coversExistingData means that the prefix was not empty at the start of the restore.
+	coversExistingData bool
 }
 
 // planPolicies reports the policies that cannot be restored, and orders the others.
-func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan policyPlan, err error) {
+func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *policyPlan, err error) {
 	scope := max(r.Prefix, summary.Prefix) // one starts with the other
 	selected, existing := map[policyKind][]policy{}, map[policyKind][]policy{}
+	plan = &policyPlan{existing: existing}
 	for _, kind := range policyKinds {
-		policies := kind.selectPolicies(summary.Policies[kind.name], scope)
+		policies := kind.selectPolicies(removeUsage(summary.Policies[kind.name]), scope)
 		switch {
 		case r.mode.SkipsPolicies || len(policies) == 0:
 		case r.isAdmin:
@@ -45,32 +59,69 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan pol
 		}
 	}
 
-	var omittedProtections []policy
+	// A protection that scope inherits is restored under another prefix, but it is compared with that of its own.
+	inheritsDifference := slices.ContainsFunc(summary.Policies[protectionKind.name], func(p policy) bool {
+		current := findSamePrefix(existing[protectionKind], p)
+		return strings.HasPrefix(scope, p.getPrefix()) && current != nil && !current.isEqual(p)
+	})
 	for _, kind := range policyKinds {
 		effective := kind.selectPolicies(existing[kind], scope)
 		slices.SortFunc(selected[kind], func(a, b policy) int { return strings.Compare(b.getPrefix(), a.getPrefix()) })
 		for _, p := range selected[kind] {
-			isSet := slices.ContainsFunc(existing[kind], p.isEqual)
-			omittedIndex := slices.IndexFunc(omittedProtections, p.overlaps)
-			switch planned := (plannedPolicy{p, kind}); {
-			case !isSet && slices.ContainsFunc(effective, p.isEqual): // inherited from a shorter prefix
-				r.result.PolicyCount++
-			case !isSet && !r.mode.Overwrites && slices.ContainsFunc(existing[kind], p.hasSamePrefix):
-				r.reportFailure(p.getPrefix(), fmt.Errorf("%s: %w", kind.name, errDiffers))
-				if kind == protectionKind {
-					omittedProtections = append(omittedProtections, p)
-				}
-			case !isSet && kind == ruleKind && omittedIndex >= 0:
-				r.reportFailure(p.getPrefix(), fmt.Errorf("the retention rule is left out, as the protection of %q is",
-					omittedProtections[omittedIndex].getPrefix()))
-			case !isSet && slices.ContainsFunc(existing[ruleKind], planned.limitsRule):
-				plan.beforeData = append(plan.beforeData, planned)
-			default:
+			planned := plannedPolicy{policy: p, kind: kind}
+			overrides := findSamePrefix(existing[kind], p) != nil || plan.shortensTrash(planned) ||
+				kind == protectionKind && p.getPrefix() == scope && inheritsDifference
+			switch {
+			case slices.ContainsFunc(existing[kind], p.isEqual):
 				plan.afterData = append(plan.afterData, planned)
+			case slices.ContainsFunc(effective, p.isEqual): // inherited from a shorter prefix
+				r.result.PolicyCount++
+			case overrides && !r.mode.Overwrites:
+				r.omitPolicy(plan, planned, errDiffers)
+			default:
+				if err := r.planChange(ctx, plan, planned); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
 	return plan, nil
+}
+
+// findSamePrefix returns nil if no policy has the prefix of p.
+func findSamePrefix(policies []policy, p policy) policy {
+	if index := slices.IndexFunc(policies, p.hasSamePrefix); index >= 0 {
+		return policies[index]
+	}
+	return nil
+}
+
+// planChange adds p, which the cluster lacks, to plan.
+func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPolicy) error {
+	if p.mayDelete = plan.mayDelete(p); p.mayDelete {
+		r.restoredUsage[p.getPrefix()] = &schema.Usage{}
+		usage, err := r.fetchUsage(ctx, p.getPrefix())
+		if err != nil {
+			return err
+		}
+		p.coversExistingData = usage.FileCount+usage.LogicalBytes > 0
+	}
+	// The trash must take what the restore overwrites. A check that fails now is repeated after the data.
+	if slices.ContainsFunc(plan.existing[ruleKind], p.limitsRule) && !plan.shortensTrash(p) &&
+		r.checkDeletes(ctx, p) == nil {
+		plan.beforeData = append(plan.beforeData, p)
+	} else {
+		plan.afterData = append(plan.afterData, p)
+	}
+	return nil
+}
+
+func (r *restorer) omitPolicy(plan *policyPlan, p plannedPolicy, reason error) {
+	r.reportFailure(p.getPrefix(), fmt.Errorf("%s: %w", p.kind.name, reason))
+	// Another version of a nested rule also keeps the enclosing ones from its paths.
+	if p.kind != ruleKind || findSamePrefix(plan.existing[ruleKind], p.policy) == nil {
+		plan.omitted = append(plan.omitted, p)
+	}
 }
 
 // limitsRule reports whether p decides the fate of some paths that rule alone would delete. A rule does so for
@@ -80,12 +131,46 @@ func (p plannedPolicy) limitsRule(rule policy) bool {
 	return p.kind == protectionKind && p.overlaps(rule) || p.kind == ruleKind && isNested
 }
 
-func (r *restorer) setPolicies(ctx context.Context, policies []plannedPolicy) error {
+func (r *restorer) setPolicies(ctx context.Context, plan *policyPlan, policies []plannedPolicy) error {
+	current := map[policyKind][]policy{}
 	for _, p := range policies {
-		if err := r.remote.CallJSON(ctx, http.MethodPut, p.kind.route+"?"+p.formatQuery(), nil, nil); err != nil {
+		var err error
+		if _, isFetched := current[p.kind]; !isFetched {
+			if current[p.kind], err = p.kind.fetchPolicies(ctx, r.remote); err != nil {
+				return err
+			}
+		}
+		switch err = r.setPolicy(ctx, plan, p, findSamePrefix(current[p.kind], p.policy)); {
+		case err == nil:
+			r.result.PolicyCount++
+		case errors.Is(err, errPolicyOmitted), isRefusal(err):
+			r.omitPolicy(plan, p, err)
+		default:
 			return err
 		}
-		r.result.PolicyCount++
 	}
 	return nil
+}
+
+// setPolicy replaces current, which may be nil, with p.
+func (r *restorer) setPolicy(ctx context.Context, plan *policyPlan, p plannedPolicy, current policy) error {
+	query := p.formatQuery()
+	omittedIndex := slices.IndexFunc(plan.omitted, func(other plannedPolicy) bool { return other.limitsRule(p.policy) })
+	switch {
+	case current.formatQuery() == query:
+	case current.formatQuery() != findSamePrefix(plan.existing[p.kind], p.policy).formatQuery():
+		return fmt.Errorf("%w, because the cluster's was changed during the restore", errPolicyOmitted)
+	case p.kind == ruleKind && omittedIndex >= 0:
+		omitted := plan.omitted[omittedIndex]
+		return fmt.Errorf("%w, as the %s of %q is",
+			errPolicyOmitted, strings.TrimSuffix(omitted.kind.name, "s"), omitted.getPrefix())
+	default:
+		if err := r.checkDeletes(ctx, p); err != nil {
+			return err
+		}
+	}
+	if p.kind == protectionKind && p.policy["trash_age"] == nil {
+		query += "&trash_age=0" // The PUT changes only the parts that it names.
+	}
+	return r.remote.CallJSON(ctx, http.MethodPut, p.kind.route+"?"+query, nil, nil)
 }

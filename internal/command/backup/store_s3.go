@@ -15,6 +15,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -82,7 +83,8 @@ func (s s3Store) wrapError(name string, err error) error {
 }
 
 func (s s3Store) writeObject(ctx context.Context, name string, source io.Reader, size int64) error {
-	if size <= maxSinglePartSize { // Only a source that can seek is retried.
+	stream := &sourceReader{Reader: source}
+	if source = stream; size <= maxSinglePartSize { // Only a source that can seek is retried.
 		data := make([]byte, size)
 		if _, err := io.ReadFull(source, data); err != nil {
 			return err
@@ -91,7 +93,24 @@ func (s s3Store) writeObject(ctx context.Context, name string, source io.Reader,
 	}
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
 	_, err := s.client.PutObject(ctx, s.bucket, s.joinKey(name), source, size, options)
+	if isInterruption(err) && !stream.hasFailed.Load() && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %w", errInterrupted, err) // the response to the start or completion of a multipart upload
+	}
 	return s.wrapError(name, err)
+}
+
+// sourceReader distinguishes the errors of an upload's source from those of S3.
+type sourceReader struct {
+	io.Reader
+	hasFailed atomic.Bool
+}
+
+func (r *sourceReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if err != nil && err != io.EOF {
+		r.hasFailed.Store(true)
+	}
+	return count, err
 }
 
 // syncObjects has nothing to do, because S3 acknowledges only durable objects.

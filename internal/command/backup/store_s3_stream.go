@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -17,14 +18,14 @@ import (
 // minio-go repeats a request that gets no response, but neither one whose body is cut, nor one that stalls.
 
 const (
-	maxS3Attempts = 6
+	maxS3Attempts = 7
 	s3RetryDelay  = 200 * time.Millisecond
 )
 
 // s3Timeouts limit the time without a transferred byte.
 type s3Timeouts struct {
 	connection time.Duration
-	// read applies to the body of an object. It is shorter, because a read resumes at no cost, and the save that
+	// read applies to the GET of an object. It is shorter, because a read resumes at no cost, and the save that
 	// waits for it has a timeout too.
 	read time.Duration
 }
@@ -65,10 +66,11 @@ func (c deadlineConn) Write(data []byte) (int, error) {
 
 // s3Object serves consecutive reads from one response, and continues an interrupted one with a range request.
 type s3Object struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	store  s3Store
-	name   string
+	ctx            context.Context
+	cancel         context.CancelFunc
+	store          s3Store
+	name           string
+	wasInterrupted atomic.Bool
 
 	mu sync.Mutex
 	// body is nil, or continues at offset. abortBody makes its reads fail.
@@ -86,16 +88,24 @@ func (o *s3Object) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		o.offset = offset
 	}
 	for count < len(buffer) && err == nil {
-		err = retryInterrupted(o.ctx, func() error { return o.readNext(buffer[count:]) })
+		headerTimeout := o.store.timeouts.read
+		err = retryInterrupted(o.ctx, func() error {
+			err := o.readNext(buffer[count:], headerTimeout)
+			if err != nil {
+				o.wasInterrupted.Store(true)
+				headerTimeout = min(2*headerTimeout, o.store.timeouts.connection) // The service may only be slow.
+			}
+			return err
+		})
 		count = int(o.offset - offset)
 	}
 	return count, o.store.wrapError(o.name, err)
 }
 
 // readNext succeeds if it advances o.offset.
-func (o *s3Object) readNext(buffer []byte) error {
+func (o *s3Object) readNext(buffer []byte, headerTimeout time.Duration) error {
 	if o.body == nil {
-		if err := o.openBody(); err != nil {
+		if err := o.openBody(headerTimeout); err != nil {
 			return err
 		}
 	}
@@ -110,14 +120,18 @@ func (o *s3Object) readNext(buffer []byte) error {
 	return nil
 }
 
-func (o *s3Object) openBody() error {
+func (o *s3Object) openBody(timeout time.Duration) error {
 	var options minio.GetObjectOptions
 	if o.offset > 0 {
 		_ = options.SetRange(o.offset, 0) // fails only for a negative offset
 	}
 	ctx, abort := context.WithCancelCause(o.ctx)
+	timer := time.AfterFunc(timeout, func() { abort(nil) })
 	body, _, _, err := minio.Core{Client: o.store.client}.GetObject(ctx, o.store.bucket,
 		o.store.joinKey(o.name), options)
+	if !timer.Stop() && err != nil {
+		err = fmt.Errorf("%w: no headers for %s", errInterrupted, timeout)
+	}
 	if err != nil {
 		abort(nil)
 		return err

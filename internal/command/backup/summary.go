@@ -55,7 +55,7 @@ func ReadSummary(ctx context.Context, store Store, id string) (*Summary, error) 
 	name := formatSummaryName(id)
 	size, err := store.getSize(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, classifyStoreError(err)
 	}
 	var data []byte
 	err = useObject(ctx, store, name, size, func(source io.Reader) (err error) {
@@ -98,13 +98,17 @@ func SelectBackup(ctx context.Context, store Store, id, prefix string) (*Summary
 func selectLatest(ctx context.Context, store Store, ids []string, prefix string) (latest *Summary, _ error) {
 	for _, id := range slices.Backward(ids) {
 		switch summary, err := ReadSummary(ctx, store, id); {
+		case errors.Is(err, errDamaged) && latest != nil:
+			latest.damagedEarlier[id] = err
+		case errors.Is(err, errDamaged):
+			return nil, fmt.Errorf("%w; select an earlier backup with --id", err)
 		case err != nil:
 			return nil, err
 		case !summary.overlapsPrefix(prefix):
 		case latest == nil && strings.HasPrefix(prefix, summary.Prefix):
 			return summary, nil
 		case latest == nil:
-			latest = summary
+			latest, summary.damagedEarlier = summary, map[string]error{}
 		case !strings.HasPrefix(summary.Prefix, latest.Prefix):
 			return nil,
 				fmt.Errorf("the latest backup, %s, has only the prefix %q, and %s has %q; "+

@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/paging"
+)
+
+func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
+	for _, blob := range image.Blobs {
+		err := r.uploadContent(ctx, blob.content, func(source io.Reader) error {
+			return r.remote.PutBlob(ctx, image.Repository, blob.Digest, source)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	data, err := readVerified(ctx, r.Store, image.content)
+	if err != nil {
+		return err
+	}
+	return r.remote.PutManifest(ctx, image.Repository, client.Manifest{
+		Digest: image.Digest, MediaType: image.MediaType, Data: data,
+		Modified: image.Modified, AbsentChildren: image.AbsentChildren,
+	})
+}
+
+func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
+	if existing, err := r.remote.GetManifest(ctx, tag.Repository, tag.Name); err == nil {
+		_ = existing.Close()
+		if existing.SHA256 == tag.SHA256 {
+			return nil
+		}
+	} else if ignoreAbsence(err) != nil {
+		return err
+	}
+	data, err := readVerified(ctx, r.Store, tag.content)
+	if err != nil {
+		return err
+	}
+	err = r.remote.PutManifest(ctx, tag.Repository, client.Manifest{
+		Digest: tag.Digest, MediaType: tag.MediaType, Data: data,
+		Modified: tag.Modified, KeepsExistingTags: !r.mode.Overwrites,
+	}, tag.Name)
+	if errors.Is(err, client.ErrPrecondition) {
+		return errDiffers
+	}
+	return err
+}
+
+// assignMissingTimes gives the images and tags of an old backup times with which they outrank no newer ones.
+func (r *restorer) assignMissingTimes(ctx context.Context, records []record) error {
+	recordsByPath := map[string][]record{}
+	for _, item := range records {
+		if item.Tag != nil {
+			r.latestDefaultTime = r.latestDefaultTime.Add(time.Millisecond)
+		}
+		if item.Tag != nil && item.Tag.Modified.IsZero() || item.Image != nil && item.Image.Modified.IsZero() {
+			recordsByPath[item.getPath()] = append(recordsByPath[item.getPath()], item)
+		}
+	}
+	for path, items := range recordsByPath {
+		var existing []schema.Image
+		for images, err := range paging.WalkRepositories(ctx, r.remote, path) {
+			if err != nil && !isRefusal(err) { // A refusal is reported for each item.
+				return err
+			} else if err == nil && images[0].Repository+"/" == path {
+				existing = images
+			}
+		}
+		assignTimesBefore(items, existing, r.latestDefaultTime)
+	}
+	return nil
+}
+
+// assignTimesBefore dates each tag of one repository 1 ms before its successor in records, whose time is known if
+// existing has it. The order of the manifests is unknown, so they precede all existing ones.
+func assignTimesBefore(records []record, existing []schema.Image, latest time.Time) {
+	imageTime, tagTime, tagTimes := latest, latest, map[[2]string]time.Time{}
+	for _, image := range existing {
+		if image.Modified.Before(imageTime) {
+			imageTime = image.Modified
+		}
+		for _, tag := range image.Tags {
+			tagTimes[[2]string{tag.Name, image.Digest}] = tag.Modified
+		}
+	}
+	for _, item := range slices.Backward(records) {
+		if item.Image != nil {
+			item.Image.Modified = imageTime.Add(-time.Millisecond)
+			continue
+		}
+		if known, isKnown := tagTimes[[2]string{item.Tag.Name, item.Tag.Digest}]; isKnown && known.Before(tagTime) {
+			tagTime = known
+		}
+		item.Tag.Modified, tagTime = tagTime, tagTime.Add(-time.Millisecond)
+	}
+}
