@@ -81,7 +81,9 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 			return nil, err
 		}
 		for _, file := range files {
-			preview.FileCount++
+			if file.Size > 0 || !strings.HasSuffix(string(file.Path), "/") { // not a directory marker
+				preview.FileCount++
+			}
 			preview.LogicalBytes += file.Size
 			if len(preview.Examples) < maxPreviewExamples {
 				preview.Examples = append(preview.Examples, string(file.Path))

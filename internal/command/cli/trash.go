@@ -11,10 +11,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"github.com/prometheus/common/model"
 	"github.com/urfave/cli/v3"
 
 	"github.com/wutong-build/dedupvol/client"
@@ -42,9 +43,7 @@ func newTrashCommand() *cli.Command {
 					newQuietFlag(), newParallelFlag(4 * defaultParallelism),
 					newNonEmptyFlag("version", "restore the version `ID` from \"trash ls\""),
 					&cli.BoolFlag{Name: "overwrite", Usage: "with -r, also restore the paths that exist"},
-					&cli.DurationFlag{
-						Name: "within", Usage: "with -r, restore only what was trashed in the last `DURATION`",
-					},
+					newNonEmptyFlag("within", "with -r, restore only what was trashed in the last `AGE`"),
 				},
 				Action: withClient(runTrashRestore),
 			},
@@ -111,7 +110,22 @@ func listTrash(
 }
 
 func runTrashList(ctx context.Context, command *cli.Command, remote *client.Client) error {
-	return streamRecords(command, listTrash(ctx, remote, command.Args().First(), slices.Clip), formatTrashEntry)
+	prefix := command.Args().First()
+	err := streamRecords(command, listTrash(ctx, remote, prefix, slices.Clip), formatTrashEntry)
+	// The API selects images only by their repository, so a prefix that extends into a reference needs a filter.
+	nameLength := strings.IndexAny(prefix, ":@")
+	if err != nil || nameLength <= 0 {
+		return err
+	}
+	images := listTrash(ctx, remote, prefix[:nameLength]+"/", func(versions []schema.TrashEntry) []schema.TrashEntry {
+		return slices.DeleteFunc(versions, func(entry schema.TrashEntry) bool {
+			return entry.Digest == "" || !strings.HasPrefix(entry.Path, prefix)
+		})
+	})
+	if err := streamRecords(command, images, formatTrashEntry); !errors.Is(err, client.ErrForbidden) {
+		return err
+	}
+	return nil
 }
 
 func formatTrashEntry(entry schema.TrashEntry) string {
@@ -119,8 +133,12 @@ func formatTrashEntry(entry schema.TrashEntry) string {
 	return fmt.Sprintf("%s %13d  %s  %s", deleted, entry.Size, entry.Version, quoteUnprintable(entry.Path))
 }
 
-func restoreVersion(ctx context.Context, remote *client.Client, path, version string, needsAbsence bool) error {
-	query := url.Values{"path": {path}, "version": {version}, "if_absent": {strconv.FormatBool(needsAbsence)}}
+// restoreVersion sets the Boolean parameter condition, unless that is empty.
+func restoreVersion(ctx context.Context, remote *client.Client, path, version, condition string) error {
+	query := url.Values{"path": {path}, "version": {version}}
+	if condition != "" {
+		query.Set(condition, "true")
+	}
 	if err := remote.CallJSON(ctx, http.MethodPost, "/v1/trash/restore?"+query.Encode(), nil, nil); err != nil {
 		return fmt.Errorf("restore %q: %w", path, err)
 	}
@@ -134,31 +152,58 @@ func runTrashRestore(ctx context.Context, command *cli.Command, remote *client.C
 	case command.Bool("recursive") && command.IsSet("version"), !command.Bool("recursive") && command.IsSet("within"):
 		return errors.New("--version is for one path, and --within needs -r")
 	case !command.Bool("recursive"):
-		return restoreVersion(ctx, remote, path, command.String("version"), false)
+		return restoreVersion(ctx, remote, path, command.String("version"), "")
 	}
 	return reportProgress(command, "restored", func(counters *progress) error {
 		return transfer{remote, counters}.restoreTree(ctx, command)
 	})
 }
 
-func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
-	var skippedCount atomic.Int64
-	var since time.Time
-	if command.IsSet("within") {
-		since = time.Now().Add(-command.Duration("within"))
+// parseWithin returns the earliest deletion time that --within selects. It takes an age, or a Go duration.
+func parseWithin(command *cli.Command) (time.Time, error) {
+	text := command.String("within")
+	if text == "" {
+		return time.Time{}, nil
 	}
-	prefix, needsAbsence := formatDirectoryPrefix(command.Args().First()), !command.Bool("overwrite")
+	if age, err := model.ParseDuration(text); err == nil {
+		return time.Now().Add(-time.Duration(age)), nil
+	}
+	age, err := time.ParseDuration(text)
+	if err != nil || age < 0 {
+		return time.Time{}, fmt.Errorf("--within %q is not an age such as 90m, 12h or 30d", text)
+	}
+	return time.Now().Add(-age), nil
+}
+
+func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
+	since, err := parseWithin(command)
+	if err != nil {
+		return err
+	}
+	prefix := formatDirectoryPrefix(command.Args().First())
+	condition, skipReason := "if_absent", "; --overwrite restores those too"
+	if command.Bool("overwrite") {
+		condition, skipReason = "unless_restored", " already restored from the trash"
+	}
 	entries := listTrash(ctx, t.remote, prefix, func(versions []schema.TrashEntry) []schema.TrashEntry {
 		if last := versions[len(versions)-1:]; last[0].Deleted.After(since) {
 			return last
 		}
 		return nil
 	})
-	err := runTransfers(ctx, command, entries, func(ctx context.Context, entry schema.TrashEntry) error {
-		switch err := restoreVersion(ctx, t.remote, entry.Path, entry.Version, needsAbsence); {
+	var mu sync.Mutex
+	var skippedCount, failedCount int
+	err = runTransfers(ctx, command, entries, func(ctx context.Context, entry schema.TrashEntry) error {
+		err := restoreVersion(ctx, t.remote, entry.Path, entry.Version, condition)
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
 		case errors.Is(err, client.ErrPrecondition):
-			skippedCount.Add(1)
+			skippedCount++
 		case errors.Is(err, client.ErrNotFound) && isManifest(entry): // restored together with its tag or index
+		case isEntryFailure(err):
+			failedCount++
+			fmt.Fprintln(command.Root().ErrWriter, "dedupvol:", quoteUnprintable(err.Error()))
 		case err != nil:
 			return err
 		default:
@@ -167,13 +212,27 @@ func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 		}
 		return nil
 	})
-	if count := int(skippedCount.Load()); count > 0 {
-		fmt.Fprintf(command.Root().ErrWriter, "left %s; --overwrite restores those too\n",
-			english.Plural(count, "existing path", ""))
-	} else if err == nil && t.progress.fileCount.Load() == 0 {
+	if skippedCount > 0 {
+		fmt.Fprintf(command.Root().ErrWriter, "left %s%s\n",
+			english.Plural(skippedCount, "existing path", ""), skipReason)
+	}
+	switch {
+	case err != nil:
+		return err
+	case failedCount > 0:
+		return fmt.Errorf("could not restore %s", english.Plural(failedCount, "path", ""))
+	case skippedCount == 0 && t.progress.fileCount.Load() == 0:
 		return fmt.Errorf("%w: the trash has nothing to restore under %q", client.ErrNotFound, prefix)
 	}
-	return err
+	return nil
+}
+
+// isEntryFailure reports whether other entries may be restored after err.
+func isEntryFailure(err error) bool {
+	return slices.ContainsFunc([]error{
+		client.ErrNotFound, client.ErrContentMissing, client.ErrCorrupt, client.ErrImmutable, client.ErrQuotaExceeded,
+		client.ErrForbidden,
+	}, func(target error) bool { return errors.Is(err, target) })
 }
 
 func isManifest(entry schema.TrashEntry) bool {
