@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
@@ -22,6 +23,9 @@ import (
 
 // minTrashPageSize is the least number of entries in a page that is not the last.
 const minTrashPageSize = 100
+
+// fallbackTrashAge is how long the trash keeps what a restore overwrites, if no policy gives an age.
+const fallbackTrashAge = 30 * 24 * time.Hour
 
 func parseTrashCursor(text string) (cursor namespace.TrashCursor, _ error) {
 	if text == "" {
@@ -78,32 +82,41 @@ func describeTrashed(trashed *namespace.TrashedFile) schema.TrashEntry {
 
 // restoreTrashed saves a trashed link again, and then takes it out of the trash.
 func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
-	needsAbsence, flagErr := parseFlag(r, "if_absent")
-	if err := cmp.Or(flagErr, checkParameters(r, "path", "version", "if_absent")); err != nil {
+	needsAbsence, absentErr := parseFlag(r, "if_absent")
+	keepsRestored, restoredErr := parseFlag(r, "unless_restored")
+	err := cmp.Or(absentErr, restoredErr, checkParameters(r, "path", "version", "if_absent", "unless_restored"))
+	if err != nil {
 		return nil, err
 	}
 	file, err := h.findTrashed(r)
 	if err != nil {
 		return nil, err
 	}
+	ctx := r.Context()
 	target := volume.Target{
 		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
+		Created: file.GetFirstWrite(), FallbackTrashAge: fallbackTrashAge,
+	}
+	switch current, err := h.namespace.Resolve(ctx, file.Path); {
+	case errors.Is(err, core.ErrNotFound):
+		target.Modified = file.Modified // An overwrite gets a new time, so that caches notice it.
+	case err != nil:
+		return nil, err
+	case needsAbsence:
+		return nil, fmt.Errorf("%w: the path exists", core.ErrPrecondition)
+	case keepsRestored && current.File.IsFromTrash:
+		return nil, fmt.Errorf("%w: the path was already restored from the trash", core.ErrPrecondition)
 	}
 	if file.Path.IsHidden() {
-		err = oci.RestoreImage(r.Context(), h.config.Volume, h.config.Mirror.ListPolicies(), file, target)
+		err = oci.RestoreImage(ctx, h.config.Volume, h.config.Mirror.ListPolicies(), file, target)
 	} else {
-		err = restoreFile(r.Context(), h.config.Volume, file, target)
+		_, err = h.config.Volume.Link(ctx, volume.NewRelink(target, file))
 	}
 	if err != nil {
 		return nil, err
 	}
-	_ = h.config.Volume.PurgeTrashed(r.Context(), file.Path, file.Ref) // the entry expires in any case
+	_ = h.config.Volume.PurgeTrashed(ctx, file.Path, file.Ref) // the entry expires in any case
 	return nil, nil
-}
-
-func restoreFile(ctx context.Context, files api.Volume, file core.File, target volume.Target) error {
-	_, err := files.Link(ctx, volume.LinkRequest{Target: target, Fingerprint: file.Fingerprint, Size: file.Size})
-	return err
 }
 
 // findTrashed takes the parameter path as that of a file, or else as the reference of an image.
