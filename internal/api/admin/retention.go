@@ -81,7 +81,7 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 			return nil, err
 		}
 		for _, file := range files {
-			if file.Size > 0 || !strings.HasSuffix(string(file.Path), "/") { // not a directory marker
+			if !core.IsDirectoryMarker(file.Path, file.Size) {
 				preview.FileCount++
 			}
 			preview.LogicalBytes += file.Size

@@ -87,7 +87,7 @@ func (r *repositoryCopier) copyTag(ctx context.Context, tag listedTag) (*tagReco
 		case err == nil:
 			return &tagRecord{
 				Repository: r.name, Name: tag.Name, Digest: image.Digest, MediaType: image.MediaType,
-				content: image.content, Modified: tag.Modified,
+				content: image.content, AbsentChildren: image.AbsentChildren, Modified: tag.Modified,
 			}, nil
 		case !errors.Is(err, client.ErrNotFound):
 			return nil, err

@@ -12,10 +12,10 @@ package backup
 
 import (
 	"encoding/json"
-	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 const formatVersion = 1
@@ -88,11 +88,12 @@ type blobRecord struct {
 type tagRecord struct {
 	Repository string `json:"repository"`
 	Name       string `json:"name"`
-	// Digest, MediaType and content describe the manifest.
+	// Digest, MediaType, content and AbsentChildren describe the manifest.
 	Digest    string `json:"digest"`
 	MediaType string `json:"media_type"`
 	content
-	Modified time.Time `json:"modified,omitzero"`
+	AbsentChildren []string  `json:"absent_children,omitempty"`
+	Modified       time.Time `json:"modified,omitzero"`
 }
 
 // getPath returns the path by which a prefix selects r.
@@ -134,7 +135,7 @@ func getContent(file *client.File) content { return content{SHA256: file.SHA256,
 
 func (c *Counts) addRecord(r record) {
 	switch {
-	case r.File != nil && r.File.Size == 0 && strings.HasSuffix(r.File.Path, "/"): // a directory marker
+	case r.File != nil && core.IsDirectoryMarker(core.Path(r.File.Path), r.File.Size):
 	case r.File != nil:
 		c.FileCount++
 	case r.Image != nil:

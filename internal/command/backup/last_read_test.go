@@ -43,5 +43,5 @@ func TestCreateRecordsNoReads(t *testing.T) {
 	manifest, err := c.remote.GetManifest(t.Context(), testRepository, "v1")
 	require.NoError(t, err)
 	require.NoError(t, manifest.Close())
-	require.Len(t, c.listReadPaths(), 2)
+	require.Len(t, c.listReadPaths(), 3, "the file, the tag and the manifest")
 }

@@ -36,6 +36,8 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 		_ = existing.Close()
 		if existing.SHA256 == tag.SHA256 {
 			return nil
+		} else if !r.mode.Overwrites {
+			return errDiffers
 		}
 	} else if ignoreAbsence(err) != nil {
 		return err
@@ -46,7 +48,7 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	}
 	err = r.remote.PutManifest(ctx, tag.Repository, client.Manifest{
 		Digest: tag.Digest, MediaType: tag.MediaType, Data: data,
-		Modified: tag.Modified, KeepsExistingTags: !r.mode.Overwrites,
+		Modified: tag.Modified, AbsentChildren: tag.AbsentChildren, KeepsExistingTags: !r.mode.Overwrites,
 	}, tag.Name)
 	if errors.Is(err, client.ErrPrecondition) {
 		return errDiffers
