@@ -6,6 +6,8 @@
 
 **Cause.** Only a success of the same content cleared a repeated failure.
 
-**Fix.** Any successful conversion looks that content up, and clears the failure if it needs no conversion any more.
+**Fix.** Each pass of a converter looks that content up, and clears the failure if it needs no conversion any more.
+
+**First attempt.** A lookup after each successful conversion did not help, because the third replicas of small files are copied in batches.
 
 **Test.** `TestFailedConversionOfDeletedContentIsForgotten`.

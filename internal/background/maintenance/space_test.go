@@ -242,7 +242,7 @@ func TestFailedConversionOfDeletedContentIsForgotten(t *testing.T) {
 			files.lacksInodes.Store(false)
 		}
 		for saveCount := range 40 {
-			c.saveRandomFiles(1, spaceBlockSize)
+			c.saveRandomFiles(1, 100) // gets its third replica in a batch
 			time.Sleep(250 * time.Millisecond)
 			require.False(t, saveCount > 30 && slices.ContainsFunc(c.Nodes, isFailing))
 		}

@@ -16,8 +16,8 @@ type conversionFailures struct {
 	recent *lru.Cache[core.Fingerprint, struct{}]
 	// repeated names the last conversion that has failed twice, until it succeeds.
 	repeated atomic.Pointer[core.Fingerprint]
-	// hasLastFailed covers a queue of failing conversions that is longer than recent.
-	hasLastFailed atomic.Bool
+	// last names the last conversion, if it has failed. It covers a queue of failing ones that is longer than recent.
+	last atomic.Pointer[core.Fingerprint]
 }
 
 func newConversionFailures() *conversionFailures {
@@ -26,19 +26,28 @@ func newConversionFailures() *conversionFailures {
 }
 
 func (f *conversionFailures) recordFailure(fingerprint core.Fingerprint) {
-	f.hasLastFailed.Store(true)
+	f.last.Store(&fingerprint)
 	if isRepeated, _ := f.recent.ContainsOrAdd(fingerprint, struct{}{}); isRepeated {
 		f.repeated.Store(&fingerprint)
 	}
 }
 
 func (f *conversionFailures) recordSuccess(fingerprint core.Fingerprint) {
-	f.hasLastFailed.Store(false)
+	f.last.Store(nil)
 	if repeated := f.repeated.Load(); repeated != nil && *repeated == fingerprint {
 		f.repeated.CompareAndSwap(repeated, nil)
 	}
 }
 
+// forgetFailures clears the failures of the content for which isObsolete returns true.
+func (f *conversionFailures) forgetFailures(isObsolete func(core.Fingerprint) bool) {
+	for _, failure := range []*atomic.Pointer[core.Fingerprint]{&f.last, &f.repeated} {
+		if fingerprint := failure.Load(); fingerprint != nil && isObsolete(*fingerprint) {
+			failure.CompareAndSwap(fingerprint, nil)
+		}
+	}
+}
+
 func (f *conversionFailures) isUnresolved() bool {
-	return f.hasLastFailed.Load() || f.repeated.Load() != nil
+	return f.last.Load() != nil || f.repeated.Load() != nil
 }

@@ -64,6 +64,9 @@ func (c *converter) runPasses(ctx context.Context) {
 	for ctx.Err() == nil && (len(c.cursors) > 0 || core.Sleep(ctx, c.epochs.Interval()/2)) {
 		_, membersChanged := c.config.Members.ListMembers()
 		shardChanged := c.leader.Changed()
+		c.conversionFailures.forgetFailures(func(fingerprint core.Fingerprint) bool {
+			return c.isConversionObsolete(ctx, fingerprint)
+		})
 		var classes []redundancy.Class
 		err := c.leader.Read(func(reader *shard.Reader) { classes = index.ListClasses(reader) })
 		classes = slices.DeleteFunc(classes, func(class redundancy.Class) bool { return !c.needsConversion(class) })
@@ -124,7 +127,6 @@ func (c *converter) convertContent(ctx context.Context, stored core.Content) {
 	_, err := c.repairContent(ctx, goal{fingerprint: fingerprint, isConversion: true})
 	if err == nil {
 		c.conversionFailures.recordSuccess(fingerprint)
-		c.resolveObsoleteFailure(ctx)
 	}
 	if c.countFailure(ctx, err) {
 		c.conversionFailures.recordFailure(fingerprint)
@@ -136,17 +138,14 @@ func (c *converter) convertContent(ctx context.Context, stored core.Content) {
 	}
 }
 
-// resolveObsoleteFailure forgets the repeated failure if its content was deleted, or converted by another node.
-func (r *Repairer) resolveObsoleteFailure(ctx context.Context) {
-	repeated := r.conversionFailures.repeated.Load()
-	if repeated == nil {
-		return
+// isConversionObsolete reports whether the content of fingerprint was deleted, or has its final scheme.
+func (r *Repairer) isConversionObsolete(ctx context.Context, fingerprint core.Fingerprint) bool {
+	entry, err := r.index.Lookup(ctx, fingerprint)
+	if err != nil {
+		return errors.Is(err, core.ErrContentMissing)
 	}
-	entry, err := r.index.Lookup(ctx, *repeated)
 	class := entry.GetClass()
-	if errors.Is(err, core.ErrContentMissing) || err == nil && (class.IsReleased || r.GetTopology().IsFinal(class)) {
-		r.conversionFailures.repeated.CompareAndSwap(repeated, nil)
-	}
+	return class.IsReleased || r.GetTopology().IsFinal(class)
 }
 
 // addThirdReplicas copies the small content of page with one call for each target, and lists all copies with one
