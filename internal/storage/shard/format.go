@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
 //msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
 //msgp:vartuple remnant rangeCopy Inventory plannedRange RecoveryPlan rangeBoundary neighborRequest
-//msgp:vartuple termReport datedSum sumReport writeTime
+//msgp:vartuple termReport datedSum sumReport writeTime expiryGap
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
 // Kind names a key space and the state machine that runs on it.
@@ -94,6 +94,8 @@ type state struct {
 	// LostAtSplit is ignored. Only formats 2 and 3 set it.
 	LostAtSplit []core.NodeID
 	Sum         datedSum
+	// ExpiryGaps are the exceptions from ExpiryFloor, in order (expiry_gap.go). The slice is immutable.
+	ExpiryGaps []expiryGap
 }
 
 // datedSum is a shard's part of the sum of its kind (change_sum.go).
@@ -295,6 +297,14 @@ type absorbRequest struct {
 type pruneRequest struct {
 	ResultFloor uint64
 	ExpiryFloor uint64
+	// KeepsGaps is false in formats 1 to 3.
+	KeepsGaps bool
+}
+
+// expiryGap is the partitions of expiringResultTable from Start up to End, none of which has lost a result.
+type expiryGap struct {
+	Start uint64
+	End   uint64
 }
 
 type forceRequest struct {

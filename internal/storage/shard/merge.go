@@ -193,7 +193,7 @@ func (a *application) applyAbsorb(absorb *absorbRequest) (Descriptor, error) {
 	r.clearCaches()
 	left.Floor = max(left.Floor, right.Floor)
 	left.ResultFloor = max(left.ResultFloor, right.ResultFloor)
-	left.ExpiryFloor = max(left.ExpiryFloor, right.ExpiryFloor)
+	left.mergeExpiryFloor(right)
 	coverage.Mark("shards merged")
 	left.Counters.Add(right.Counters)
 	left.Sum.addSum(&right.Sum)

@@ -28,7 +28,7 @@ func (a *application) applyOnce(command *operation) result {
 	switch {
 	case isRecorded && (command.IsSpeculative || command.MayMiss || !recorded.IsProvisional):
 		coverage.Mark("repeated command got its recorded result")
-	case row.Partition < prunedBelow:
+	case row.Partition < prunedBelow && !a.isInExpiryGap(command):
 		coverage.Mark("command refused after its result was pruned")
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age",
 			core.ErrOutcomeUnknown))
@@ -85,12 +85,18 @@ func newPruneCommand(kind Kind) Command[pruneRequest, codec.Empty] {
 	return NewCommand[pruneRequest, codec.Empty](kind, codePrune)
 }
 
-func (p *pruneRequest) listSpans(kind Kind) []span {
-	var spans []span
-	for _, end := range []Row{
-		{Table: resultTable, Partition: p.ResultFloor}, {Table: expiringResultTable, Partition: p.ExpiryFloor},
-	} {
-		spans = append(spans, span{(&Row{Table: end.Table}).appendBound(nil, kind), end.appendBound(nil, kind)})
+// listSpans omits gaps, to which later commands may add results.
+func (p *pruneRequest) listSpans(kind Kind, gaps []expiryGap) []span {
+	makeSpan := func(table Table, start, end uint64) span {
+		lower, upper := Row{Table: table, Partition: start}, Row{Table: table, Partition: end}
+		return span{lower.appendBound(nil, kind), upper.appendBound(nil, kind)}
+	}
+	spans, start := []span{makeSpan(resultTable, 0, p.ResultFloor)}, uint64(0)
+	for _, gap := range append(slices.Clip(gaps), expiryGap{Start: p.ExpiryFloor}) {
+		if end := min(gap.Start, p.ExpiryFloor); start < end {
+			spans = append(spans, makeSpan(expiringResultTable, start, end))
+		}
+		start = gap.End
 	}
 	return spans
 }
@@ -98,7 +104,7 @@ func (p *pruneRequest) listSpans(kind Kind) []span {
 // matchesResults reports whether the request would remove a result of the leader's shard.
 func (p *pruneRequest) matchesResults(leader *Leader) (hasMatch bool, err error) {
 	err = leader.Read(func(reader *Reader) {
-		for _, bounds := range p.listSpans(reader.descriptor.Kind) {
+		for _, bounds := range p.listSpans(reader.descriptor.Kind, nil) {
 			for range reader.scanRaw(bounds) {
 				hasMatch = true
 				return
@@ -111,9 +117,9 @@ func (p *pruneRequest) matchesResults(leader *Leader) (hasMatch bool, err error)
 // applyPrune removes old results, and in the same entry starts to refuse their commands.
 func applyPrune(tx *Transaction, _ Key, prune *pruneRequest) (codec.Empty, error) {
 	tx.state.ResultFloor = max(tx.state.ResultFloor, prune.ResultFloor)
-	tx.state.ExpiryFloor = max(tx.state.ExpiryFloor, prune.ExpiryFloor)
+	tx.raiseExpiryFloor(prune)
 	tx.state.Floor = max(tx.state.Floor, core.Epoch(prune.ResultFloor))
-	for _, bounds := range prune.listSpans(tx.descriptor.Kind) {
+	for _, bounds := range prune.listSpans(tx.descriptor.Kind, tx.state.ExpiryGaps) {
 		tx.deleteRows(bounds)
 	}
 	return codec.Empty{}, nil
@@ -131,7 +137,7 @@ func pruneResults(ctx context.Context, leader *Leader) {
 		}
 		prune := &pruneRequest{
 			ResultFloor: max(uint64(epochs.Now()), retainedEpochs) - retainedEpochs,
-			ExpiryFloor: uint64(now / expiryPeriod),
+			ExpiryFloor: uint64(now / expiryPeriod), KeepsGaps: true,
 		}
 		isNeeded, err := prune.matchesResults(leader)
 		if getFloorLimit := leader.replica.machine.GetFloorLimit; isNeeded && getFloorLimit != nil {
