@@ -62,7 +62,7 @@ func parseJSONWrite(body []byte, request *writeRequest) (remainder []byte, isFou
 }
 
 func decodeLine(line []byte, operation *wire.Operation) error {
-	if len(line) > maxLineLength {
+	if line = bytes.TrimRight(line, " \t\r"); len(line) > maxLineLength {
 		return fmt.Errorf("line has %d bytes, the limit is %d", len(line), maxLineLength)
 	}
 	if !utf8.Valid(line) { // The JSON decoder would substitute U+FFFD, and so name another path.
