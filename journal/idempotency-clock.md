@@ -17,8 +17,8 @@ the bound never moves back.
 
 Raft messages carry the sender's time, so the median costs nine bytes a message. We chose it, and
 expiring links and retention use it too. `TestExpiringResultOutlivesEpochsAndOneWrongClock` covers
-the jump. Remaining exposure: if a majority of a shard's voters run far ahead at once, keyed writes to
-that shard are refused until real time catches up.
+the jump. If a majority of a shard's voters run far ahead at once, the shard
+[keeps gaps below the bound](bugs/clocks-ahead-blocked-keyed-writes.md).
 
 The reclaim delay counts epochs for the same reason: a release stamped by a clock that was a year
 ahead would have kept its bytes for a year.

@@ -108,67 +108,6 @@ func (z *Attributes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Backoff) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Min"
-	o = append(o, 0x82, 0xa3, 0x4d, 0x69, 0x6e)
-	o = msgp.AppendDuration(o, z.Min)
-	// string "Max"
-	o = append(o, 0xa3, 0x4d, 0x61, 0x78)
-	o = msgp.AppendDuration(o, z.Max)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Backoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Min":
-			z.Min, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Min")
-				return
-			}
-		case "Max":
-			z.Max, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Max")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Backoff) Msgsize() (s int) {
-	s = 1 + 4 + msgp.DurationSize + 4 + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *BlobID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, (z)[:])

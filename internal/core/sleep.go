@@ -17,6 +17,8 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+//msgp:ignore Backoff
+
 // Backoff doubles the delay between attempts from Min to Max.
 type Backoff struct{ Min, Max time.Duration }
 
