@@ -22,3 +22,6 @@ and gained a case after the link.
 
 **Rejected:** A sweep that finishes interrupted completions could overwrite later writes. Renewing the marker at each retry fails
 when the marker's shard is down too.
+
+**Failed attempt:** The first version listed every committed upload. `TestFaults/coordinator` then found one whose object was linked, and
+whose abort got `NoSuchUpload`. The listing now asks for the result of each commit.

@@ -27,6 +27,8 @@ const (
 var (
 	// errRevoked has a class that no link fails with, because only the class survives in a recorded result.
 	errRevoked = fmt.Errorf("%w: the commit of the upload was revoked", core.ErrForbidden)
+	// errUndecided has no class, so it is not recorded.
+	errUndecided = errors.New("the commit of the upload has no result")
 
 	errCompletionInProgress = serviceUnavailable.errorf("a completion of the upload is in progress")
 )

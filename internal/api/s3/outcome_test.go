@@ -87,6 +87,7 @@ func TestCompletionInterruptedAfterItsLinkStaysSuccessful(t *testing.T) {
 				}
 				require.NoError(s, s.completeUpload(s.upload))
 				s.putObject("key", []byte("later"))
+				require.Zero(s, s.countUploads())
 				time.Sleep(2 * time.Minute)
 				resolveCommit(s)
 				require.Empty(s, s.listHiddenFiles("parts/"))

@@ -76,11 +76,6 @@ func (u upload) isCommitted() bool {
 	return u.Attributes.Metadata[uploadListHashKey] != "" && !u.isCompleted()
 }
 
-// isListed omits a commit of disk format 3, which leaves the marker of a successful completion in that state.
-func (u upload) isListed() bool {
-	return !u.isCompleted() && (!u.isCommitted() || u.getCommitID() != "")
-}
-
 func (u upload) getCreationTime() core.Timestamp {
 	milliseconds, _ := strconv.ParseInt(u.getID()[:12], 16, 64) // written by createUpload
 	return core.Timestamp(milliseconds)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -101,10 +102,32 @@ func (c *call) listUploads() error {
 		if err != nil {
 			return err
 		}
+		listing.Files = c.selectUnfinished(listing.Files)
 		result.addMarkers(listing, uploadMarkerPrefix+c.path)
 		request.After, request.Limit = listing.Next, result.MaxUploads-len(result.Uploads)-len(result.CommonPrefixes)
 	}
 	return c.writeResult("ListMultipartUploadsResult", result)
+}
+
+// selectUnfinished omits the markers of uploads whose objects are known to be linked. It decides no commit.
+func (c *call) selectUnfinished(markers []core.File) []core.File {
+	var queries []volume.Refusal
+	for _, marker := range markers {
+		if current := (upload{marker}); current.isCommitted() {
+			queries = append(queries, volume.Refusal{Target: current.buildObjectTarget(), Err: errUndecided})
+		}
+	}
+	outcomes, unfinished := c.Volume.RecallAll(c.ctx, queries), markers[:0]
+	for _, marker := range markers {
+		isLinked := upload{marker}.isCompleted()
+		if (upload{marker}).isCommitted() {
+			isLinked, outcomes = outcomes[0].Err == nil, outcomes[1:]
+		}
+		if !isLinked {
+			unfinished = append(unfinished, marker)
+		}
+	}
+	return unfinished
 }
 
 // addMarkers appends a page of markers, whose keys start after bucketPrefix.
@@ -122,11 +145,10 @@ func (r *listUploadsResult) addMarkers(listing core.Listing, bucketPrefix core.P
 		r.CommonPrefixes = append(r.CommonPrefixes, commonPrefix{key})
 	}
 	for _, marker := range listing.Files {
-		if key, id := splitPath(marker.Path); (upload{marker}).isListed() {
-			r.Uploads = append(r.Uploads, uploadEntry{
-				Key: key, UploadID: id, Initiated: formatTime(marker.Modified), StorageClass: storageClass,
-			})
-		}
+		key, id := splitPath(marker.Path)
+		r.Uploads = append(r.Uploads, uploadEntry{
+			Key: key, UploadID: id, Initiated: formatTime(upload{marker}.getCreationTime()), StorageClass: storageClass,
+		})
 	}
 	r.IsTruncated = listing.Next != ""
 	r.NextKeyMarker, r.NextUploadIDMarker = splitPath(listing.Next)
