@@ -3,11 +3,14 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -41,6 +44,9 @@ type ReadOptions struct {
 	Offset, Length int64
 	// IfMatch requires that the path has this SHA-256.
 	IfMatch string
+	// NeedsAllAttributes makes Reader.File what List returns for the version that is read. Nodes before disk format 4
+	// ignore it.
+	NeedsAllAttributes bool
 }
 
 // Stat returns the file at path, or ErrNotFound.
@@ -64,6 +70,10 @@ func decodeFile(path string, response *http.Response) (file File, offset int64, 
 		_, err = fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/%d", &offset, new(int64), &file.Size)
 	} else if isFramed(response) {
 		file.Size, err = strconv.ParseInt(header.Get(wire.SizeHeader), 10, 64)
+	}
+	if description := header.Get(wire.FileDescriptionHeader); description != "" && err == nil {
+		file = File{}
+		err = json.NewDecoder(base64.NewDecoder(base64.StdEncoding, strings.NewReader(description))).Decode(&file)
 	}
 	if err != nil || file.Size < 0 || len(file.SHA256) != 2*sha256.Size {
 		return File{}, 0, fmt.Errorf("the response of %s lacks a valid size or SHA-256", response.Request.URL.Host)

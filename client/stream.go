@@ -46,6 +46,9 @@ func (c *Client) openStream(
 		method: http.MethodGet, route: route, header: http.Header{}, isStreamed: true, earlierFailures: failures.recent,
 	}
 	setCondition(call.header, "If-Match", options.IfMatch)
+	if options.NeedsAllAttributes {
+		call.header.Set(wire.DescribeFileHeader, "true")
+	}
 	switch {
 	case options.Length > 0:
 		call.header.Set("Range", fmt.Sprintf("bytes=%d-%d",

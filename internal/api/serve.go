@@ -25,9 +25,11 @@ func ServeFile(
 }
 
 // ServeEncodedFile is ServeFile, except that a client which asks for zstd frames gets content as it is stored.
-func ServeEncodedFile(w http.ResponseWriter, r *http.Request, source FileSource, path core.Path) error {
+func ServeEncodedFile(
+	w http.ResponseWriter, r *http.Request, source FileSource, path core.Path, amendHeader func(http.Header, core.File),
+) error {
 	w.Header().Set("Vary", "Accept-Encoding, "+wire.AcceptFramesHeader)
-	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: acceptsZstd(r.Header)}, nil)
+	return serveRead(w, r, source, path, &fileRead{header: r.Header, acceptsZstd: acceptsZstd(r.Header)}, amendHeader)
 }
 
 func serveRead(

@@ -1,6 +1,8 @@
 package native
 
 import (
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -41,7 +44,12 @@ func (h handler) serveFile(w http.ResponseWriter, r *http.Request, text string) 
 	if err != nil {
 		return err
 	}
-	return api.ServeEncodedFile(w, r, h.volume, path)
+	return api.ServeEncodedFile(w, r, h.volume, path, func(header http.Header, file core.File) {
+		if r.Header.Get(wire.DescribeFileHeader) == "true" {
+			description, _ := json.Marshal(newFileBody(file)) // never fails for this type
+			header.Set(wire.FileDescriptionHeader, base64.StdEncoding.EncodeToString(description))
+		}
+	})
 }
 
 func (h handler) serveListing(w http.ResponseWriter, r *http.Request) error {

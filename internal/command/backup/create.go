@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -12,15 +11,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/command/compare"
 )
 
-// A backup tries to read at most maxReadAttempts versions of a path or tag, and opens at most maxOpenAttempts for each.
-const (
-	maxReadAttempts = 8
-	maxOpenAttempts = 256
-)
+// maxReadAttempts bounds the versions of one path or tag that a run tries to read.
+const maxReadAttempts = 8
 
 var errUnstable = errors.New("it was overwritten or deleted during every attempt")
 
@@ -38,7 +33,11 @@ type creator struct {
 // rest, and returns both its summary and an error.
 func Create(ctx context.Context, remote *client.Client, options Options) (*Summary, error) {
 	ctx = client.KeepLastRead(ctx)
-	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC()}
+	source, err := fetchIdentity(ctx, remote)
+	if err != nil {
+		return nil, err
+	}
+	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC(), Cluster: source}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
 	steps := []func(context.Context) error{
@@ -64,12 +63,7 @@ func Create(ctx context.Context, remote *client.Client, options Options) (*Summa
 // checkTarget refuses a store that the cluster itself serves, under whatever address.
 func (c *creator) checkTarget(ctx context.Context) error {
 	target, err := c.Store.identifyCluster(ctx)
-	if err != nil || target.IDHash == "" {
-		return err
-	}
-	var source schema.ClusterIdentity
-	if err := c.remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &source); err != nil ||
-		source != target {
+	if err != nil || target.IDHash == "" || target != c.segments.summary.Cluster {
 		return err
 	}
 	return errors.New("the S3 endpoint is this cluster, so the backup would be lost with it; " +
@@ -123,24 +117,22 @@ func (c *creator) copyFile(ctx context.Context, file *client.File) error {
 	return errUnstable
 }
 
-// openVersion reads the path of file, and updates file to a version with that content. Only a listing has all
-// attributes, so it repeats until the read agrees with the listing before or after it.
+// openVersion reads the path of file. If that has another content by now, it updates file.
 func (c *creator) openVersion(ctx context.Context, file *client.File) (*client.Reader, error) {
-	for range maxOpenAttempts {
-		reader, err := c.remote.Get(ctx, file.Path, nil)
-		if err != nil || reader.SHA256 == file.SHA256 {
-			return reader, err
-		}
-		current, err := compare.StatWithHeaders(ctx, c.remote, file.Path)
-		if err != nil {
-			return nil, errors.Join(err, reader.Close())
-		}
-		if *file = current; reader.SHA256 == file.SHA256 {
-			return reader, nil
-		}
-		_ = reader.Close()
+	reader, err := c.remote.Get(ctx, file.Path, nil)
+	if err != nil || reader.SHA256 == file.SHA256 {
+		return reader, err
 	}
-	return nil, errUnstable
+	_ = reader.Close() // Only this rare case requests the attributes, whose header may exceed a proxy's limit.
+	if reader, err = c.remote.Get(ctx, file.Path, &client.ReadOptions{NeedsAllAttributes: true}); err != nil {
+		return nil, err
+	}
+	*file = reader.File
+	// Of a node before disk format 4, only the listing has all attributes.
+	if listed, err := compare.StatWithHeaders(ctx, c.remote, file.Path); err == nil && listed.SHA256 == file.SHA256 {
+		*file = listed
+	}
+	return reader, nil
 }
 
 // copyContent makes the store hold expected, or else whatever open yields.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -28,6 +29,8 @@ type Summary struct {
 	Prefix   string    `json:"prefix"`
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
+	// Cluster is the source. The backups of the releases before disk format 4 lack it.
+	Cluster schema.ClusterIdentity `json:"cluster,omitzero"`
 	Counts
 	// CopiedCount and CopiedBytes measure the distinct files and blobs that the store lacked.
 	CopiedCount int64 `json:"copied_count"`
@@ -115,6 +118,16 @@ func (r record) getName() string {
 		return r.Tag.Repository + ":" + r.Tag.Name
 	}
 	return r.File.Path
+}
+
+func (r record) getModified() time.Time {
+	switch {
+	case r.Image != nil:
+		return r.Image.Modified
+	case r.Tag != nil:
+		return r.Tag.Modified
+	}
+	return r.File.Modified
 }
 
 // listContents returns the bytes that r owns. Those of a tag belong to its image.

@@ -192,7 +192,7 @@ func TestRestoreContinuesAfterAnUnavailableItem(t *testing.T) {
 	require.EqualValues(t, 1, result.PolicyCount)
 }
 
-func TestPathThatChangesTwiceKeepsItsHeaders(t *testing.T) {
+func TestPathThatAlwaysChangesKeepsItsHeaders(t *testing.T) {
 	cluster := startCluster(t)
 	var versionCount atomic.Int64
 	saveVersion := func() {
@@ -202,19 +202,13 @@ func TestPathThatChangesTwiceKeepsItsHeaders(t *testing.T) {
 		require.NoError(t, err)
 	}
 	saveVersion()
-	beforeRead, beforeListing := sync.OnceFunc(saveVersion), sync.OnceFunc(saveVersion)
-	proxied := cluster.useProxy(cluster.RootToken, func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path == "/v1/batch/read" {
-			beforeRead()
-		} else if r.URL.Query().Get("prefix") == "team/file" {
-			beforeListing()
-		}
+	proxied := cluster.useProxy(cluster.RootToken, func(http.ResponseWriter, *http.Request) bool {
+		saveVersion()
 		return false
 	})
 	options, _ := newOptions(directoryStore{t.TempDir()})
 	records, err := readSegment(t.Context(), options.Store, proxied.createBackup(options).Segments[0], "")
 	require.NoError(t, err)
-	require.EqualValues(t, 3, versionCount.Load())
 	file := records[0].File
 	require.Equal(t, describeBytes([]byte(file.Headers["content-language"])), getContent(file))
 }

@@ -159,3 +159,11 @@ func getStatus(err error) int {
 	}
 	return 0
 }
+
+// fetchIdentity returns the zero value for a release without that route.
+func fetchIdentity(ctx context.Context, remote *client.Client) (identity schema.ClusterIdentity, err error) {
+	if err = remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &identity); isRefusal(err) {
+		err = nil
+	}
+	return identity, err
+}

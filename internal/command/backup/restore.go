@@ -13,7 +13,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 const maxUploadAttempts = 3
@@ -49,7 +48,7 @@ type restorer struct {
 	// result and restoredUsage are guarded by job.mu.
 	result RestoreResult
 	// restoredUsage is the part of result under the prefix of each policy that may delete data.
-	restoredUsage map[string]*schema.Usage
+	restoredUsage map[string]*restoredUsage
 }
 
 // Restore saves the records of a backup, and deletes nothing. Each save declares its hash, so the cluster
@@ -65,7 +64,7 @@ func Restore(
 	r := restorer{job: newJob(options), remote: remote, mode: mode, result: RestoreResult{ID: summary.ID}}
 	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
-	r.restoredUsage = map[string]*schema.Usage{}
+	r.restoredUsage = map[string]*restoredUsage{}
 	r.latestDefaultTime = summary.Started.Add(-time.Duration(summary.TagCount) * time.Millisecond)
 	if !r.isAdmin {
 		options.OnWarning(errors.New("S3 headers are left out, because the token lacks the admin grant"))

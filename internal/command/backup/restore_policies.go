@@ -7,8 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"time"
 )
 
 var errPolicyOmitted = errors.New("the policy is left out")
@@ -23,6 +22,8 @@ type policyPlan struct {
 	existing map[policyKind][]policy
 	// omitted holds the policies without which the rules that they limit must not be set.
 	omitted []plannedPolicy
+	// isSource means that the backup is of this cluster.
+	isSource bool
 }
 
 type plannedPolicy struct {
@@ -32,6 +33,8 @@ type plannedPolicy struct {
 	mayDelete bool
 	// coversExistingData means that the prefix was not empty at the start of the restore.
 	coversExistingData bool
+	// wasRemoved means that the rule mayDelete, and that it was removed from this cluster since the backup.
+	wasRemoved bool
 }
 
 // planPolicies reports the policies that cannot be restored, and orders the others.
@@ -58,6 +61,12 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 			return plan, err
 		}
 	}
+
+	identity, err := fetchIdentity(ctx, r.remote)
+	if err != nil {
+		return nil, err
+	}
+	plan.isSource = identity.IDHash != "" && identity == summary.Cluster
 
 	// A protection that scope inherits is restored under another prefix, but it is compared with that of its own.
 	inheritsDifference := slices.ContainsFunc(summary.Policies[protectionKind.name], func(p policy) bool {
@@ -99,16 +108,17 @@ func findSamePrefix(policies []policy, p policy) policy {
 // planChange adds p, which the cluster lacks, to plan.
 func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPolicy) error {
 	if p.mayDelete = plan.mayDelete(p); p.mayDelete {
-		r.restoredUsage[p.getPrefix()] = &schema.Usage{}
+		r.restoredUsage[p.getPrefix()] = &restoredUsage{}
 		usage, err := r.fetchUsage(ctx, p.getPrefix())
 		if err != nil {
 			return err
 		}
 		p.coversExistingData = usage.FileCount+usage.LogicalBytes > 0
+		p.wasRemoved = plan.isSource && findSamePrefix(plan.existing[p.kind], p.policy) == nil
 	}
 	// The trash must take what the restore overwrites. A check that fails now is repeated after the data.
 	if slices.ContainsFunc(plan.existing[ruleKind], p.limitsRule) && !plan.shortensTrash(p) &&
-		r.checkDeletes(ctx, p) == nil {
+		!p.wasRemoved && r.checkDeletes(ctx, p) == nil {
 		plan.beforeData = append(plan.beforeData, p)
 	} else {
 		plan.afterData = append(plan.afterData, p)
@@ -134,6 +144,12 @@ func (p plannedPolicy) limitsRule(rule policy) bool {
 func (r *restorer) setPolicies(ctx context.Context, plan *policyPlan, policies []plannedPolicy) error {
 	current := map[policyKind][]policy{}
 	for _, p := range policies {
+		if p.wasRemoved && r.restoredUsage[p.getPrefix()].maxAge >= time.Duration(p.getDuration("max_age")) {
+			r.OnWarning(fmt.Errorf("%q: the retention rule stays removed, because the backup has data beyond its age",
+				p.getPrefix()))
+			plan.omitted = append(plan.omitted, p)
+			continue
+		}
 		var err error
 		if _, isFetched := current[p.kind]; !isFetched {
 			if current[p.kind], err = p.kind.fetchPolicies(ctx, r.remote); err != nil {

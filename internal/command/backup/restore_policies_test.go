@@ -3,11 +3,14 @@ package backup
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/client"
 )
 
 func TestRestoreShortensNoTrash(t *testing.T) {
@@ -87,4 +90,21 @@ func TestRestoreKeepsPolicyThatChangesDuringIt(t *testing.T) {
 	})
 	require.ErrorContains(t, proxied.restoreLatest(options, RestoreMode{}), "left out 1 items")
 	require.Equal(t, "1y", cluster.readState().policies[2][0].getField("max_age"))
+}
+
+func TestRemovedRuleStaysRemovedIfItWouldDeleteRestoredFiles(t *testing.T) {
+	source, destination := startCluster(t), startCluster(t)
+	_, err := source.remote.Put(t.Context(), "team/old", strings.NewReader("1"),
+		&client.WriteOptions{Modified: time.Now().Add(-2 * time.Hour)})
+	require.NoError(t, err)
+	source.setPolicies("retention?prefix=team/&max_age=1h")
+	options, warnings := newOptions(directoryStore{t.TempDir()})
+	source.createBackup(options)
+	require.NoError(t, destination.restoreLatest(options, RestoreMode{}))
+	require.Equal(t, source.readState(), destination.readState())
+
+	source.deleteResources("/v1/files/team/old", "/v1/retention?prefix=team/")
+	require.NoError(t, source.restoreLatest(options, RestoreMode{}))
+	require.Empty(t, source.readState().policies[2])
+	require.Contains(t, warnings.String(), "stays removed")
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 
@@ -60,12 +61,20 @@ func (r *restorer) previewDeletes(ctx context.Context, p plannedPolicy) (bool, e
 	return len(preview.Examples)+len(preview.ImageExamples) > 0, err
 }
 
+// restoredUsage measures the restored records under a prefix.
+type restoredUsage struct {
+	schema.Usage
+	// maxAge is the longest time since a record's modification.
+	maxAge time.Duration
+}
+
 // addRestoredUsage counts item as the cluster's usage does, which includes directory markers. It requires job.mu.
 func (r *restorer) addRestoredUsage(item record) {
 	for prefix, usage := range r.restoredUsage {
 		if !strings.HasPrefix(item.getPath(), prefix) {
 			continue
 		}
+		usage.maxAge = max(usage.maxAge, time.Since(item.getModified()))
 		if item.File != nil {
 			usage.FileCount++
 		}
