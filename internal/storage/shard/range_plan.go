@@ -82,8 +82,13 @@ func (s *Store) AssessRanges(inventories map[core.NodeID]Inventory, members, los
 		case planned.createsShard():
 			required = append(required, members...) // Any of them might have a replica.
 		case planned.Action == forceShard, keys.Kind == Control && !keys.HasQuorumWithout(p.listSilentNodes(keys)):
-			owner, _ := p.shards.Lookup(keys.Kind, keys.Start)
-			required = append(required, p.listSilentNodes(&owner)...)
+			// A replica that has missed splits must not replace the parts that a silent node may have.
+			for _, start := range append(p.shards.listBoundaries(keys.Kind), keys.Start) {
+				if keys.Contains(start) {
+					owner, _ := p.shards.Lookup(keys.Kind, start)
+					required = append(required, p.listSilentNodes(&owner)...)
+				}
+			}
 		}
 		if planned.Action == createEmptyShard && keys.Kind != Control {
 			assessment.LostRanges = append(assessment.LostRanges, keys.describeRange())

@@ -130,6 +130,20 @@ func TestRecoveryTakesEachRangeFromItsNewestCopy(t *testing.T) {
 	}
 }
 
+// Node 3 misses a split. Node 4 has the only current replica of the right half, and is down.
+func TestRecoveryRequiresASilentNodeWithPartOfTheRange(t *testing.T) {
+	runCluster(t, 4, 3, func(c *testCluster) {
+		c.isolateNode(3)
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		c.addVoter("m", 4)
+		time.Sleep(5 * time.Second) // Node 3 gets the published descriptors.
+		for _, node := range []core.NodeID{1, 2, 4} {
+			c.crashNode(node)
+		}
+		require.Equal(c, []core.NodeID{4}, c.assessRanges([]core.NodeID{1, 2}).RequiredNodes)
+	})
+}
+
 func TestRecoveryNamesARangeWithoutACopy(t *testing.T) {
 	for lostKey, expectedRange := range map[Key]string{
 		"a": `the paths from the first to before "m"`, "z": `the paths from "m" to the last`,
