@@ -1,0 +1,13 @@
+# Nodes that were cut off together stayed ready
+
+**Found by** a model's independent test of the operator's commands.
+
+**Symptom.** Two of five nodes answered `/-/ready` with 200 while all their requests failed.
+
+**Cause.** An exchange with any peer counted as contact with the cluster.
+
+**Fix.** A node without a control leader calls up to 32 members. It is not ready once fewer than half have answered for 10 s.
+
+**Cost.** The same happens if most hosts crash and take control's quorum, which a node cannot tell from a partition.
+
+**Test.** `TestNodesThatAreCutOffTogetherAreNotReady`.
