@@ -3,6 +3,7 @@ package fsck_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,14 +18,16 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
-// presenceHook runs the function in hook, if any, before each probe of fsck.
+// presenceHook runs the function in hook, if any, before each of fsck's probes of smallData.
 type presenceHook struct {
 	rpc.Transport
 	hook *atomic.Pointer[func()]
 }
 
 func (h presenceHook) Call(ctx context.Context, address string, request []byte) ([]byte, error) {
-	if hook := h.hook.Load(); hook != nil && bytes.Contains(request, []byte("fsck.presence")) {
+	fingerprint := sha256.Sum256(smallData)
+	isProbe := bytes.Contains(request, []byte("fsck.presence")) && bytes.Contains(request, fingerprint[:])
+	if hook := h.hook.Load(); hook != nil && isProbe {
 		(*hook)()
 		ctx = context.WithoutCancel(ctx)
 	}

@@ -47,8 +47,10 @@ func TestOldDiskFromBeforeASplitNeedsTheHandshake(t *testing.T) {
 		c.startNode(3)
 		c.moveLeader("a", 3)
 		c.waitForShardCount(2)
-		_, err := c.readCounter("z")
-		require.ErrorIs(c, err, core.ErrUnavailable)
+		time.Sleep(time.Minute)
+		right := c.stores[3].ListStatuses()[1]
+		require.Zero(c, right.Leader)
+		require.Equal(c, []core.NodeID{1}, right.AwaitedNodes)
 	})
 }
 
