@@ -162,7 +162,8 @@ func TestRecoveryKeepsARevocationThatOnlyAMirrorHas(t *testing.T) {
 
 func TestWhollyLostShardIsAbandonedOnlyOnRequest(t *testing.T) {
 	for kind, expectedRange := range map[shard.Kind]string{
-		shard.Namespace: "the paths from the first to the last", shard.Index: "the index entries of the hashes from the first",
+		shard.Namespace: "the paths from the first to the last",
+		shard.Index:     "the index entries of the hashes from the first",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := nodetest.Start(t, 6)

@@ -75,7 +75,8 @@ func (a *audit) probeEntries(
 		for position, current := range a.index.LookupAll(ctx, incomplete) {
 			fingerprint := incomplete[position]
 			if current == nil {
-				return nil, nil, fmt.Errorf("%w: the index did not answer for SHA-256 %s", core.ErrUnavailable, fingerprint)
+				return nil, nil, fmt.Errorf("%w: the index did not answer for SHA-256 %s",
+					core.ErrUnavailable, fingerprint)
 			}
 			if !slices.Equal(current.ListLocations(), probed[fingerprint].ListLocations()) {
 				probed[fingerprint], pending = current, append(pending, fingerprint)

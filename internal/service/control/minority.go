@@ -19,7 +19,8 @@ const maxCountedMembers = 32
 // isolationTimeout. The other members may then be serving without it.
 func (s *Service) CheckMajority() error {
 	if since := s.minoritySince.Load(); since != nil && !s.HasLeader() && time.Since(*since) > isolationTimeout {
-		return fmt.Errorf("%w: the node reaches no control leader and fewer than half of the members", core.ErrUnavailable)
+		return fmt.Errorf("%w: the node reaches no control leader and fewer than half of the members",
+			core.ErrUnavailable)
 	}
 	return nil
 }
@@ -40,7 +41,7 @@ func (s *Service) runMajorityChecks(ctx context.Context) {
 	}
 }
 
-// reachesHalfOfMembers ignores the members that control has marked dead. IDs are random, so the first are a fair sample.
+// reachesHalfOfMembers ignores the dead members. IDs are random, so the first are a fair sample.
 func (s *Service) reachesHalfOfMembers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()

@@ -13,7 +13,9 @@ import (
 var restoreCommand = shard.NewCommand[restoreRequest, codec.Empty](shard.Control, 26)
 
 // listRestoreRequests returns the commands that advance a replica with descriptor and counters to the mirror.
-func (m *Mirror) listRestoreRequests(descriptor *shard.Descriptor, counters shard.Counters) (requests []restoreRequest) {
+func (m *Mirror) listRestoreRequests(
+	descriptor *shard.Descriptor, counters shard.Counters,
+) (requests []restoreRequest) {
 	current := m.view.Load()
 	since := cursor{Lineage: computeLineage(descriptor), Version: uint64(counters.Items)}
 	isEmpty := since.Version == 0

@@ -53,7 +53,8 @@ func (s *Store) adoptOwners(owners []Descriptor) {
 		s.shards.Update(owner)
 		for _, r := range s.listReplicas() {
 			current := &r.view.Load().state
-			if owner.Kind == r.machine.Kind && owner.Contains(current.Descriptor.Start) && current.isSupersededBy(&owner) {
+			if owner.Kind == r.machine.Kind && owner.Contains(current.Descriptor.Start) &&
+				current.isSupersededBy(&owner) {
 				s.removeSuperseded(r, owner)
 			}
 		}

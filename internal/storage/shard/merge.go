@@ -34,7 +34,8 @@ func newFreezeCommand(kind Kind) Command[freezeRequest, codec.Empty] {
 }
 
 // MergeLeft starts to merge the shard into its left neighbor. It fails with core.ErrPrecondition
-// for the first shard of a kind, and for one that is large or busy. It changes nothing unless the neighbor accepts a command.
+// for the first shard of a kind, and for one that is large or busy. It changes nothing
+// unless the neighbor accepts a command.
 func (l *Leader) MergeLeft(ctx context.Context) error {
 	if err := l.prepareLeftNeighbor(ctx); err != nil {
 		return err

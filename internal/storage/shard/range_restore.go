@@ -58,14 +58,17 @@ func (s *Store) createShard(ctx context.Context, planned *plannedRange, generati
 // have changed since the inventory. The caller holds the range lock.
 func (s *Store) findSource(keys *Descriptor, action rangeAction) (*remnant, error) {
 	remnants, err := s.listRemnants()
-	remnants = slices.DeleteFunc(remnants, func(retained remnant) bool { return !retained.State.Descriptor.overlaps(keys) })
+	remnants = slices.DeleteFunc(remnants, func(retained remnant) bool {
+		return !retained.State.Descriptor.overlaps(keys)
+	})
 	switch {
 	case err != nil:
 		return nil, err
 	case len(s.listOverlapping(keys)) > 0:
 	case action == createEmptyShard && len(remnants) == 0:
 		return &remnant{State: state{LoggedEpoch: s.endpoint.Epochs().Now()}}, nil
-	case action == restoreRemnant && len(remnants) == 1 && len(subtractRanges(*keys, remnants[0].State.Descriptor)) == 0:
+	case action == restoreRemnant && len(remnants) == 1 &&
+		len(subtractRanges(*keys, remnants[0].State.Descriptor)) == 0:
 		return &remnants[0], nil
 	}
 	return nil, fmt.Errorf("%w: the local copies of the %s keys from %q changed during the recovery",

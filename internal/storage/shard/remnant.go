@@ -69,7 +69,8 @@ func newRemnant(current *state, reader *Reader) *remnant {
 	return &remnant{State: *current, Setting: setting, Last: current.Applied}
 }
 
-// retainRows adds to tx a remnant of the stopped replica r, without the ranges of kept. The caller holds the range lock.
+// retainRows adds to tx a remnant of the stopped replica r, without the ranges of kept. The caller
+// holds the range lock.
 func (s *Store) retainRows(tx *storeWrite, r *replica, kept ...Descriptor) {
 	s.recordRecoveredRange(r)
 	reader := newStoredReader(s.config.DB, &r.state.Descriptor)

@@ -120,7 +120,8 @@ func (s *Store) installSnapshot(ctx context.Context, incoming *state, table *sna
 	}
 	// A replica that this node has no record of may still have existed on a newer disk.
 	var inherited recovery
-	hasTombstone, err := database.Get(s.config.DB, makeReplicaKey(tombstonePrefix, incoming.Descriptor.ID), &Descriptor{})
+	hasTombstone, err := database.Get(s.config.DB, makeReplicaKey(tombstonePrefix, incoming.Descriptor.ID),
+		&Descriptor{})
 	isFirstReplica := previous == nil && !hasTombstone && err == nil
 	if previous != nil && previous.state.Self == incoming.Self {
 		coverage.Mark("snapshot replaced a lagging replica")

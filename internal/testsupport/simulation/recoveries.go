@@ -147,7 +147,8 @@ func (r *recoveryIncident) listSentinelRows(holders []*instance) (rows []sentine
 	}
 	for _, i := range holders {
 		_ = i.callNode(func(_ context.Context, n *node.Node) error { // A failed read only finds fewer rows.
-			return errors.Join(n.Shards.ReadLocal(shard.Namespace, readLinks), n.Shards.ReadLocal(shard.Index, readEntries))
+			return errors.Join(n.Shards.ReadLocal(shard.Namespace, readLinks),
+				n.Shards.ReadLocal(shard.Index, readEntries))
 		})
 	}
 	for _, file := range r.sentinels {
@@ -173,7 +174,8 @@ func (s *simulation) checkSentinelRows(rows []sentinelRow) {
 				return err
 			})
 			if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {
-				s.reportViolation("a forced recovery lost the %s row of %s, which a survivor had", row.kind, row.file.Path)
+				s.reportViolation("a forced recovery lost the %s row of %s, which a survivor had",
+					row.kind, row.file.Path)
 			}
 			return err
 		})
