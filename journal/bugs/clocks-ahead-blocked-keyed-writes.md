@@ -14,4 +14,5 @@ until the longest of those has expired at most. A wrong majority still expires f
 
 **Rejected.** A limit on the rate of the bound does not survive a restart with wrong clocks.
 
-**Test.** `TestKeyedCommandsResumeAfterAllClocksRanAhead`.
+**Test.** `TestKeyedCommandsResumeAfterAllClocksRanAhead`. The gaps hid the mutation `rule-11-trust-one-clock` in 2,500 seeds, because
+the simulation finds it by refused keys. That mutation now disables them too.

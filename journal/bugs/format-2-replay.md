@@ -19,7 +19,7 @@ A script compared the source of all apply functions, and of two levels of their 
 | The same bytes with other attributes are refused under an immutable prefix | Fixed |
 | An immutable signature tag can be moved | Fixed |
 | Trashed links are numbered, and releases dated | Fixed |
-| A registration counts the changes of a node's host and zone | Only decides whether a node rechecks its placement |
+| A registration counts the changes of a node's host and zone | Fixed |
 | The index derives some results from refs, and records no fence | A repeat changes no row either way |
 | Format 1 queued repairs at other times | A surplus request is a needless check, and the classification after the upgrade replaces a missing one |
 
