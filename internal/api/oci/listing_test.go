@@ -38,7 +38,8 @@ func (corruptVolume) Get(context.Context, core.Path, volume.RangeSelector) (core
 func TestListOfImagesIncludesACorruptManifest(t *testing.T) {
 	runWithImage(t, func(t *testing.T, image testImage) {
 		image.pushTag("latest")
-		page, err := ListImages(t.Context(), corruptVolume{image.getVolume()}, ImageQuery{Prefixes: []core.Path{""}, Limit: 9})
+		page, err := ListImages(t.Context(), corruptVolume{image.getVolume()},
+			ImageQuery{Prefixes: []core.Path{""}, Limit: 9})
 		require.NoError(t, err)
 		require.Len(t, page.Images, 1)
 		require.Equal(t, digest.FromBytes(image.manifest).Encoded(), page.Images[0].ManifestSHA256)

@@ -43,7 +43,9 @@ func (n renewal) newTarget(file core.File) volume.Target {
 	if !n.keepsRank {
 		target.Modified = 0
 	}
-	isImageTag := func(tagPath core.Path) bool { return parseSubject(path.Base(string(tagPath)), getDigest(file)) == "" }
+	isImageTag := func(tagPath core.Path) bool {
+		return parseSubject(path.Base(string(tagPath)), getDigest(file)) == ""
+	}
 	if slices.ContainsFunc(n.tagPaths, isImageTag) {
 		delete(target.Attributes.Metadata, keyIsReferrer)
 	} else if len(n.tagPaths) > 0 {

@@ -55,7 +55,8 @@ func TestRestoredIndexMayLackTheChildrenThatItNames(t *testing.T) {
 	runWithImage(t, func(t *testing.T, image testImage) {
 		const url, header = "/v2/app/manifests/index", "X-Restore-Absent"
 		index := image.newIndex(describeItem(imagespec.MediaTypeImageManifest, image.manifest))
-		image.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", url, index.manifest, header, digest.FromBytes(nil).String())
+		image.requireError(400, "MANIFEST_BLOB_UNKNOWN", "PUT", url, index.manifest,
+			header, digest.FromBytes(nil).String())
 		image.requireStatus(201, "PUT", url, index.manifest, header, digest.FromBytes(image.manifest).String())
 		image.requireStatus(201, "PUT", url, index.manifest, header, digest.FromBytes(image.manifest).String())
 		image.requireError(400, "DIGEST_INVALID", "PUT", url, index.manifest, header, "all")

@@ -51,7 +51,10 @@ func (p *retentionPass) applyRule(ctx context.Context) (err error) {
 	if p.graph, err = p.loadInventory(ctx, &admission.Reservation{}); err != nil {
 		return err
 	}
-	p.plan, p.isDeleted = planRetention(p.graph, p.rule, p.now), map[core.Path]bool{}
+	if p.plan, err = p.buildPlan(ctx, p.graph, p.rule, p.now); err != nil {
+		return err
+	}
+	p.isDeleted = map[core.Path]bool{}
 	for {
 		ready := p.plan.takeReady(p.isDeleted)
 		var items []expiredItem
@@ -63,7 +66,8 @@ func (p *retentionPass) applyRule(ctx context.Context) (err error) {
 			items = append(items, expiredItem{tag.file, p.deleteIfUnused, holders})
 		}
 		for _, node := range ready.manifests {
-			items = append(items, expiredItem{node.file, p.chooseManifestDelete(node), []digest.Digest{node.subjectDigest}})
+			holders := []digest.Digest{node.subjectDigest}
+			items = append(items, expiredItem{node.file, p.chooseManifestDelete(node), holders})
 		}
 		if len(items) == 0 {
 			return nil
@@ -74,6 +78,35 @@ func (p *retentionPass) applyRule(ctx context.Context) (err error) {
 			} else if err != nil {
 				return err
 			}
+		}
+	}
+}
+
+// buildPlan repeats planRetention until no signature displaces an untagged image. The signatures that disk format 3
+// and earlier stored lack keyIsReferrer, so only their bytes identify them.
+func (r repository) buildPlan(
+	ctx context.Context, graph inventory, rule *core.Policy, now core.Timestamp,
+) (retentionPlan, error) {
+	isRead := map[core.Path]bool{}
+	for {
+		plan := planRetention(graph, rule, now)
+		unread := slices.DeleteFunc(slices.Clone(plan.newest), func(file core.File) bool { return isRead[file.Path] })
+		if !rule.IsUntaggedOnly || len(plan.manifests) == 0 || len(unread) == 0 {
+			return plan, nil
+		}
+		for _, listed := range unread {
+			isRead[listed.Path] = true
+		}
+		err := runParallel(unread, func(_ int, listed core.File) error {
+			_, name := splitPath(listed.Path)
+			file, err := r.statManifest(ctx, digest.Digest(name))
+			if err == nil {
+				err = r.visitManifest(ctx, file, func(m *manifest) { graph[m.digest].isReferrer = m.isReferrer })
+			}
+			return api.IgnoreNotFound(err)
+		})
+		if err != nil {
+			return retentionPlan{}, err
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
@@ -93,7 +94,9 @@ func TestPullDuringRetentionKeepsTag(t *testing.T) {
 		image.setRule(rule)
 		image.pushTag("latest")
 		time.Sleep(expiredAge)
-		image.applyRuleNow(rule, func(int) { image.requireContent(formatManifestURL("app", image.manifest), image.manifest) })
+		image.applyRuleNow(rule, func(int) {
+			image.requireContent(formatManifestURL("app", image.manifest), image.manifest)
+		})
 		require.Equal(t, []string{"latest"}, image.listAllTags())
 
 		time.Sleep(expiredAge)
@@ -116,7 +119,8 @@ func TestOnlyImagesDisplaceTheNewestUntaggedImage(t *testing.T) {
 		},
 		"copied signature": func(_, kept testImage) {
 			layer := describeItem("application/vnd.dev.cosign.simplesigning.v1+json", kept.layer)
-			kept.manifest = encodeManifest(kept.t, imagespec.Manifest{Layers: []imagespec.Descriptor{layer}}, kept.config)
+			kept.manifest = encodeManifest(kept.t,
+				imagespec.Manifest{Layers: []imagespec.Descriptor{layer}}, kept.config)
 			kept.pushUntagged()
 		},
 	} {
@@ -227,5 +231,24 @@ func TestRetentionKeepsChildOfLostFormat1Index(t *testing.T) {
 		index.deleteReplicas(index.manifest)
 		require.NoError(t, image.expireUntagged())
 		require.True(t, image.isStored())
+	})
+}
+
+func TestSignatureOfFormat3DisplacesNoUntaggedImage(t *testing.T) {
+	runWithImage(t, func(t *testing.T, signature testImage) {
+		kept, r := signature.withLabel("kept", nil), repository{signature.getVolume(), "app"}
+		kept.pushUntagged()
+		time.Sleep(time.Millisecond)
+		layer := describeItem("application/vnd.dev.cosign.simplesigning.v1+json", signature.layer)
+		signature.manifest = encodeManifest(t, imagespec.Manifest{Layers: []imagespec.Descriptor{layer}}, kept.config)
+		signature.pushUntagged()
+		file, err := r.statManifest(t.Context(), digest.FromBytes(signature.manifest))
+		require.NoError(t, err)
+		unmarked := volume.Target{Path: file.Path, Attributes: file.Attributes}
+		delete(unmarked.Attributes.Metadata, keyIsReferrer)
+		require.NoError(t, r.linkContent(t.Context(), unmarked, file))
+
+		require.NoError(t, kept.applyRule(core.Policy{IsUntaggedOnly: true, KeepLastCount: 1}))
+		require.Equal(t, []bool{true, false}, []bool{kept.isStored(), signature.isStored()})
 	})
 }

@@ -152,7 +152,8 @@ func (m *registryModel) isKeptAlone(item *modelItem, rule core.Policy) bool {
 			return true
 		}
 	}
-	return m.step-item.renewed < modelAge || rule.IsSinceRead && m.step-max(manifest.renewed, manifest.pulled) < modelAge
+	return m.step-item.renewed < modelAge ||
+		rule.IsSinceRead && m.step-max(manifest.renewed, manifest.pulled) < modelAge
 }
 
 func (m *registryModel) listExpired(rule core.Policy) []string {
@@ -168,7 +169,8 @@ func (m *registryModel) listExpired(rule core.Policy) []string {
 	for range m.items {
 		kept = m.selectNames(func(name string, item *modelItem) bool {
 			isKept := func(name string) bool { return slices.Contains(kept, name) }
-			return m.isKeptAlone(item, rule) || slices.ContainsFunc(append(m.listHolders(name), name, item.subject), isKept)
+			return m.isKeptAlone(item, rule) ||
+				slices.ContainsFunc(append(m.listHolders(name), name, item.subject), isKept)
 		})
 	}
 	return m.selectNames(func(name string, _ *modelItem) bool { return !slices.Contains(kept, name) })

@@ -54,7 +54,8 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 			plan.newest = append(plan.newest, tag.file)
 		}
 	}
-	if slices.ContainsFunc(nodes, func(node *manifestNode) bool { return node.hasUnknownChildren && kept[node.file.Path] }) {
+	keepsUnknownChildren := func(node *manifestNode) bool { return node.hasUnknownChildren && kept[node.file.Path] }
+	if slices.ContainsFunc(nodes, keepsUnknownChildren) {
 		for _, node := range nodes {
 			kept.addManifest(node)
 		}

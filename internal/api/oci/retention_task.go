@@ -155,7 +155,10 @@ func (r repository) listExpiredReferences(ctx context.Context, rule *core.Policy
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	graph, err := r.loadInventory(ctx, &memory)
-	plan := planRetention(graph, rule, core.NewTimestamp(time.Now()))
+	if err != nil {
+		return nil, err
+	}
+	plan, err := r.buildPlan(ctx, graph, rule, core.NewTimestamp(time.Now()))
 	for _, tag := range plan.tags {
 		references = append(references, tag.file.Path.GetImageReference())
 	}

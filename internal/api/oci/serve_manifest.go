@@ -182,7 +182,8 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 	if text := header.Get(wire.ModifiedHeader); text != "" {
 		modified, err := time.Parse(time.RFC3339, text)
 		if m.restoredTime = core.NewTimestamp(modified); err != nil || m.restoredTime <= 0 {
-			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970", core.ErrInvalid, wire.ModifiedHeader, text)
+			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
+				core.ErrInvalid, wire.ModifiedHeader, text)
 		}
 	}
 	isComma := func(character rune) bool { return character == ',' }

@@ -67,7 +67,8 @@ func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.D
 		case !errors.Is(err, errManifestUnknown):
 			return file, err
 		case len(versions) == 0:
-			return file, fmt.Errorf("%w: %s@%s is neither stored nor in the trash", core.ErrNotFound, r.name, manifestDigest)
+			return file, fmt.Errorf("%w: %s@%s is neither stored nor in the trash",
+				core.ErrNotFound, r.name, manifestDigest)
 		}
 		newest := slices.MaxFunc(versions, func(a, b core.File) int { return cmp.Compare(a.Modified, b.Modified) })
 		if err := r.pushTrashed(ctx, newest); err != nil && !errors.Is(err, core.ErrPrecondition) {

@@ -41,7 +41,8 @@ func (i testImage) withLargeLayer(seed byte) testImage {
 }
 
 func (i testImage) restoreTag(tag string, precondition core.Precondition) error {
-	trashed, err := i.getVolume().StatTrashed(i.t.Context(), repository{name: i.name}.joinPath("tags", tag), core.RefID{})
+	tagPath := repository{name: i.name}.joinPath("tags", tag)
+	trashed, err := i.getVolume().StatTrashed(i.t.Context(), tagPath, core.RefID{})
 	if err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func TestConcurrentRestoresCountAnImageOnceInTheQuota(t *testing.T) {
 		var second sync.WaitGroup
 		var secondErr error
 		paused := image
-		paused.testClient = image.withVolume(&commitPausingVolume{Volume: image.getVolume(), pause: sync.OnceFunc(func() {
+		paused.testClient = image.withVolume(&commitPausingVolume{image.getVolume(), sync.OnceFunc(func() {
 			second.Go(func() { secondErr = image.restoreTag("second", core.Precondition{}) })
 			time.Sleep(2 * time.Second)
 		})})
