@@ -116,6 +116,8 @@ func TestPreviewIncludesTheFirstWritesThatTheSecondScanDeletes(t *testing.T) {
 func TestRestoredFileExpiresOneAgeAfterItsRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := nodetest.Start(t, 3).Nodes[1]
+		saveInOrder(t, member, "expired") // makes the scan read the block
+		time.Sleep(20 * time.Second)
 		require.NoError(t, savePath(t.Context(), member, volume.Target{Path: "file", Modified: 1}))
 		setRule(t, member, core.Policy{MaxAge: 20 * time.Second})
 		time.Sleep(19 * time.Second)
