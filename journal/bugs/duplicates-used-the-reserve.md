@@ -14,8 +14,11 @@ lookups in the shard map for each save.
 **First attempt.** With the refusal alone, one node still ran out of space after 16 MB of metadata: its write-ahead logs had grown by most of
 the reserve of 256 MiB. Memtables, and so those logs, are now smaller on file systems below 16 GiB.
 
-**Rejected.** A refusal for any one full voter would let a single full host stop all saves. A full minority that has no host to move to can
-therefore still fill its disk and exit, while the majority serves. The flag travels through the control shard, so it does not change without
-that quorum.
+**Rejected.** A refusal for any one full voter would let a single full host stop all saves. Such a node instead moves blobs out of `--data`, until
+the others are full too. It can still fill its disk and exit if it has no blob that can move, while the majority serves.
+`TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata` shows that, and is expected to fail. A fix needs a follower that stops replicating.
 
-**Test.** `TestSavesLeaveTheReserveToDeletes` and `TestWriteAheadLogsFitTheReserveOfASmallDisk`.
+**Limits.** The flag travels through the control shard, so it does not change without that quorum. The refusal of a keyed save is recorded until
+its key expires.
+
+**Test.** `TestSavesLeaveTheReserveToDeletes`, `TestNodeWithALowReserveMovesBlobsAway` and `TestWriteAheadLogsFitTheReserveOfASmallDisk`.

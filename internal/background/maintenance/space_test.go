@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -33,6 +34,18 @@ type spaceFS struct {
 	// freeBytes excludes the reserve, and is negative if that is in use.
 	freeBytes   atomic.Int64
 	lacksInodes atomic.Bool
+	// loggedBytes counts the writes to the write-ahead logs.
+	loggedBytes atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	writtenBytes *atomic.Int64
+}
+
+func (f countedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.writtenBytes.Add(int64(len(data)))
+	return f.File.WriteAt(data, offset)
 }
 
 func (s *spaceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
@@ -48,7 +61,11 @@ func (s *spaceFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 	if s.lacksInodes.Load() && strings.Contains(path, "uploads") {
 		return nil, syscall.ENOSPC
 	}
-	return s.FS.Create(path, category)
+	file, err := s.FS.Create(path, category)
+	if err == nil && strings.HasSuffix(path, ".log") {
+		file = countedFile{file, &s.loggedBytes}
+	}
+	return file, err
 }
 
 type spaceCluster struct {
@@ -222,6 +239,33 @@ func TestSavesLeaveTheReserveToDeletes(t *testing.T) {
 		c.AddNode()
 		c.WaitUntil(func() error { return saveText("new", "text") }) // once the voters have moved
 	})
+}
+
+func TestNodeWithALowReserveMovesBlobsAway(t *testing.T) {
+	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
+		c.saveRandomFiles(5, 100)
+		c.setFreeBytes(capacityBytes/100, 1, 2)
+		c.setFreeBytes(-reserveBytes/2, 0)
+		time.Sleep(time.Minute)
+		require.Zero(t, c.Nodes[0].Blobs.GetUsage().BlobCount, "its shard replicas cannot move, and keep growing")
+	})
+}
+
+func TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata(t *testing.T) {
+	var violation error
+	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
+		const pathCount, pathSize = 100, 1000
+		c.setFreeBytes(-reserveBytes*9/10, 2)
+		initialBytes := c.fileSystems[2].loggedBytes.Load()
+		for index := range pathCount {
+			_, err := c.saveBody(core.Path(fmt.Sprintf("%0*d", pathSize, index)), strings.NewReader(""), 0)
+			require.NoError(t, err)
+		}
+		if loggedBytes := c.fileSystems[2].loggedBytes.Load() - initialBytes; loggedBytes > pathCount*pathSize {
+			violation = fmt.Errorf("the full node has logged %d more bytes", loggedBytes)
+		}
+	})
+	knownbug.Expect(t, violation)
 }
 
 func TestFailedConversionOfDeletedContentIsForgotten(t *testing.T) {

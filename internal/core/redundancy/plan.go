@@ -137,8 +137,12 @@ func (t *Topology) planMove(plan Plan, size core.BlobSize, evacuated evacuation)
 			evacuated.isRebalancing && (isOverLimit || !t.staysBalanced(&member, size))
 	}
 	isEligible := func(member *core.Member) bool { return member.CanStore(size) && !isExcluded(*member) }
-	// As in the drain of a node, the blob of a draining disk may exceed the limit of a zone.
-	if !plan.IsComplete() && !t.hasDestination(holders, plan.Scheme.CountBlobs(), isEligible) {
+	// Outside rebalancing, any node with space will do, as in the drain of a node.
+	isLastResort := func(member core.Member) bool {
+		return member.AcceptsReplicas() && holders.findHost(member.Host) == -1 && isEligible(&member)
+	}
+	if !plan.IsComplete() && !t.hasDestination(holders, plan.Scheme.CountBlobs(), isEligible) &&
+		(evacuated.isRebalancing || len(t.ListNodes(isLastResort)) == 0) {
 		return plan, false
 	}
 	plan.Excluded, plan.IsOptional = t.ListNodes(isExcluded), true
