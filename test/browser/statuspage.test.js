@@ -268,6 +268,31 @@ testPage("1,000 nodes and 5,000 shards stay navigable", async (page) => {
   await waitForText(page, "37 more of this kind");
 });
 
+testPage("usage shows the trash and exact percentages, as du does", async (page) => {
+  runCommand("protect", "set", "--trash", "1d", "protected/");
+  runCommand("quota", "set", "protected/", "100B");
+  await saveFile("protected/file", "x".repeat(40));
+  await saveFile("protected/file", "x".repeat(29));
+  assert.match(runCommand("du", "--json", "protected/"), /"trash_bytes":\s*40/);
+  await signIn(page, rootToken, "#usage");
+  await page.getByRole("row", { name: /protected\/ 29 B 1 29% of 100 B 40 B/ }).first().waitFor({ timeout: 10_000 });
+});
+
+testPage("a view loads after an outage", async (page) => {
+  await page.route("**/v1/shared", (route) => route.fulfill({ status: 503, json: { message: "no quorum" } }), { times: 1 });
+  await signIn(page, rootToken, "#shared");
+  await waitForText(page, "no quorum");
+  await page.getByRole("link", { name: "All 120" }).waitFor({ timeout: 10_000 });
+  await page.getByText("no quorum").waitFor({ state: "detached" });
+});
+
+testPage("a frozen server is not shown as healthy", async (page) => {
+  await signIn(page);
+  await page.getByRole("heading", { name: "Healthy" }).waitFor();
+  await page.route("**/v1/status", () => {});
+  await page.getByText("Status unknown").waitFor({ timeout: 12_000 });
+});
+
 testPage("an unreachable server is not shown as healthy", async (page) => {
   await signIn(page, rootToken, "#shards");
   await waitForText(page, "Healthy");

@@ -86,6 +86,20 @@ func (h *Handler) buildUsageReport(r *http.Request) (*schema.UsageReport, error)
 	return report, err
 }
 
+// measureTrash returns the logical size of all trashed versions, or zero if no prefix has a trash or a shard is silent.
+func (h *Handler) measureTrash(ctx context.Context) int64 {
+	if len(h.config.Mirror.ListPolicies().Select(func(policy *core.Policy) bool { return policy.TrashAge > 0 })) == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, inheritedQuotaTimeout)
+	defer cancel()
+	total, err := h.namespace.MeasureUsage(ctx, "")
+	if err != nil {
+		return 0
+	}
+	return total.TrashBytes
+}
+
 // measurePolicies returns the usage of the prefixes of policies. With an error, it returns those that answered.
 func (h *Handler) measurePolicies(ctx context.Context, policies core.Policies) ([]schema.Usage, error) {
 	totals, err := h.namespace.PollUsage(ctx, policies)

@@ -9,18 +9,20 @@ import (
 // Status is the response to GET /v1/status.
 type Status struct {
 	// Healthy means that Problems is empty.
-	Healthy              bool   `json:"healthy"`
-	ClusterID            string `json:"cluster_id"`
-	FileCount            int64  `json:"file_count"`
-	ContentCount         int64  `json:"content_count"`
-	LogicalBytes         int64  `json:"logical_bytes"`
-	DistinctBytes        int64  `json:"distinct_bytes"`
-	PhysicalBytes        int64  `json:"physical_bytes"`
-	CapacityBytes        int64  `json:"capacity_bytes"`
-	FreeBytes            int64  `json:"free_bytes"`
-	RepairQueuedCount    int64  `json:"repair_queued_count"`
-	RepairCopiedBytes    int64  `json:"repair_copied_bytes"`
-	ReclamationSuspended bool   `json:"reclamation_suspended"`
+	Healthy      bool   `json:"healthy"`
+	ClusterID    string `json:"cluster_id"`
+	FileCount    int64  `json:"file_count"`
+	ContentCount int64  `json:"content_count"`
+	LogicalBytes int64  `json:"logical_bytes"`
+	// TrashBytes is the logical size of the trash. It is absent without a trash, or if a shard does not answer.
+	TrashBytes           int64 `json:"trash_bytes,omitempty"`
+	DistinctBytes        int64 `json:"distinct_bytes"`
+	PhysicalBytes        int64 `json:"physical_bytes"`
+	CapacityBytes        int64 `json:"capacity_bytes"`
+	FreeBytes            int64 `json:"free_bytes"`
+	RepairQueuedCount    int64 `json:"repair_queued_count"`
+	RepairCopiedBytes    int64 `json:"repair_copied_bytes"`
+	ReclamationSuspended bool  `json:"reclamation_suspended"`
 	Redundancy
 	// UncompressedBytes is what PhysicalBytes would be without compression.
 	UncompressedBytes int64 `json:"uncompressed_bytes"`

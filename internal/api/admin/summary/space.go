@@ -50,18 +50,22 @@ func (u unreported) markPartial(figure schema.Figure) schema.Figure {
 
 func listSpaceFigures(status *schema.Status) []schema.Figure {
 	nodes, shards := countUnreported(status)
-	// Content that no path names stays in DistinctBytes, and ReclaimableBytes covers only a part of it: not the
-	// trash, unfinished uploads or the last 2 s of deletes. Files cannot have more distinct than logical bytes.
+	// Content that no path names stays in DistinctBytes, and ReclaimableBytes covers only a part of it: not
+	// unfinished uploads or the last 2 s of deletes. Files and the trash cannot have more distinct than logical bytes.
+	retainedBytes, retainedName := status.LogicalBytes+status.TrashBytes, "logical"
+	if status.TrashBytes > 0 {
+		retainedName = "logical and trashed"
+	}
 	distinctBytes, deletedNote := status.DistinctBytes-status.ReclaimableBytes, "not yet reclaimed"
-	if distinctBytes > status.LogicalBytes && shards.count == 0 {
-		distinctBytes, deletedNote = status.LogicalBytes, "not yet reclaimed, in the trash or in unfinished uploads"
+	if distinctBytes > retainedBytes && shards.count == 0 {
+		distinctBytes, deletedNote = retainedBytes, "not yet reclaimed, in the trash or in unfinished uploads"
 	}
 	physicalNote := "redundancy included"
 	if status.DistinctBytes > 0 && shards.count == 0 {
 		ratio := float64(status.PhysicalBytes) / float64(status.DistinctBytes)
 		physicalNote += fmt.Sprintf(", %.2fx the distinct and deleted bytes", ratio)
 	}
-	deduplication := describeSaving("deduplication", "logical", status.LogicalBytes, distinctBytes)
+	deduplication := describeSaving("deduplication", retainedName, retainedBytes, distinctBytes)
 	if shards.count > 0 {
 		deduplication.Value = unknownValue
 	}

@@ -20,7 +20,7 @@
  * @typedef {{grants: string[], prefixes: string[]}} Access
  * @typedef {{prefix: string, quota_bytes: number, logical_bytes?: number}} Quota
  * @typedef {{prefix: string, file_count: number, logical_bytes: number, quota_bytes?: number,
- *   inherited_quotas?: Quota[]}} Usage
+ *   trash_bytes?: number, upload_bytes?: number, inherited_quotas?: Quota[]}} Usage
  * @typedef {{kind: string, path?: string, repository?: string, digest?: string, tags?: string[], modified: string}} Match
  */
 

@@ -78,7 +78,8 @@ export function createFindView(parameters, access) {
     async load() {
       if (!sha256) return matchCard.append(createNote("Enter the SHA-256 of a file or a layer to list the paths and images that hold it."));
       const storageCard = createCard("Stored as");
-      element.prepend(storageCard);
+      if (element.firstChild === matchCard) element.prepend(storageCard);
+      else element.firstChild?.replaceWith(storageCard);
       describeStorage(sha256, access).then((children) => storageCard.append(...children));
       const { matches, next } = await fetchMatches(sha256, getCursor(parameters));
       matchCard.append(createTable(columns, matches, "Nothing that this token can read holds this content."), createPager("find", parameters, next));
@@ -98,7 +99,7 @@ export function createSharedView() {
         { title: "SHA-256", className: "optional", render: (content) => createFingerprintLink(content.sha256) },
         {
           title: "One of its paths", className: "path",
-          render: ({ example_path: path }) => (path ? createPrefixLink("files", path, path) : createElement("span", "muted", "registry blob or multipart part")),
+          render: ({ example_path: path }) => (path ? createPrefixLink("files", path, path) : createElement("span", "muted", "trashed version, registry blob or multipart part")),
         },
         {
           title: "References",

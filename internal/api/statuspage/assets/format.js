@@ -1,4 +1,6 @@
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+/** Exceeds the error of a floating-point product such as 100 * 0.29. */
+const ROUNDING_ERROR = 1e-12;
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const fractionFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 
@@ -9,7 +11,7 @@ export const formatNumber = (value) => (value < 100 ? fractionFormat : integerFo
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 /** @param {number} fraction */
-export const formatPercent = (fraction) => `${Math.floor(100 * fraction || 0)}%`;
+export const formatPercent = (fraction) => `${Math.floor(100 * fraction + ROUNDING_ERROR || 0)}%`;
 
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {

@@ -16,6 +16,8 @@ const POLL_INTERVAL_PER_NODE_MS = 15;
 /** A view with many directories refreshes less often, so that it queries for about a tenth of the time at most. */
 const REFRESH_INTERVAL_PER_DURATION = 10;
 const MAX_NODE_LINKS = 5;
+/** The last health is withdrawn once a status takes this long. */
+const STATUS_OVERDUE_MS = 4000;
 
 /**
  * @type {{hash: string, grant: string,
@@ -84,14 +86,35 @@ async function pollUntilAborted(refresh, element, signal) {
 
 /** @param {View} view @param {AbortSignal} signal */
 async function refreshStatus(view, signal) {
+  function showUnknownStatus() {
+    if (signal.aborted) return;
+    showHealth({ label: "Status unknown", severity: "critical" });
+    if (view.update) view.element.classList.add("stale");
+  }
+  const overdueTimer = setTimeout(showUnknownStatus, STATUS_OVERDUE_MS);
   const status = await fetchStatus().catch((error) => {
-    if (!signal.aborted) showHealth({ label: "Status unknown", severity: "critical" });
+    showUnknownStatus();
     throw error;
-  });
+  }).finally(() => clearTimeout(overdueTimer));
   if (signal.aborted) return 0;
   showHealth(getHealthState(status));
   await view.update?.(status);
   return status.nodes.length * POLL_INTERVAL_PER_NODE_MS;
+}
+
+/** Repeats the load of view while an outage fails it. @param {View} view @param {AbortSignal} signal */
+async function loadView(view, signal) {
+  for (let isRepeat = false; !signal.aborted; isRepeat = true) {
+    try {
+      await view.load?.();
+      if (isRepeat && !signal.aborted) showError();
+      return;
+    } catch (error) {
+      if (!signal.aborted) showError(error);
+      if (!(error instanceof ConnectionError || hasStatus(error, 503) || hasStatus(error, 429))) return;
+    }
+    await sleep(MIN_POLL_INTERVAL_MS);
+  }
 }
 
 /** @param {View} view */
@@ -124,7 +147,7 @@ function openView(access, signal) {
   const view = permitted.includes(selected)
     ? selected.create(new URLSearchParams(query), access, showViewError) : createForbiddenView(selected.grant, access);
   getElement("view").append(view.element);
-  view.load?.().catch(showViewError);
+  loadView(view, signal);
   if (view.refresh) pollUntilAborted(() => refreshView(view), view.element, signal);
   if (!access.grants.includes("admin")) return;
   pollUntilAborted(() => refreshStatus(view, signal), view.update && view.element, signal);

@@ -40,6 +40,7 @@ const COLUMNS = [
   { title: "Size", className: "number", getValue: (usage) => usage.logical_bytes, render: (usage) => formatBytes(usage.logical_bytes) },
   { title: "Files", className: "number optional", getValue: (usage) => usage.file_count },
   { title: "Quota", getValue: getQuotaUsage, render: createQuotaUsage },
+  { title: "Trash", className: "number optional", getValue: (usage) => usage.trash_bytes ?? 0, render: (usage) => formatBytes(usage.trash_bytes ?? 0) },
 ];
 
 /** @param {string} prefix */
@@ -57,6 +58,8 @@ async function fetchDirectories(prefix) {
 function createTotal(usage) {
   const filesLink = createPrefixLink("files", usage.prefix, formatCount(usage.file_count, "file"));
   const total = createElement("div", "toolbar total", createElement("p", "figure", formatBytes(usage.logical_bytes)), filesLink);
+  if (usage.trash_bytes) total.append(createElement("span", "muted", `${formatBytes(usage.trash_bytes)} in the trash`));
+  if (usage.upload_bytes) total.append(createElement("span", "muted", `${formatBytes(usage.upload_bytes)} in unfinished uploads`));
   if (listQuotas(usage).length > 0) total.append(createQuotaUsage(usage));
   return total;
 }
