@@ -15,4 +15,9 @@ claim, in place of all. No save seals while the entry has 8 replicas that may ex
 **Failed attempt.** Letting every save wait for the claim without a limit bounds the blobs too. But when seals fail, each abandoned claim wakes all
 waiters: 5,000 saves had not ended after four minutes of a test. Refusing blobs in the index is unsafe, because their link may be acknowledged.
 
-**Tests.** `TestStormOfNewContentOnSlowHostsSealsOnceForEachNode`, `TestDuplicatesOfUnconfirmedContentAddFewBlobs`.
+**Regression.** In the first version, the save that waited for the claim also had the node's turn to seal. A holder of the claim on that node then waited
+for it, and both hung. A model's independent test of the fix found that. The two turns are now separate.
+
+**Storm.** In that test, six storms of 5,000 savers on 3 and 9 slow nodes all got 201 within 9.1 s, and each added at most 12 blobs.
+
+**Tests.** `TestHolderOfAClaimDoesNotWaitForItsWaiters`, `TestStormOfNewContentOnSlowHostsSealsOnceForEachNode`, `TestDuplicatesOfUnconfirmedContentAddFewBlobs`.

@@ -11,7 +11,11 @@ that host took the quorum. With two hosts, that host alone acknowledged deletes 
 A namespace shard refuses writes while one host has a majority of its voters, which a corrected `--host` can still cause.
 
 **Cost.** Where no other host is free, a move within a host has one voter fewer between two log entries. With two hosts, writes wait
-for that time. Joint consensus would close the interval, but the recovery handshake has no proof for joint configurations.
+for that time.
+
+**What is left.** With three hosts, the crash of another host in that interval takes the quorum until it returns, as a model's independent test of the fix
+showed. The removal now waits until the remaining voters have acknowledged the learner, which excludes a crash before the move. No order of single changes
+survives every crash. Joint consensus would, but the recovery handshake has no proof for joint configurations. `TestMoveWithinAHostToleratesEveryCrash` is expected to fail.
 
 **Failed attempt.** The guard first applied to index shards too. That also stopped the queueing of repairs, and protects nothing more,
 since each acknowledgement needs a write to the namespace.

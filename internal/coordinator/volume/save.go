@@ -103,8 +103,9 @@ type save struct {
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
 	reservation *quota.Reservation
 	afterQuota  step
-	// turn is held from stepSeal until the commit ends. awaitedTurn belongs to stepAwaitSeal.
-	turn, awaitedTurn *sealTurn
+	// ownTurns are held until the commit ends. awaitedTurn belongs to stepAwaitSeal.
+	ownTurns    [turnKindCount]*turn
+	awaitedTurn *turn
 
 	// link and commit are the two calls that may run at once. The last of them to end continues the save.
 	link             namespace.LinkCall

@@ -49,7 +49,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 	case stepCommit:
 		for position, result := range v.index.CommitAll(ctx, batching.Map(saves, (*save).buildAcquisition)) {
 			saves[position].commit = result
-			saves[position].endTurn(result.Outcome == index.Listed, refuseUnknown(result.Err))
+			saves[position].endTurns(result.Outcome == index.Listed, refuseUnknown(result.Err))
 		}
 		v.joinCalls(ctx, performed.step, saves)
 	default:

@@ -112,7 +112,7 @@ func (s *save) chooseLane(next step) lane {
 }
 
 func (s *save) finish() {
-	s.endTurn(false, nil)
+	s.endTurns(false, nil)
 	if s.reservation != nil {
 		s.reservation.Finish(s.next == linked || errors.Is(s.err, core.ErrOutcomeUnknown))
 	}

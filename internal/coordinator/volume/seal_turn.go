@@ -14,24 +14,41 @@ import (
 // maxFailedTurns is the number of other saves' failures after which a waiting save takes their error for its own.
 const maxFailedTurns = 2
 
-// sealTurn lasts from a save's decision to seal until the index has answered its commit.
-type sealTurn struct {
+// turnKind orders the turns of one content. No save acquires a claimTurn while it has a sealTurn, so the holder of a
+// claim never waits for a save that waits for the claim.
+type turnKind uint8
+
+const (
+	// claimTurn lets one save wait for the claim beyond stagedClaimTimeout.
+	claimTurn turnKind = iota
+	// sealTurn lets one save seal.
+	sealTurn
+	turnKindCount
+)
+
+type turnKey struct {
+	fingerprint core.Fingerprint
+	kind        turnKind
+}
+
+// turn lasts until its save has found the content in the index, or the index has answered its commit.
+type turn struct {
 	// isListed and err are set before ended is closed. With neither, the turn says nothing about the next one.
 	isListed bool
 	err      error
 	ended    chan struct{}
 }
 
-// sealTurns holds the turns in progress on a node.
-type sealTurns struct {
+// turnTable holds the turns in progress on a node.
+type turnTable struct {
 	mu      sync.Mutex
-	current map[core.Fingerprint]*sealTurn
+	current map[turnKey]*turn
 }
 
 // applyTurns returns next, or the step that must precede a seal.
 func (s *save) applyTurns(next step) step {
 	if next == stepProbe || next == stepRenew { // another node has listed the content
-		s.endTurn(true, nil)
+		s.endTurns(true, nil)
 	}
 	if next != stepSeal {
 		return next
@@ -46,37 +63,43 @@ func (s *save) applyTurns(next step) step {
 	return stepSeal
 }
 
-// acquireTurn returns the turn that s must wait for, or nil once s has its own.
-func (s *save) acquireTurn() *sealTurn {
-	if s.turn != nil {
+// acquireTurn returns the turn that s must wait for, or nil once s has the one that it needs next.
+func (s *save) acquireTurn() *turn {
+	key := turnKey{s.claim.Fingerprint, sealTurn}
+	if s.claimAnswer.HasTimedOut {
+		key.kind = claimTurn
+	}
+	if s.ownTurns[key.kind] != nil {
 		return nil
 	}
 	s.turns.mu.Lock()
 	defer s.turns.mu.Unlock()
-	if other := s.turns.current[s.claim.Fingerprint]; other != nil {
+	if other := s.turns.current[key]; other != nil {
 		return other
 	}
 	if s.turns.current == nil {
-		s.turns.current = map[core.Fingerprint]*sealTurn{}
+		s.turns.current = map[turnKey]*turn{}
 	}
-	s.turn = &sealTurn{ended: make(chan struct{})}
-	s.turns.current[s.claim.Fingerprint] = s.turn
+	s.ownTurns[key.kind] = &turn{ended: make(chan struct{})}
+	s.turns.current[key] = s.ownTurns[key.kind]
 	return nil
 }
 
-// endTurn has no effect on a save without a turn.
-func (s *save) endTurn(isListed bool, err error) {
-	if s.turn == nil {
-		return
+// endTurns has no effect on a save without a turn.
+func (s *save) endTurns(isListed bool, err error) {
+	for kind, owned := range s.ownTurns {
+		if owned == nil {
+			continue
+		}
+		if owned.isListed = isListed; s.job.ctx.Err() == nil {
+			owned.err = err
+		}
+		s.turns.mu.Lock()
+		delete(s.turns.current, turnKey{s.claim.Fingerprint, turnKind(kind)})
+		s.turns.mu.Unlock()
+		close(owned.ended)
+		s.ownTurns[kind] = nil
 	}
-	if s.turn.isListed = isListed; s.job.ctx.Err() == nil {
-		s.turn.err = err
-	}
-	s.turns.mu.Lock()
-	defer s.turns.mu.Unlock()
-	delete(s.turns.current, s.claim.Fingerprint)
-	close(s.turn.ended)
-	s.turn = nil
 }
 
 func (s *save) awaitTurn(ctx context.Context) step {

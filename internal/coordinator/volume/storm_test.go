@@ -3,6 +3,7 @@ package volume_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
+	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -83,5 +85,35 @@ func TestDuplicatesOfUnconfirmedContentAddFewBlobs(t *testing.T) {
 		require.True(c, c.putFile(1, "last", data).Deduplicated)
 	}, func(config *node.Config) {
 		config.Transport = switchedDelayer{config.Transport, "content.Probe", &isSlow}
+	})
+}
+
+func TestHolderOfAClaimDoesNotWaitForItsWaiters(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		time.Sleep(2 * time.Minute) // A leader that moves would forget the claim.
+		data := generateData(100)
+		fingerprint := core.Fingerprint(sha256.Sum256(data))
+		ctx, cancel := context.WithTimeout(c.Context(), 30*time.Second)
+		var background sync.WaitGroup
+		defer background.Wait()
+		defer cancel()
+		background.Go(func() {
+			for count := int64(1); core.Sleep(ctx, 50*time.Millisecond); count++ {
+				index.NewClient(c.Nodes[0].Router).RenewClaim(ctx, fingerprint, "holder", count*index.ClaimProgressBytes)
+			}
+		})
+		time.Sleep(time.Second)
+		waiterErr := make(chan error, 1)
+		background.Go(func() {
+			_, err := c.getVolume(0).Put(ctx, newPut("waiter", data))
+			waiterErr <- err
+		})
+		time.Sleep(5 * time.Second)
+		require.Empty(c, waiterErr)
+		request := newPut("holder", data)
+		request.HeldClaims = map[core.Fingerprint]string{fingerprint: "holder"}
+		_, err := c.getVolume(0).Put(ctx, request)
+		require.NoError(c, err)
+		require.NoError(c, <-waiterErr)
 	})
 }

@@ -49,7 +49,7 @@ type Volume struct {
 	newUploads streakPredictor
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
-	turns   sealTurns
+	turns   turnTable
 	// queuedReads holds the paths whose reads are not recorded yet.
 	queuedReads chan core.Path
 	// readFlushes receives the requests of FlushReads. The answer is whether queuedReads is empty.

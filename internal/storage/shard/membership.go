@@ -26,6 +26,9 @@ func (l *Leader) ListCurrentReplicas(ctx context.Context) ([]Replica, error) {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			member, _ := r.state.Descriptor.findReplicaByID(ReplicaID(id))
 			keepsUp := progress.State == tracker.StateReplicate && progress.Match+maxCurrentLag >= r.hardState.Commit
+			if l := r.leadership; l != nil && r.state.Descriptor.CountVoters() < len(r.state.Descriptor.Replicas) {
+				keepsUp = keepsUp && progress.Match >= l.changeIndex // it was running when the learner was added
+			}
 			if member.ID == r.state.Self || (keepsUp && r.isResponsive(member.ID)) {
 				current = append(current, member)
 			}
