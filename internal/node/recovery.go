@@ -85,7 +85,8 @@ func (r *forcedRecovery) runRecovery(ctx context.Context) error {
 // findSurvivors sets r.survivors, and adds the losses of earlier recoveries to r.lost.
 func (r *forcedRecovery) findSurvivors(ctx context.Context) (*shard.RangeAssessment, error) {
 	inventories, _ := r.collectInventories(ctx, r.listMembersExcept(r.lost), suspendTimeout)
-	r.lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.lost, r.Endpoint.Losses().ListNodes()))))
+	isNamed := func(id core.NodeID) bool { return slices.Contains(r.lost, id) }
+	r.lost = slices.Concat(r.lost, slices.DeleteFunc(slices.Clone(r.Endpoint.Losses().ListNodes()), isNamed))
 	r.survivors = slices.Sorted(maps.Keys(inventories))
 	for _, id := range r.listMembersExcept(slices.Concat(r.lost, r.survivors)) {
 		if member, _ := r.Mirror.GetMember(id); member.Liveness == core.Alive {

@@ -14,14 +14,14 @@ shards use the same code. Control instead takes the records that it lacks from t
 parents, gaps, and the right half of an uncommitted split.
 
 **Cost.** A moved replica's rows occupy its disk for as long as a voter of that shard is down. Each merge has one more command, because a
-recovery can change a shard's right neighbor. With a single survivor, a shard that had frozen for a merge answers 503 until a second host
-joins.
+recovery can change a shard's right neighbor.
 
 **Rejected.** Refusing the left half's snapshot until the right half is safe. The right half may need this node's vote, and its snapshot
 overlaps the old replica.
 
 **Wrong first version.** It required an answer only from the nodes of a forced range's first key, so an old parent could replace a half
-whose replica was merely down.
+whose replica was merely down. The new incident of the simulation also found that a single survivor could not complete a merge, so the
+frozen shard stayed unreadable. A merge now commits with one voter (`TestOnlySurvivorCompletesAMerge`).
 
 **Test.** `TestRecoveryKeepsTheRowsOfALostMerge`, `TestRecoveryTakesEachRangeFromItsNewestCopy`,
 `TestRecoveryRequiresASilentNodeWithPartOfTheRange`, `TestRecoveryKeepsEveryRowOfASurvivor`, `TestRemnantRowsDoNotReappear`,

@@ -9,6 +9,6 @@
 **Fix.** The neighbor must commit a command first.
 
 **Limit.** A neighbor that loses its quorum between that command and the merge, which follows one log entry later, still holds up the frozen
-shard. `status` then reports only the neighbor. [Thawing](../shard-merges.md) is not safe, because the merge may have committed.
+shard. `status` now counts both as unavailable. [Thawing](../shard-merges.md) is not safe, because the merge may have committed.
 
-**Test.** `TestShardDoesNotFreezeBesideANeighborWithoutAQuorum`.
+**Test.** `TestShardDoesNotFreezeBesideANeighborWithoutAQuorum` and `TestFrozenShardIsUnavailableWithItsLeftNeighbor`.

@@ -273,7 +273,10 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) 
 	// An idle leader takes a while to notice that it has lost its quorum.
 	lacksQuorum := 2*len(silentVoters) >= len(described.Voters)
 	isLeaderless := described.Leader == "" && !hasAnswered || lacksQuorum
-	if isLeaderless {
+	isLeftNeighbor := func(other shard.Descriptor) bool {
+		return other.Kind == descriptor.Kind && other.End == descriptor.Start
+	}
+	if isLeaderless || newest.IsFrozen && slices.ContainsFunc(b.leaderless, isLeftNeighbor) {
 		b.leaderless = append(b.leaderless, descriptor)
 	} else if isDegraded {
 		b.degradedCount++

@@ -190,8 +190,8 @@ func (z PolicyParts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -222,6 +222,7 @@ func (z *ReplicaReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsFrozen)
 	return
 }
 
@@ -314,6 +315,14 @@ func (z *ReplicaReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFrozen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFrozen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -337,6 +346,7 @@ func (z *ReplicaReport) Msgsize() (s int) {
 	} else {
 		s += z.Descriptor.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -235,6 +235,7 @@ type ReplicaReport struct {
 	AwaitedNodes []core.NodeID
 	// Descriptor is set if it is newer than the one in the directory.
 	Descriptor *shard.Descriptor
+	IsFrozen   bool
 }
 
 // Survey holds a report of every member for which one is known.

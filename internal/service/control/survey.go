@@ -36,6 +36,7 @@ func (s *Service) buildReport() *Report {
 		replica := ReplicaReport{
 			Shard: descriptor.ID, AppliedIndex: status.Applied.Index, Counters: status.Counters,
 			IsLeader: status.IsLeader, IsRecovering: status.IsRecovering, AwaitedNodes: status.AwaitedNodes,
+			IsFrozen: status.IsFrozen,
 		}
 		if descriptor.Generation > s.mirror.GetDirectoryEntry(descriptor.Kind, descriptor.Start).Descriptor.Generation {
 			replica.Descriptor = descriptor

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -98,6 +99,22 @@ func TestRecoveryKeepsTheRowsOfALostMerge(t *testing.T) {
 		c.waitForShardCount(1)
 		c.requireCounters(map[Key]counter{"a": 2, "m": 3, "z": 2})
 		require.Equal(c, Counters{Rows: 3}, c.findLeader("").GetStatus().Counters)
+	})
+}
+
+func TestOnlySurvivorCompletesAMerge(t *testing.T) {
+	runCluster(t, 3, 2, func(c *testCluster) {
+		c.incrementCounter("z", 2)
+		require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
+		c.addVoter("m", 3)
+		c.crashNode(2)
+		time.Sleep(10 * time.Minute) // The left shard's leader steps down, so its log does not get the merge.
+		freeze := &freezeRequest{Shard: c.findLeader("m").replica.id, MaxIndex: math.MaxUint64}
+		_, err := newFreezeCommand(Namespace).Call(c.Context(), c.router, Header{Key: "m"}, freeze)
+		require.NoError(c, err)
+		c.crashNode(3)
+		require.Empty(c, c.recoverRanges(2, 3))
+		c.requireCounter("z", 2)
 	})
 }
 

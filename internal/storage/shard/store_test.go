@@ -115,6 +115,10 @@ func TestRemovedReplicaDeletesItsRows(t *testing.T) {
 		c.incrementCounter("a", 3)
 		c.removeVoter("", 2)
 		c.waitUntil("the replica is removed", func() bool { return len(c.stores[2].ListStatuses()) == 0 })
+		c.waitUntil("its remnant is released", func() bool {
+			remnants, err := c.stores[2].loadRemnants()
+			return err == nil && len(remnants) == 0
+		})
 		for key := range newStoredReader(c.stores[2].config.DB, &Descriptor{Kind: Namespace}).scanAll() {
 			require.Fail(c, "row remains", "%q", key)
 		}

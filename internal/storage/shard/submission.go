@@ -130,6 +130,8 @@ func (r *replica) proposeBatch(batch []*submission) {
 	if r.machine.Kind == Namespace && r.state.Descriptor.HasQuorumOnOneHost(r.store.config.Members) {
 		isReplicated = false // the operator has corrected the host of a voter
 	}
+	// The only survivor of a forced recovery must complete a merge to serve its rows, which also stay as remnants.
+	isReplicated = isReplicated || proposed.Operations[0].Code == codeAbsorb
 	r.trackProposal(batch, isReplicated && r.raft.Propose(codec.Encode(&proposed)) == nil)
 }
 

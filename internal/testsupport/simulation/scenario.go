@@ -69,11 +69,12 @@ func drawScenario() *scenario {
 	if drawBool(0.3) {
 		s.addBulkDisks()
 	}
-	if drawBool(0.06) {
+	switch {
+	case drawBool(0.06):
 		s.rounds[rand.IntN(len(s.rounds))] = (*simulation).destroyQuorum
-	} else if drawBool(0.02) {
+	case drawBool(0.02):
 		s.rounds[0], s.tunables.DeadTimeout = (*simulation).killNodeBesidePausingLeader, 15*time.Second
-	} else if drawBool(0.06) {
+	case drawBool(0.065):
 		s.rounds[0] = (*simulation).loseHostsAfterResizes
 	}
 	if s.initialHostCount > balance.SmallClusterVoters && drawBool(0.2) {
