@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry
 describes the code at the time of the decision. The [manual](../README.md#documentation) describes the present.
+[bugs/](bugs) has one entry for each bug: how it showed, its cause, its fix and its test.
 
 ## The save protocol
 
