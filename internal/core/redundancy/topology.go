@@ -58,7 +58,9 @@ func NewTopology(members []core.Member, blockSize int) *Topology {
 	}
 	for _, member := range members {
 		t.members[member.ID] = member
-		if !member.NeedsReplacement() && member.FreeBytes >= member.CapacityBytes/100*minFreePercent {
+		// The record may be a step too low. Content would then stay confined although the status reports no low space.
+		minFreeBytes := member.CapacityBytes / 100 * minFreePercent
+		if !member.NeedsReplacement() && member.FreeBytes >= minFreeBytes-minFreeBytes/core.FreeSpaceSteps {
 			acceptsSmall := member.CanStore(core.BlobSize{StoredBytes: t.blockSize, IsSmall: true})
 			added := destination{member.ID, member.Host, acceptsSmall}
 			t.destinations[member.Zone] = append(t.destinations[member.Zone], added)
@@ -137,9 +139,10 @@ func (t *Topology) hasZoneLimit(scheme core.Scheme) bool {
 	return !scheme.IsCoded() || t.zoneHostCounts != nil
 }
 
-// GetZoneLimit returns the most blobs of scheme that one zone should hold.
+// GetZoneLimit returns the most blobs of scheme that one zone should hold. New fragments keep that limit even if
+// the hosts are too full for a move.
 func (t *Topology) GetZoneLimit(scheme core.Scheme) int {
-	if t.spansZones(scheme) {
+	if t.spansZones(scheme) || scheme.IsCoded() && t.hasZoneLimit(scheme) {
 		return scheme.ParityCount
 	}
 	return scheme.CountBlobs()
