@@ -10,6 +10,9 @@ space returned, the status used the current values and the planner the coarse re
 **Fix.** New fragments always keep the limit of a zone while other hosts can store them. The planner allows for the error of a record, so every host
 without `low_space` is a destination.
 
+The test failed in the same way on a file system whose free share rose from 1.99% to 2.02%, and passes there with the fix. A rise from
+1.96% to about 2.05% did not show the bug.
+
 **Wrong guess.** The replacement of a failed target can also exceed the limit, but `fsck` reports that as misplaced.
 
 **Test.** `TestNearlyFullClusterKeepsTheLimitOfItsZones` and `TestCoarseRecordsHideNoMisplacedContentInAHealthyCluster`.

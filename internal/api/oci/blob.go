@@ -109,6 +109,7 @@ func (r repository) renewLease(
 // deleteBlob replaces the lease with a tombstone, which keeps HEAD from linking the content again.
 // It returns errBlobInUse if a manifest references the blob.
 func (r repository) deleteBlob(ctx context.Context, blobDigest digest.Digest) error {
+	ctx = volume.MarkAuxiliary(ctx)
 	for {
 		link, err := r.findBlob(ctx, blobDigest)
 		if err == nil {

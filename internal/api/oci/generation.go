@@ -214,6 +214,7 @@ func checkReference(reference imagespec.Descriptor, file core.File, lookupErr er
 // deleteManifest removes a manifest, then its owned paths and its tags. It returns errManifestInUse
 // if an index lists the manifest.
 func (r repository) deleteManifest(ctx context.Context, file core.File) error {
+	ctx = volume.MarkAuxiliary(ctx)
 	if err := r.upgradeIndexes(ctx); err != nil {
 		return err
 	}

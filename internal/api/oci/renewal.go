@@ -110,7 +110,7 @@ func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 	if link.IsFromTrash {
 		target.FallbackTrashAge = leaseLifetime // Any age keeps that mark, and an identical link is never trashed.
 	}
-	err := c.linkContent(ctx, target, link)
+	err := c.linkContent(volume.MarkAuxiliary(ctx), target, link)
 	if err != nil && isOptional && !errors.Is(err, core.ErrPrecondition) {
 		api.RecordError(c.response, err)
 		return nil

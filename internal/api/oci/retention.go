@@ -143,7 +143,7 @@ func (p *retentionPass) deleteItem(ctx context.Context, item expiredItem) error 
 			return fmt.Errorf("%w: manifest %s was used during the pass", core.ErrPrecondition, holder)
 		}
 	}
-	return item.deleteFile(ctx, item.file)
+	return item.deleteFile(volume.MarkAuxiliary(ctx), item.file)
 }
 
 // chooseManifestDelete makes the delete of a manifest with referrer tags leave a record. If this pass then fails,

@@ -67,7 +67,7 @@ func (r repository) renewTaggedManifest(
 
 func (r repository) deleteTag(ctx context.Context, tag string) error {
 	tagPath := r.joinPath("tags", tag)
-	if _, err := r.renewTaggedManifest(ctx, tagPath, ""); err != nil {
+	if _, err := r.renewTaggedManifest(volume.MarkAuxiliary(ctx), tagPath, ""); err != nil {
 		return err
 	}
 	err := r.volume.Delete(ctx, volume.DeleteRequest{Path: tagPath})

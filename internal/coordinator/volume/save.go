@@ -147,7 +147,7 @@ func (s *save) chooseFirstStep() step {
 // enterStep sets s.next to next, or to the step that must precede it.
 func (s *save) enterStep(next step) {
 	if next == stepSeal || next == stepLink {
-		if err := s.checkReserve(s.target, s.claim.Fingerprint); err != nil {
+		if err := s.checkReserve(s.job.ctx, s.target, s.claim.Fingerprint); err != nil {
 			next = s.fail(err)
 		}
 	}
@@ -239,6 +239,8 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return stepLookUp // to take the claim
 	case !s.isUnchanged(current):
 		return s.acceptEntry(current.Entry, current.Err)
+	case s.probed.CombinePresence() == core.Present && isAuxiliary(s.job.ctx):
+		return s.prepareStoredLink(s.probed.SelectLocations(core.Present))
 	case s.probed.HasMaxReplicas():
 	case s.source == bytesStaged:
 		coverage.Mark("duplicate upload healed its content")

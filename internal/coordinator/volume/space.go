@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -8,10 +9,20 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
+type auxiliaryKey struct{}
+
+// MarkAuxiliary returns a context for saves that are steps of a delete or a read, and give a client no new file. They
+// continue on a full cluster: they may use a low reserve, and their content need only be readable.
+func MarkAuxiliary(ctx context.Context) context.Context {
+	return context.WithValue(ctx, auxiliaryKey{}, true)
+}
+
+func isAuxiliary(ctx context.Context) bool { return ctx.Value(auxiliaryKey{}) != nil }
+
 // checkReserve returns core.ErrNoSpace if the link of target, or its ref to fingerprint, would use space that deletes
 // need. A link that must replace a certain other one adds no row, and may be a step of a delete.
-func (v *Volume) checkReserve(target *Target, fingerprint core.Fingerprint) error {
-	if target.Precondition.Ref != (core.RefID{}) {
+func (v *Volume) checkReserve(ctx context.Context, target *Target, fingerprint core.Fingerprint) error {
+	if target.Precondition.Ref != (core.RefID{}) || isAuxiliary(ctx) {
 		return nil
 	}
 	err := v.checkShardReserve(shard.Namespace, shard.Key(target.Path))
