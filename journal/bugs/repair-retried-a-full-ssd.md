@@ -11,5 +11,9 @@ the job saw the refusal.
 **Fix.** A member also records the free space of `--data` and of its emptiest disk, and `Member.CanStore` is the one test for space. A job
 names the target that failed, and the index leader replaces it. A rebuild without space falls back to a narrower scheme.
 
+**First attempt.** A code needed 5/3 of a fragment free, to cover the rounding of its class. An independent test found content that then stayed on two
+replicas, although its fragments fitted. If three replicas lack that margin too, the code is now tried first
+(`TestEncodingNeedsOnlyTheSpaceOfItsFragments`).
+
 **Test.** `TestEncodingAvoidsFullDataDirectories`, `TestSmallSavesFindTheLastFreeDataDirectories`, `TestRebuildReplacesATargetThatRefuses`,
 `TestRebuildFallsBackToANarrowerCode` and the property test `TestRepairAndRebalancingEndForAnySizesAndZones`.

@@ -158,6 +158,13 @@ func TestEncodingAvoidsFullDataDirectories(t *testing.T) {
 	})
 }
 
+func TestEncodingNeedsOnlyTheSpaceOfItsFragments(t *testing.T) {
+	runWithSpace(t, 8, nil, func(_ *testing.T, c *spaceCluster) {
+		c.setFreeBytes(3<<19, c.listOtherNodes([]int{0, 1})...)
+		c.waitForScheme(sixFragments, c.saveRandomFiles(1, 4<<20)...)
+	})
+}
+
 func TestSmallSavesFindTheLastFreeDataDirectories(t *testing.T) {
 	runWithSpace(t, 12, []string{"/disk"}, func(_ *testing.T, c *spaceCluster) {
 		c.setFreeBytes(0, c.listOtherNodes(nil)...)

@@ -62,9 +62,15 @@ func RoundSize(size int64) int64 {
 
 // ChooseScheme returns the best scheme that content of class can have now.
 func (t *Topology) ChooseScheme(class Class) core.Scheme {
-	for _, code := range codes {
-		if t.isEligible(code, class) && t.CanPlace(code) {
-			return code
+	// A code that may not fit is still a better attempt than three replicas that may not.
+	for _, fits := range []func(core.Scheme, Class) bool{t.hasSpace, t.mayHaveSpace} {
+		for _, code := range codes {
+			if t.isEligible(code, class) && t.CanPlace(code) && (code == class.Scheme || fits(code, class)) {
+				return code
+			}
+		}
+		if t.hasSpace(core.NewReplicaScheme(MinReplicaCount+1), class) {
+			break
 		}
 	}
 	if (t.isLarge() || class.IsShared) && t.usableHostCount > MinReplicaCount {
@@ -89,7 +95,7 @@ func (t *Topology) isEligible(code core.Scheme, class Class) bool {
 		return false
 	}
 	hasSpareHosts := t.isLarge() && code.CountBlobs()+spareHostCount <= t.hostCount
-	return fragmentSize >= t.minFragmentSize && hasSpareHosts && t.hasSpace(code, class) && !class.IsReleased
+	return fragmentSize >= t.minFragmentSize && hasSpareHosts && !class.IsReleased
 }
 
 // ChooseRepairScheme is ChooseScheme for the replacement or move of a blob. It avoids an encoding, which
@@ -105,9 +111,12 @@ func (t *Topology) ChooseRepairScheme(class Class) core.Scheme {
 	return target
 }
 
-// ChooseNarrowerScheme is for a plan that cannot rebuild its fragments for lack of space. It returns a scheme with
+// ChooseNarrowerScheme is for a plan that cannot place its fragments for lack of space. It returns a scheme with
 // fewer blobs for which the hosts have space, and which tolerates as many failures as the fragments that remain.
 func (t *Topology) ChooseNarrowerScheme(class Class, plan Plan) (core.Scheme, bool) {
+	if plan.Action == Encode && !class.Scheme.IsCoded() && !t.hasSpace(plan.Scheme, class) {
+		return core.NewReplicaScheme(MinReplicaCount + 1), true
+	}
 	if plan.Action != Rebuild || plan.IsOptional || t.hasSpace(plan.Scheme, class) {
 		return core.Scheme{}, false
 	}

@@ -24,12 +24,21 @@ func listHostSpaces(members []core.Member, isSmall bool) []int64 {
 
 // hasSpace reports whether distinct hosts can store the blobs of scheme, for any content of class.
 func (t *Topology) hasSpace(scheme core.Scheme, class Class) bool {
+	// The factor covers the rounding of the class, and the error of the recorded free space.
+	return t.canStore(scheme, class, class.StoredSize*5/3)
+}
+
+// mayHaveSpace is hasSpace for the smallest content of class.
+func (t *Topology) mayHaveSpace(scheme core.Scheme, class Class) bool {
+	return t.canStore(scheme, class, class.StoredSize)
+}
+
+func (t *Topology) canStore(scheme core.Scheme, class Class, storedSize int64) bool {
 	spaces := t.largeSpaces
 	if class.StoredSize <= t.blockSize {
 		spaces = t.smallSpaces
 	}
-	// The factor covers the rounding of the class, and the error of the recorded free space.
-	fullCount, _ := slices.BinarySearch(spaces, max(class.StoredSize*5/3/int64(scheme.DataCount), 1))
+	fullCount, _ := slices.BinarySearch(spaces, max(storedSize/int64(scheme.DataCount), 1))
 	return len(spaces)-fullCount >= scheme.CountBlobs()
 }
 

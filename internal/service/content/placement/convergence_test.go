@@ -73,8 +73,11 @@ func newSpaceModel(t *testing.T, seed uint64) *spaceModel {
 		content.scheme = m.topology.ChooseScheme(redundancy.Class{StoredSize: redundancy.RoundSize(content.storedSize)})
 		if m.executePlan(content, redundancy.Plan{}) {
 			m.contents = append(m.contents, content)
-		} else {
-			require.False(t, content.scheme.IsCoded(), "the planner has chosen a code that cannot be placed")
+		} else if content.scheme.IsCoded() {
+			size := core.BlobSize{StoredBytes: redundancy.RoundSize(content.storedSize)}
+			size.IsSmall = content.Size <= spaceModelBlockSize
+			_, err := m.placer.ChooseNodes(content.scheme, size, nil, nil)
+			require.NoError(t, err, "the planner has chosen a code that fits no content of the class")
 		}
 	}
 	m.publishSpace()
