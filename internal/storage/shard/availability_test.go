@@ -90,3 +90,26 @@ func TestLogsForADeadVoterShareOneLimit(t *testing.T) {
 		c.requireCounter(formatKey(0), 100)
 	})
 }
+
+// Node 2 restarts, and node 1 reports an entry that it alone has. Node 1 then fails.
+func TestReplicaNamesTheVoterThatHasItsRequiredLog(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		time.Sleep(time.Second)
+		c.crashNode(2)
+		c.isolateNode(3)
+		_, err := c.sendIncrement(c.newHeader("a"))
+		require.ErrorIs(c, err, core.ErrOutcomeUnknown)
+		c.stores[1].isDraining.Store(true) // suppresses its election
+		c.network.Heal()
+		c.startNode(2)
+		time.Sleep(5 * time.Second)
+		require.Equal(c, catchingUp, callNodeReplica(c, 2, func(r *replica) recoveryPhase { return r.recovery.phase }))
+		c.crashNode(1)
+		time.Sleep(5 * time.Second)
+		require.Equal(c, []core.NodeID{1}, c.stores[2].ListStatuses()[0].AwaitedNodes)
+
+		c.declareLost(1)
+		c.incrementCounter("a", 1)
+		require.Empty(c, c.stores[2].ListStatuses()[0].AwaitedNodes)
+	})
+}

@@ -155,11 +155,12 @@ func (r *replica) startHandshake() {
 }
 
 func (r *replica) finishHandshake(collected *survey) {
-	r.recovery.isProbing = false
+	r.recovery.isProbing, r.recovery.awaited = false, nil
 	computed := collected.computeBounds(r.state.Self)
 	switch {
 	case !computed.isProven || collected.descriptor.ID != r.id || collected.mayLackVoters:
-		if r.recovery.phase == awaitingReports {
+		// Without a leader, the required log may be only on a voter that has failed since its report.
+		if r.recovery.phase == awaitingReports || !r.hasRequiredLog() && r.leaderID == 0 {
 			r.recovery.awaited = computed.awaited
 		}
 	case r.recovery.phase == awaitingReports:

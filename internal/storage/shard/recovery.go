@@ -59,7 +59,7 @@ func (r *replica) advanceRecovery() {
 		durableIndex, _ := r.storage.LastIndex()
 		durableTerm, _ := r.storage.Term(durableIndex)
 		if (Position{Term: durableTerm, Index: durableIndex}).compare(r.recovery.required) >= 0 {
-			r.recovery.phase = recovered
+			r.recovery.phase, r.recovery.awaited = recovered, nil
 			r.publishView()
 		}
 	}
