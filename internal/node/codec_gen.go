@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0001 := range z.Lost {
 		o, err = z.Lost[za0001].MarshalMsg(o)
@@ -29,6 +29,11 @@ func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Plan")
 			return
 		}
+	}
+	o, err = z.DeclaredBy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "DeclaredBy")
+		return
 	}
 	return
 }
@@ -82,6 +87,14 @@ func (z *declareLostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.DeclaredBy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeclaredBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -105,6 +118,7 @@ func (z *declareLostRequest) Msgsize() (s int) {
 	} else {
 		s += z.Plan.Msgsize()
 	}
+	s += z.DeclaredBy.Msgsize()
 	return
 }
 

@@ -42,7 +42,8 @@ type inventoryResponse struct {
 type declareLostRequest struct {
 	Lost []core.NodeID
 	// Plan is nil in the first round, which only stores the losses and suspends reclamation.
-	Plan *shard.RecoveryPlan
+	Plan       *shard.RecoveryPlan
+	DeclaredBy core.NodeID
 }
 
 type declareLostResponse struct {

@@ -9,31 +9,34 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
 // rpc.Losses is the only list of lost nodes on which any layer acts. It has its own rows, because it must take effect
 // before control has a quorum, and must survive a forced recovery of control.
 
 const (
-	// lossKeyPrefix is followed by a node's ID.
+	// lossKeyPrefix is followed by the IDs of the lost and of the declaring node.
 	lossKeyPrefix = "nl"
 	lossKeyLimit  = "nm"
 )
 
 func (n *Node) loadLosses() error {
-	lost := n.Mirror.ListRecordedLosses()
+	var lost []rpc.Loss
 	err := database.Scan(n.db, []byte(lossKeyPrefix), []byte(lossKeyLimit), func(_, value []byte) error {
-		lost = append(lost, 0)
+		lost = append(lost, rpc.Loss{})
 		return codec.Decode(value, &lost[len(lost)-1])
 	})
-	n.Endpoint.Losses().AddNodes(lost)
+	n.Endpoint.Losses().AddDeclarations(lost)
+	n.Endpoint.Losses().AddNodes(n.Mirror.ListRecordedLosses())
 	return err
 }
 
 func (n *Node) saveLosses() error {
 	batch := n.db.NewBatch()
-	for _, id := range n.Endpoint.Losses().ListNodes() {
-		_ = batch.Set([]byte(lossKeyPrefix+id.String()), codec.Encode(&id), nil) // cannot fail without an index
+	for _, loss := range n.Endpoint.Losses().ListDeclarations() {
+		key := lossKeyPrefix + loss.Node.String() + loss.DeclaredBy.String()
+		_ = batch.Set([]byte(key), codec.Encode(&loss), nil) // cannot fail without an index
 	}
 	return errors.Join(batch.Commit(pebble.Sync), batch.Close())
 }
@@ -45,7 +48,7 @@ func (n *Node) trackLosses(ctx context.Context) {
 		_, membersChanged := n.Mirror.ListMembers()
 		losses.AddNodes(n.Mirror.ListRecordedLosses())
 		lossesChanged := losses.Changed()
-		if count := len(losses.ListNodes()); count > savedCount {
+		if count := len(losses.ListDeclarations()); count > savedCount {
 			if err := n.saveLosses(); err != nil {
 				n.config.OnFatal(fmt.Errorf("store the lost nodes: %w", err))
 			}

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -213,4 +214,46 @@ func TestReadOfContentOnLostNodesFailsDefinitely(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLostNodeCannotEvictOthersThroughAMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 5, func(config *node.Config) { config.Balance.LargeClusterHosts = 5 })
+		time.Sleep(time.Minute)
+		partitionCluster(cluster, 2)
+		time.Sleep(time.Minute)
+		majority := []core.NodeID{cluster.Nodes[2].ID(), cluster.Nodes[3].ID(), cluster.Nodes[4].ID()}
+		_, err := cluster.Nodes[0].ForceRecovery(t.Context(), majority)
+		require.NoError(t, err)
+		_, err = cluster.Nodes[2].ForceRecovery(t.Context(), stopNodes(cluster, 0))
+		require.NoError(t, err)
+		cluster.Network.Heal()
+		time.Sleep(time.Minute)
+		for _, member := range cluster.Nodes[2:] {
+			require.NoError(t, member.Control.CheckAdmission())
+		}
+		saveFiles(t, cluster.Nodes[2], "a")
+	})
+}
+
+func TestNodesThatJoinedTheLostSideRejoinTheSurvivors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		for range 3 {
+			cluster.AddDisk(vfs.NewCrashableMem())
+		}
+		partitionCluster(cluster, 1)
+		require.NoError(t, errors.Join(cluster.StartNode(3), cluster.StartNode(4), cluster.StartNode(5)))
+		time.Sleep(5 * time.Minute)
+		for _, member := range cluster.Nodes[1:3] {
+			require.NoError(t, member.DrainMember(t.Context(), member.ID()))
+		}
+		time.Sleep(2 * time.Minute)
+		_, err := cluster.Nodes[0].ForceRecovery(t.Context(), stopNodes(cluster, 1, 2))
+		require.NoError(t, err)
+		cluster.Network.Heal()
+		cluster.WaitUntilReady()
+		saveFiles(t, cluster.Nodes[0], "a")
+		requireFiles(t, cluster.Nodes[3], "a")
+	})
 }

@@ -203,7 +203,7 @@ func (n *Node) collectInventories(
 func (r *forcedRecovery) broadcastPlan(
 	ctx context.Context, plan *shard.RecoveryPlan, timeout time.Duration,
 ) (restartedCount int, _ error) {
-	request := &declareLostRequest{Lost: r.lost, Plan: plan}
+	request := &declareLostRequest{Lost: r.lost, Plan: plan, DeclaredBy: r.ID()}
 	responses, err := callNodes(ctx, r.Node, r.survivors, declareLostMethod, request, timeout)
 	for id, response := range responses {
 		restartedCount += response.RestartedCount
@@ -225,7 +225,7 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 	if err := n.Mirror.DeclareLost(request.Lost); err != nil {
 		return nil, err
 	}
-	n.Endpoint.Losses().AddNodes(request.Lost)
+	n.Endpoint.Losses().DeclareNodes(request.Lost, request.DeclaredBy)
 	if err := n.saveLosses(); err != nil || request.Plan == nil {
 		return &declareLostResponse{}, err
 	}

@@ -4,7 +4,6 @@ package rpc
 
 import (
 	"github.com/tinylib/msgp/msgp"
-	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -32,6 +31,67 @@ func (z *Incarnation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Incarnation) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Loss) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	o, err = z.DeclaredBy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "DeclaredBy")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Loss) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.DeclaredBy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeclaredBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Loss) Msgsize() (s int) {
+	s = 1 + z.Node.Msgsize() + z.DeclaredBy.Msgsize()
 	return
 }
 
@@ -260,9 +320,16 @@ func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostNodes)))
 	for za0001 := range z.LostNodes {
-		o, err = z.LostNodes[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.LostNodes[za0001].Node.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LostNodes", za0001)
+			err = msgp.WrapError(err, "LostNodes", za0001, "Node")
+			return
+		}
+		o, err = z.LostNodes[za0001].DeclaredBy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LostNodes", za0001, "DeclaredBy")
 			return
 		}
 	}
@@ -390,13 +457,39 @@ func (z *responseHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.LostNodes) >= int(zb0006) {
 			z.LostNodes = (z.LostNodes)[:zb0006]
 		} else {
-			z.LostNodes = make([]core.NodeID, zb0006)
+			z.LostNodes = make([]Loss, zb0006)
 		}
 		for za0001 := range z.LostNodes {
-			bts, err = z.LostNodes[za0001].UnmarshalMsg(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostNodes", za0001)
 				return
+			}
+			for zb0007 > 0 {
+				bts, err = z.LostNodes[za0001].Node.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostNodes", za0001, "Node")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				bts, err = z.LostNodes[za0001].DeclaredBy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostNodes", za0001, "DeclaredBy")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -424,7 +517,7 @@ func (z *responseHeader) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.LostNodes {
-		s += z.LostNodes[za0001].Msgsize()
+		s += 1 + z.LostNodes[za0001].Node.Msgsize() + z.LostNodes[za0001].DeclaredBy.Msgsize()
 	}
 	return
 }

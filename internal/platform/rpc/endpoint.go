@@ -188,7 +188,7 @@ func (e *Endpoint) encodeResponse(body codec.Message, err error, peerLossDigest 
 		body = &codec.Empty{}
 	}
 	if peerLossDigest != e.losses.getDigest() {
-		header.LostNodes = e.losses.ListNodes()
+		header.LostNodes = e.losses.ListDeclarations()
 	}
 	if refusal, ok := errors.AsType[*supersededError](err); ok {
 		header.Successor = &refusal.successor
@@ -203,7 +203,7 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 		return fmt.Errorf("decode response header: %w", err)
 	}
 	if !e.losses.Contains(header.From.Node) {
-		e.losses.AddNodes(header.LostNodes)
+		e.losses.AddDeclarations(header.LostNodes)
 	}
 	// The request may have taken effect, so this error has no class, like that of a lost response.
 	if err := e.checkLosses(header.From.Node); err != nil {

@@ -2,7 +2,7 @@ package rpc
 
 import "github.com/wutong-build/dedupvol/internal/core"
 
-//msgp:vartuple Process requestHeader responseHeader
+//msgp:vartuple Process Loss requestHeader responseHeader
 
 // ProtocolVersion is the version of the peer format. A node refuses any other.
 const ProtocolVersion = 4
@@ -14,6 +14,13 @@ type Incarnation uint64
 type Process struct {
 	Node        core.NodeID
 	Incarnation Incarnation
+}
+
+// Loss is a declaration that Node is lost.
+type Loss struct {
+	Node core.NodeID
+	// DeclaredBy is the node that ran the command, or zero if that is unknown.
+	DeclaredBy core.NodeID
 }
 
 type requestHeader struct {
@@ -37,5 +44,5 @@ type responseHeader struct {
 	// Successor is set if the request was refused because of that later process.
 	Successor *Process
 	// LostNodes is the sender's Losses, or empty if the request had their digest.
-	LostNodes []core.NodeID
+	LostNodes []Loss
 }

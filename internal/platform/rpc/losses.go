@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,10 +23,11 @@ type Losses struct{ current atomic.Pointer[lossSet] }
 
 // lossSet is an immutable version of Losses.
 type lossSet struct {
-	// nodes is sorted.
-	nodes    []core.NodeID
-	digest   uint64
-	replaced chan struct{}
+	// declarations and their nodes are sorted.
+	declarations []Loss
+	nodes        []core.NodeID
+	digest       uint64
+	replaced     chan struct{}
 }
 
 func newLosses() *Losses {
@@ -34,15 +36,41 @@ func newLosses() *Losses {
 	return created
 }
 
-// AddNodes adds nodes to the set.
+// AddNodes adds those of nodes that the set lacks, without a declaring node.
 func (l *Losses) AddNodes(nodes []core.NodeID) {
-	for slices.ContainsFunc(nodes, func(node core.NodeID) bool { return !l.Contains(node) }) {
+	l.DeclareNodes(slices.DeleteFunc(slices.Clone(nodes), l.Contains), 0)
+}
+
+// DeclareNodes is AddDeclarations for nodes that declaredBy has declared lost.
+func (l *Losses) DeclareNodes(nodes []core.NodeID, declaredBy core.NodeID) {
+	var declarations []Loss
+	for _, node := range nodes {
+		declarations = append(declarations, Loss{Node: node, DeclaredBy: declaredBy})
+	}
+	l.AddDeclarations(declarations)
+}
+
+// AddDeclarations ignores those by a node that is already in the set. A lost node must not evict the others through a
+// member that relays its declarations. Each recovery declares the earlier losses again, so none is forgotten.
+func (l *Losses) AddDeclarations(declarations []Loss) {
+	for {
 		previous := l.current.Load()
-		next := &lossSet{nodes: slices.Concat(previous.nodes, nodes), replaced: make(chan struct{})}
-		slices.Sort(next.nodes)
-		next.nodes = slices.Compact(next.nodes)
-		for _, node := range next.nodes {
-			next.digest = (next.digest + uint64(node)) * 0x9e3779b97f4a7c15
+		added := slices.DeleteFunc(slices.Clone(declarations), func(loss Loss) bool {
+			return slices.Contains(previous.nodes, loss.DeclaredBy) || slices.Contains(previous.declarations, loss)
+		})
+		if len(added) == 0 {
+			return
+		}
+		next := &lossSet{declarations: slices.Concat(previous.declarations, added), replaced: make(chan struct{})}
+		slices.SortFunc(next.declarations, func(a, b Loss) int {
+			return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.DeclaredBy, b.DeclaredBy))
+		})
+		next.declarations = slices.Compact(next.declarations)
+		for _, loss := range next.declarations {
+			if !slices.Contains(next.nodes, loss.Node) {
+				next.nodes = append(next.nodes, loss.Node)
+				next.digest = (next.digest + uint64(loss.Node)) * 0x9e3779b97f4a7c15
+			}
 		}
 		if l.current.CompareAndSwap(previous, next) {
 			close(previous.replaced)
@@ -58,6 +86,9 @@ func (l *Losses) Contains(node core.NodeID) bool {
 
 // ListNodes returns the set in ascending order. The caller must not modify it.
 func (l *Losses) ListNodes() []core.NodeID { return l.current.Load().nodes }
+
+// ListDeclarations returns the declarations of all nodes in the set. The caller must not modify them.
+func (l *Losses) ListDeclarations() []Loss { return l.current.Load().declarations }
 
 // Changed returns a channel that is closed when the set next grows.
 func (l *Losses) Changed() <-chan struct{} { return l.current.Load().replaced }

@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -2151,7 +2152,7 @@ func (z *syncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.LostNodes) >= int(zb0005) {
 			z.LostNodes = (z.LostNodes)[:zb0005]
 		} else {
-			z.LostNodes = make([]core.NodeID, zb0005)
+			z.LostNodes = make([]rpc.Loss, zb0005)
 		}
 		for za0002 := range z.LostNodes {
 			bts, err = z.LostNodes[za0002].UnmarshalMsg(bts)

@@ -139,7 +139,7 @@ type syncRequest struct {
 	// Hints is empty in a heartbeat and in its response.
 	Hints []addressHint
 	// LostNodes is set in a call to a silent member, which may be in contact only with lost nodes.
-	LostNodes []core.NodeID
+	LostNodes []rpc.Loss
 }
 
 // subtreeUpdate holds the changes among the sender's descendants since its previous heartbeat.

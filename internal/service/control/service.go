@@ -84,7 +84,7 @@ type Service struct {
 	lastCallerAddress atomic.Pointer[string]
 	// newerCallerAddress is the same for peers with newer records, so that empty nodes cannot displace it.
 	newerCallerAddress atomic.Pointer[string]
-	// minoritySince is nil unless the node reaches fewer than half of the members (minority.go).
+	// minoritySince is nil unless the node reaches too few hosts (minority.go).
 	minoritySince atomic.Pointer[time.Time]
 	// detector is set while this node leads the control shard.
 	detector atomic.Pointer[detector]

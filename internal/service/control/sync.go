@@ -89,13 +89,23 @@ func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
 			}
 		}
 		for _, address := range s.samplePeers(addresses) {
-			request := &syncRequest{Sender: s.config.Self, Cursor: s.mirror.view.Load().cursor}
-			request.LostNodes = s.endpoint.Losses().ListNodes()
-			callCtx, cancel := context.WithTimeout(ctx, peerTimeout)
-			_, _ = syncMethod.CallAddress(callCtx, s.endpoint, address, request) // most such members are down
-			cancel()
+			_ = s.callSilentMember(ctx, address) // most such members are down
 		}
 	}
+}
+
+// callSilentMember also adopts a newer lineage, which means that a forced recovery has replaced this control shard.
+func (s *Service) callSilentMember(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
+		request := &syncRequest{Sender: s.config.Self, Cursor: since, LostNodes: s.endpoint.Losses().ListDeclarations()}
+		response, err := syncMethod.CallAddress(ctx, s.endpoint, address, request)
+		if err != nil {
+			return changes{}, err
+		}
+		return response.Changes, nil
+	})
 }
 
 // SamplePeerAddresses returns a few of the join addresses and of the other members' addresses, and
@@ -165,7 +175,7 @@ func (s *Service) serveSync(ctx context.Context, request *syncRequest) (*syncRes
 		if request.Cursor.isAfter(s.mirror.view.Load().cursor) {
 			s.newerCallerAddress.Store(new(request.Sender.Address))
 		}
-		s.endpoint.Losses().AddNodes(request.LostNodes)
+		s.endpoint.Losses().AddDeclarations(request.LostNodes)
 		s.recordHints(request.Hints)
 		response.Hints = s.listHints()
 	}
