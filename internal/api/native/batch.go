@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/wutong-build/dedupvol/internal/api"
@@ -12,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
@@ -66,16 +68,7 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request, format *batc
 		return err
 	}
 	for _, stage := range order.stages {
-		var runnable []*batchWrite
-		for _, index := range stage {
-			if write := writes[index]; write.Err == nil {
-				if write.Err = order.checkPredecessors(writes, index); write.Err == nil {
-					write.target.Precondition.CopiedRef = order.findCopiedRef(writes, index)
-					runnable = append(runnable, write)
-				}
-			}
-		}
-		h.applyWrites(r.Context(), runnable)
+		h.applyStage(r.Context(), &order, writes, stage)
 	}
 	order.withholdCopies(writes)
 	for _, write := range writes {
@@ -154,13 +147,56 @@ func (h handler) applyWrites(ctx context.Context, writes []*batchWrite) {
 		})
 	}
 	calls.Wait()
+}
 
-	var refused []*batchWrite
-	for _, write := range writes {
+// applyStage performs the writes at the indexes in stage, and records the refusals that no command has recorded.
+func (h handler) applyStage(ctx context.Context, order *batchOrder, writes []*batchWrite, stage []int) {
+	var runnable, refused, conditional []*batchWrite
+	for _, index := range stage {
+		write, dependencyErr := writes[index], order.checkPredecessors(writes, index)
+		if copied := order.findCopiedRef(writes, index); dependencyErr == nil && copied != (core.RefID{}) {
+			write.target.Precondition.CopiedRef, conditional = copied, append(conditional, write)
+		}
+		if write.Err != nil {
+			continue
+		}
+		if write.Err = dependencyErr; write.Err == nil {
+			runnable = append(runnable, write)
+		} else if errors.Is(write.Err, core.ErrFailedDependency) && write.kind != wire.Delete {
+			refused = append(refused, write) // A delete depends only on copies, whose refusals are permanent.
+		}
+	}
+	h.applyWrites(ctx, runnable)
+	for _, write := range runnable {
 		if write.needsRecall(write.Err) {
 			refused = append(refused, write)
 		}
 	}
+	h.recordRefusals(ctx, refused)
+	h.recordCopiedRefs(ctx, conditional)
+}
+
+// recordCopiedRefs records a miss for each keyed save whose failure permits an upload with the same key. The miss
+// keeps the save's CopiedRef for that upload.
+func (h handler) recordCopiedRefs(ctx context.Context, writes []*batchWrite) {
+	writes = slices.DeleteFunc(writes, func(write *batchWrite) bool {
+		return write.Err == nil || write.kind == wire.Delete || write.target.Idempotency.Key == "" ||
+			api.IsTransient(write.Err) || !h.token.HasGrantOn(auth.Write, write.target.Path)
+	})
+	if len(writes) == 0 {
+		return
+	}
+	misses := batching.Map(writes, func(write *batchWrite) volume.Refusal {
+		return volume.Refusal{Target: write.target, CanUpload: true, Err: core.ErrContentMissing}
+	})
+	for index, outcome := range h.volume.RecallAll(ctx, misses) {
+		if outcome.Err != nil && api.IsTransient(outcome.Err) {
+			writes[index].Err = outcome.Err
+		}
+	}
+}
+
+func (h handler) recordRefusals(ctx context.Context, refused []*batchWrite) {
 	if len(refused) == 0 {
 		return
 	}

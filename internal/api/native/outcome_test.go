@@ -96,6 +96,29 @@ func TestOutcomesOfInterleavedWrites(t *testing.T) {
 		c.expectStatus(201, "PUT files/c", "new")
 		require.Equal(c.t, []int{404, 424}, c.applyBatch(formatMove("c", "d"), key...))
 	})
+	for name, firstWrite := range map[string]string{
+		"a miss":         `{"op":"link","path":"t","sha256":"` + hashText("absent") + `"}`,
+		"a damaged body": `{"op":"put","path":"t","size":1,"sha256":"` + hashText("absent") + `"}` + "\nx",
+	} {
+		for expectedStatus, expectedBody := range map[int]string{201: "x", 424: "other"} {
+			runCase(fmt.Sprint("an upload after a copy and ", name, " gets ", expectedStatus), func(c caller, key []string) {
+				c.expectStatus(201, "PUT files/t", "old")
+				require.Equal(c.t, 201, c.applyBatch(`{"op":"copy","path":"u","source":"t"}`+"\n"+firstWrite, key...)[0])
+				if expectedStatus == 424 {
+					c.expectStatus(201, "PUT files/t", "other")
+				}
+				require.Equal(c.t, []int{expectedStatus}, c.applyBatch(`{"op":"put","path":"t","size":1}`+"\nx", key...))
+				require.Equal(c.t, expectedBody, c.expectStatus(200, "GET files/t", "").body)
+			})
+		}
+	}
+	runCase("a failed dependency stays failed", func(c caller, key []string) {
+		batch := `{"op":"link","path":"v","sha256":"` + hashText("uploaded") + `"}` + "\n" +
+			`{"op":"copy","path":"w","source":"v"}`
+		require.Equal(c.t, []int{404, 424}, c.applyBatch(batch, key...))
+		c.expectStatus(201, "PUT files/v", "uploaded", key...)
+		require.Equal(c.t, []int{201, 424}, c.applyBatch(batch, key...))
+	})
 	runCase("a refused upload stays refused", func(c caller, key []string) {
 		intercepted.refusal.Store(&core.ErrQuotaExceeded)
 		c.expectStatus(507, "PUT files/e", "content", key...)

@@ -91,7 +91,20 @@ func (c *call) runCompletion(list partList) (upload, error) {
 	if !run.isMarkerOutdated {
 		c.deleteUploadData(current)
 	}
-	return current, nil
+	return current, c.verifyCompletedChecksum(current)
+}
+
+// verifyCompletedChecksum compares the request's checksum with the result, which another request may have produced.
+func (c *call) verifyCompletedChecksum(completed upload) error {
+	algorithm, declared, err := findChecksumHeader(c.request.Header)
+	actual := completed.Attributes.Metadata[uploadChecksumKey]
+	if err != nil || actual == "" || algorithm != completed.getAlgorithm() {
+		return err
+	}
+	if digest, _, _ := strings.Cut(actual, "-"); declared != actual && declared != digest {
+		return badDigest.errorf("declared %s %.100q, but the parts combine to %s", algorithm.name, declared, actual)
+	}
+	return nil
 }
 
 // completion is one attempt of CompleteMultipartUpload.
@@ -150,7 +163,7 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	if err != nil || current.Ref != open.Ref {
 		return current, err
 	}
-	if !api.UploadNeedsRecall(concatenationErr) {
+	if !api.UploadNeedsRecall(concatenationErr) && !isPartListError(concatenationErr) {
 		return upload{}, concatenationErr
 	}
 	if _, err := c.recordRefusal(commit, concatenationErr); err != nil {
@@ -207,13 +220,13 @@ func (c *completion) publishObject(committed upload) (upload, error) {
 
 // recordRefusal is decideCommit. It also returns the recorded refusal as an error, if that is the answer to this call.
 func (c *completion) recordRefusal(committed upload, refusal error) (decision, error) {
-	decided, err := decideCommit(c.ctx, c.Volume, committed, refusal)
+	decided, err := decideCommit(c.ctx, c.Volume, committed, encodePartListError(refusal))
 	switch {
 	case decided.refusal == nil || committed.getCommitID() != c.getCommitID():
 	case isRevoked(decided.refusal):
 		c.revocationCount++
 	default:
-		err = decided.refusal
+		err = decodePartListError(decided.refusal)
 	}
 	return decided, err
 }

@@ -212,3 +212,27 @@ func TestRepeatedInvocationGetsTheFirstAnswer(t *testing.T) {
 	checkRepeat("nonempty bucket", 409, func() { f.sendSigned(http.MethodDelete, "/other/key", "") },
 		http.MethodDelete, "/other", "")
 }
+
+func TestInvalidCompletionStaysRefused(t *testing.T) {
+	f := newFixture(t)
+	upload := f.createUpload("key", "", "")
+	partList := fmt.Sprintf("<C><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></C>",
+		formatMD5ETag(uploadContent))
+	resource := "/" + bucket + "/key?uploadId=" + *upload.UploadId
+	f.requireRefusal("InvalidPart", http.MethodPost, resource, partList, "Amz-Sdk-Invocation-Id", "first")
+	upload = f.appendParts(upload, uploadContent)
+	f.requireRefusal("InvalidPart", http.MethodPost, resource, partList, "Amz-Sdk-Invocation-Id", "first")
+	f.requireAbsent("key")
+	require.NoError(t, f.completeUpload(upload))
+}
+
+func TestRepeatedCompletionVerifiesItsChecksum(t *testing.T) {
+	f := newFixture(t)
+	upload := f.appendParts(f.createUpload("key", "CRC32", "FULL_OBJECT"), uploadContent)
+	output, err := f.client.CompleteMultipartUpload(f.Context(), upload)
+	require.NoError(t, err)
+	upload.ChecksumCRC32 = new("AAAAAA==")
+	f.requireCode("BadDigest", f.completeUpload(upload))
+	upload.ChecksumCRC32 = output.ChecksumCRC32
+	require.NoError(t, f.completeUpload(upload))
+}

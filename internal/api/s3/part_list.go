@@ -16,6 +16,31 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// partListCodes are the refusals of a partList that a later upload of a part can end.
+var partListCodes = []errorCode{invalidPart, entityTooSmall, invalidRequest, badDigest}
+
+func isPartListError(err error) bool {
+	return err != nil && slices.Contains(partListCodes, classifyError(err))
+}
+
+// encodePartListError gives an error with one of partListCodes a class, so that it can be recorded.
+func encodePartListError(err error) error {
+	if !isPartListError(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %s: %s", core.ErrInvalid, classifyError(err).name, err.Error())
+}
+
+// decodePartListError is the inverse of encodePartListError.
+func decodePartListError(recorded error) error {
+	for _, code := range partListCodes {
+		if message, ok := strings.CutPrefix(recorded.Error(), fmt.Sprintf("%v: %s: ", core.ErrInvalid, code.name)); ok {
+			return code.errorf("%s", message)
+		}
+	}
+	return recorded
+}
+
 // partList is the body of CompleteMultipartUpload.
 type partList struct {
 	Parts []listedPart `xml:"Part"`

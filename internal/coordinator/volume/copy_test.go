@@ -35,6 +35,20 @@ func TestCopyOntoItselfKeepsAConcurrentWrite(t *testing.T) {
 	})
 }
 
+func TestCopyOntoItselfRetriesUnderContention(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		c.putFile(0, "a", []byte("content"))
+		attemptCount := 0
+		_, err := c.getVolume(1).Copy(c.Context(), "a", func(core.File) (volume.Target, error) {
+			if attemptCount++; attemptCount <= 20 {
+				c.putFile(2, "a", []byte("content"))
+			}
+			return volume.Target{Path: "a"}, nil
+		})
+		require.NoError(c, err)
+	})
+}
+
 // An MD5 that depended on the index would reveal how other tenants have saved the content.
 func TestCopyHasTheMD5OfItsSource(t *testing.T) {
 	runCluster(t, func(c testCluster) {

@@ -6,12 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
+
+// maxConflictAttempts bounds the attempts of a copy onto itself, of which only one on a path succeeds at a time.
+const maxConflictAttempts = 48
+
+var conflictBackoff = core.Backoff{Min: 2 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // Get opens the bytes of path that selectRange chooses.
 func (v *Volume) Get(ctx context.Context, path core.Path, selectRange RangeSelector) (core.File, io.ReadCloser, error) {
@@ -56,7 +64,14 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 	for position := range pending {
 		pending[position] = &contentUse{position: position}
 	}
-	for attempt := 0; attempt < maxAttempts && len(pending) > 0; attempt++ {
+	var maxDelay time.Duration
+	attemptLimit := maxAttempts
+	hasConflict := func(current *contentUse) bool { return errors.Is(current.err, core.ErrConflict) }
+	for attempt := 0; attempt < attemptLimit && len(pending) > 0; attempt++ {
+		if slices.ContainsFunc(pending, hasConflict) {
+			attemptLimit, maxDelay = maxConflictAttempts, conflictBackoff.GetNextDelay(maxDelay)
+			core.Sleep(ctx, rand.N(maxDelay)) // If ctx ends, statPaths fails.
+		}
 		var resolved []*contentUse
 		pendingPaths := batching.Map(pending, func(current *contentUse) core.Path { return paths[current.position] })
 		for rank, outcome := range v.statPaths(ctx, pendingPaths, copyMemoryFactor) {
@@ -85,7 +100,7 @@ func (v *Volume) useContents(ctx context.Context, paths []core.Path, use func([]
 	}
 	for _, current := range pending {
 		errs[current.position] = fmt.Errorf("%w: path %q changed %d times during the operation",
-			core.ErrUnavailable, current.file.Path, maxAttempts)
+			core.ErrUnavailable, current.file.Path, attemptLimit)
 	}
 	return errs
 }

@@ -14,7 +14,8 @@ type Refusal struct {
 	Target
 	// Fingerprint, if nonzero, is the declared hash.
 	Fingerprint core.Fingerprint
-	// CanUpload lets an upload with the same idempotency key follow core.ErrContentMissing.
+	// CanUpload lets an upload with the same idempotency key follow core.ErrContentMissing. That upload inherits
+	// Precondition.CopiedRef.
 	CanUpload bool
 	Err       error
 }
@@ -53,7 +54,7 @@ func (r *Refusal) buildCall(epoch core.Epoch) *namespace.LinkCall {
 	call := &namespace.LinkCall{
 		Header: r.Idempotency.buildHeader("save", r.Path, epoch), File: core.File{Attributes: r.Attributes},
 	}
-	call.MayMiss = r.CanUpload
+	call.MayMiss, call.Precondition.CopiedRef = r.CanUpload, r.Precondition.CopiedRef
 	if core.IsClassified(r.Err) {
 		call.Refusal = r.Err
 	} else {

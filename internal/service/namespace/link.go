@@ -17,6 +17,13 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 	if err := request.Refusal.Err(); err != nil {
 		return linkResult{}, err
 	}
+	if encoded := tx.GetMissedRequest(); len(encoded) > 0 { // An upload after a miss arrives without the batch's copy.
+		var missed linkRequest
+		if err := codec.Decode(encoded, &missed); err != nil {
+			return linkResult{}, err
+		}
+		request.Precondition.CopiedRef = cmp.Or(request.Precondition.CopiedRef, missed.Precondition.CopiedRef)
+	}
 	result, err := w.replaceLink(tx, key, request)
 	result.Origin = request.Origin
 	if request.Origin.HasCopiedAttributes && result.KeptAttributes == nil {

@@ -39,13 +39,18 @@ func (a *application) applyOnce(command *operation) result {
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: epoch %d, floor %d",
 			core.ErrFenced, command.Epoch, a.state.Floor))
 	default:
+		a.missedRequest = recorded.Payload
 		recorded = a.runCommand(command)
+		a.missedRequest = nil
 		err := recorded.Failure.Err()
 		if errors.Is(err, core.ErrFenced) || errors.Is(err, core.ErrConflict) {
 			break // Either is permanent without a record, and a keyed save repeats its ID with new evidence.
 		}
 		recorded.IsProvisional = command.IsSpeculative && err != nil ||
 			command.MayMiss && errors.Is(err, core.ErrContentMissing)
+		if recorded.IsProvisional && command.MayMiss {
+			recorded.Payload = command.Payload
+		}
 		if isRecorded {
 			a.Set(row, new(recorded))
 		} else if recorded.Failure != (core.Failure{}) || !a.replica.machine.handlers[command.Code].impliesSuccess {

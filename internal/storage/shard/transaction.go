@@ -22,7 +22,12 @@ type Transaction struct {
 	outboxDelta int64
 	// verifiesInserts makes Insert check its precondition, at the price of a read.
 	verifiesInserts bool
+	missedRequest   []byte
 }
+
+// GetMissedRequest returns the encoded request of an earlier attempt of the command that had Header.MayMiss and got
+// core.ErrContentMissing. It is empty if there was none.
+func (t *Transaction) GetMissedRequest() []byte { return t.missedRequest }
 
 // Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
 // of the voters if that was later.
