@@ -33,7 +33,7 @@ const (
 	// dataPrefixEnd is not valid UTF-8, so no key contains it.
 	dataPrefixEnd = "\xfe"
 	// uploadIDSeparator is the lowest byte of any path, so that markers sort by key and then by ID.
-	uploadIDSeparator = "\x01"
+	uploadIDSeparator = namespace.UploadIDSeparator
 	// An upload ID is a creation time of 12 hexadecimal digits, then 32 random ones.
 	uploadIDLength = 44
 

@@ -13,9 +13,14 @@ const (
 	// of a whole blob is in the repository's own range.
 	PartPrefix  = core.HiddenPrefix + "s3/parts/"
 	ChunkPrefix = core.RegistryPrefix + ":uploads/"
+	// UploadIDSeparator ends the path of the S3 object in that of a part.
+	UploadIDSeparator = "\x01"
 
 	uploadMarkKey = "upload"
 )
+
+// FormatPartPrefix returns the prefix of the parts of all uploads of the S3 object at path.
+func FormatPartPrefix(path core.Path) core.Path { return PartPrefix + path + UploadIDSeparator }
 
 // SetUploadMark makes a temporary link with attributes count in Usage.UploadBytes.
 func SetUploadMark(attributes *core.Attributes) {

@@ -18,6 +18,15 @@ func (c Client) MeasureUsage(ctx context.Context, prefix core.Path) (Usage, erro
 	return totals[prefix], err
 }
 
+// MeasureParts returns the size of the parts of all unfinished uploads of the S3 object at path.
+func (c Client) MeasureParts(ctx context.Context, path core.Path) (byteCount int64, _ error) {
+	responses, errs := c.queryUsage(ctx, totalQuery, usageRequest{}, makePrefixRange(FormatPartPrefix(path)))
+	for _, response := range responses[0] {
+		byteCount += response.Total.UploadBytes
+	}
+	return byteCount, errs[0]
+}
+
 // PollUsage is MeasureUsage for the prefixes of policies. It wakes no idle shard, so a deposed leader may
 // answer. With an error, it returns the prefixes whose shards have all answered.
 func (c Client) PollUsage(ctx context.Context, policies core.Policies) (map[core.Path]Usage, error) {

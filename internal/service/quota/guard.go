@@ -18,8 +18,10 @@ const (
 	pollInterval = time.Second
 	// pollTimeout covers the collector's current round and its next.
 	pollTimeout = 2*measureTimeout + 400*time.Millisecond
-	// maxPollCount bounds the polls for which one save waits.
+	// maxPollCount bounds the polls for which one save waits while the file that it replaces is unchanged.
 	maxPollCount = 3
+	// maxContendedPollCount bounds all of its polls.
+	maxContendedPollCount = 20
 )
 
 // Guard enforces the quotas on one node's saves.
@@ -31,8 +33,18 @@ type Guard struct {
 
 	mu       sync.Mutex
 	accounts map[core.Path]*account
-	// reservedByCharge sums the reservations. Equal charges, such as the attempts of one save, replace each other.
-	reservedByCharge map[Charge]int64
+	// reservedByPath sums the reservations by Charge.Path, because the saves of one path replace each other.
+	// reservedByOwner sums them by Charge.UploadOwner.
+	reservedByPath, reservedByOwner byteCounts
+}
+
+// byteCounts has no zero values.
+type byteCounts map[core.Path]int64
+
+func (c byteCounts) addBytes(path core.Path, byteCount int64) {
+	if c[path] += byteCount; c[path] == 0 {
+		delete(c, path)
+	}
 }
 
 // account is the node's estimate of the usage of a prefix.
@@ -61,7 +73,7 @@ func (m *meter) applyMeasurement(measured int64, before meter) {
 func NewGuard(router *shard.Router, listPolicies func() core.Policies) *Guard {
 	g := &Guard{router: router, namespace: namespace.NewClient(router), listPolicies: listPolicies}
 	g.polls, g.accounts = newRounds(pollTimeout, g.pollUsage), map[core.Path]*account{}
-	g.reservedByCharge = map[Charge]int64{}
+	g.reservedByPath, g.reservedByOwner = byteCounts{}, byteCounts{}
 	return g
 }
 
@@ -94,44 +106,87 @@ type Charge struct {
 // Reserve makes room for a save, or returns core.ErrQuotaExceeded. It refuses only after a new measurement, so a
 // delete makes room at once. If the usage cannot be measured, the last figure applies.
 func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error) {
-	reservation, refused := g.tryReserve(charge, 0, 0)
-	if refused == nil {
+	if reservation, isReserved := g.TryReserve(charge); isReserved {
 		return reservation, nil
 	}
-	for pollCount := 0; ; pollCount++ {
-		replacedSize, ownerSize, err := g.measureReplaced(ctx, charge)
+	var previousRef core.RefID
+	stablePollCount := 0
+	for pollCount := range maxContendedPollCount {
+		replaced, err := g.measureReplaced(ctx, charge)
 		if err != nil {
 			return Reservation{}, err
 		}
-		if reservation, refused = g.tryReserve(charge, replacedSize, ownerSize); refused == nil {
+		reservation, refused := g.tryReserve(charge, replaced)
+		if refused == nil {
 			return reservation, nil
 		}
-		if pollCount == maxPollCount || pollCount > 0 && refused.isMeasured {
-			return Reservation{}, refused.buildError(charge.Size - replacedSize)
+		if reservation, isReserved, err := g.reserveWithinOwner(ctx, charge, replaced); isReserved || err != nil {
+			return reservation, err
 		}
+		// If the path changed during the poll, the measurement may include another size than replaced.size.
+		if pollCount > 0 && (replaced.ref == previousRef || charge.Size > refused.policy.QuotaBytes) {
+			// reserveWithinOwner may have counted a concurrent part twice.
+			isFinal := refused.isMeasured && charge.Size > replaced.ownerSize
+			if stablePollCount++; isFinal || stablePollCount == maxPollCount {
+				return Reservation{}, refused.buildError(charge.Size - replaced.size)
+			}
+		}
+		previousRef = replaced.ref
 		if err := g.polls.awaitRound(ctx); err != nil {
 			return Reservation{}, err
 		}
 	}
+	return Reservation{}, fmt.Errorf("%w: path %q kept changing during %d measurements of its quota",
+		core.ErrUnavailable, charge.Path, maxContendedPollCount)
 }
 
 // TryReserve is Reserve without a wait. It fails unless the save fits the node's present estimates.
 func (g *Guard) TryReserve(charge Charge) (_ Reservation, isReserved bool) {
-	reservation, refused := g.tryReserve(charge, 0, 0)
+	reservation, refused := g.tryReserve(charge, replacement{})
 	return reservation, refused == nil
 }
 
-// measureReplaced returns the counted bytes that a save replaces, and those that the completion of its upload will.
-func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacedSize, ownerSize int64, _ error) {
-	replaced, err := g.findFile(ctx, charge.Path)
+// replacement describes the counted bytes that a save replaces, and those that the completion of its upload will.
+type replacement struct {
+	ref             core.RefID
+	size, ownerSize int64
+	// isWithinOwner exempts a part from the quotas. It is still counted.
+	isWithinOwner bool
+}
+
+func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacement, error) {
+	file, err := g.findFile(ctx, charge.Path)
+	replaced := replacement{ref: file.Ref, size: file.GetLogicalSize()}
 	if err != nil || charge.UploadOwner == "" {
-		return replaced.GetLogicalSize(), 0, err
+		return replaced, err
 	}
-	if namespace.HasUploadMark(&replaced) {
-		replacedSize = replaced.Size
+	if replaced.size = 0; namespace.HasUploadMark(&file) {
+		replaced.size = file.Size
 	}
 	owner, err := g.findFile(ctx, charge.UploadOwner)
-	return replacedSize, owner.Size, err
+	replaced.ownerSize = owner.Size
+	return replaced, err
+}
+
+// reserveWithinOwner admits a part, whatever other uploads hold, if all parts for its object fit that object's size.
+func (g *Guard) reserveWithinOwner(
+	ctx context.Context, charge Charge, replaced replacement,
+) (_ Reservation, isReserved bool, _ error) {
+	if charge.Size > replaced.ownerSize || !charge.Path.HasPrefix(namespace.FormatPartPrefix(charge.UploadOwner)) {
+		return Reservation{}, false, nil
+	}
+	// The reservation precedes the measurement, so that a concurrent part is in at least one of the two sums.
+	replaced.isWithinOwner = true
+	reservation, _ := g.tryReserve(charge, replaced)
+	g.mu.Lock()
+	reservedBytes := g.reservedByOwner[charge.UploadOwner] - g.reservedByPath[charge.Path] + reservation.byteCount
+	g.mu.Unlock()
+	storedBytes, err := g.namespace.MeasureParts(ctx, charge.UploadOwner)
+	if err != nil || storedBytes+reservedBytes > replaced.ownerSize {
+		reservation.Finish(false)
+		return Reservation{}, false, err
+	}
+	return reservation, true, nil
 }
 
 // findFile returns the zero value for an absent path.
@@ -150,9 +205,7 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 	}
 	r.guard.mu.Lock()
 	defer r.guard.mu.Unlock()
-	if r.guard.reservedByCharge[r.charge] -= r.byteCount; r.guard.reservedByCharge[r.charge] == 0 {
-		delete(r.guard.reservedByCharge, r.charge)
-	}
+	r.guard.addReservedBytes(r.charge, -r.byteCount)
 	for _, charged := range r.meters {
 		charged.reserved -= r.byteCount
 		if mayHaveLinked {
@@ -179,15 +232,15 @@ func (r *refusal) buildError(growth int64) error {
 }
 
 // tryReserve decides by the node's estimates, and refuses a prefix that was never polled. Uploads may exceed a
-// quota, or a usage that is above it, by ownerSize.
-func (g *Guard) tryReserve(charge Charge, replacedSize, ownerSize int64) (Reservation, *refusal) {
+// quota, or a usage that is above it, by replaced.ownerSize.
+func (g *Guard) tryReserve(charge Charge, replaced replacement) (Reservation, *refusal) {
 	var quotas []*core.Policy
 	for policy := range g.listPolicies().Match(cmp.Or(charge.UploadOwner, charge.Path)) {
 		if policy.HasQuota() {
 			quotas = append(quotas, policy)
 		}
 	}
-	growth := charge.Size - replacedSize
+	growth := charge.Size - replaced.size
 	switch {
 	case len(quotas) == 0 || charge.Size <= 0:
 		return Reservation{}, nil
@@ -196,7 +249,7 @@ func (g *Guard) tryReserve(charge Charge, replacedSize, ownerSize int64) (Reserv
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	reservation := Reservation{ReplacedSize: replacedSize, charge: charge, guard: g, byteCount: growth}
+	reservation := Reservation{ReplacedSize: replaced.size, charge: charge, guard: g, byteCount: growth}
 	for _, policy := range quotas {
 		usage := g.getAccount(policy.Prefix)
 		charged, uploads := &usage.logical, meter{}
@@ -207,10 +260,10 @@ func (g *Guard) tryReserve(charge Charge, replacedSize, ownerSize int64) (Reserv
 			if charge.UploadOwner != "" {
 				logicalBytes = min(logicalBytes, policy.QuotaBytes)
 			}
-			return logicalBytes+otherBytes-ownerSize > policy.QuotaBytes-growth
+			return logicalBytes+otherBytes-replaced.ownerSize > policy.QuotaBytes-growth
 		}
-		if !usage.wasPolled ||
-			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-g.reservedByCharge[charge]) {
+		if !replaced.isWithinOwner && (!usage.wasPolled ||
+			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-g.reservedByPath[charge.Path])) {
 			return Reservation{}, &refusal{
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
 				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
@@ -221,8 +274,14 @@ func (g *Guard) tryReserve(charge Charge, replacedSize, ownerSize int64) (Reserv
 	for _, charged := range reservation.meters {
 		charged.reserved += growth
 	}
-	g.reservedByCharge[charge] += growth
+	g.addReservedBytes(charge, growth)
 	return reservation, nil
+}
+
+// addReservedBytes requires mu.
+func (g *Guard) addReservedBytes(charge Charge, byteCount int64) {
+	g.reservedByPath.addBytes(charge.Path, byteCount)
+	g.reservedByOwner.addBytes(charge.UploadOwner, byteCount)
 }
 
 // getAccount requires mu.
