@@ -19,6 +19,9 @@ import (
 // maxRecentKeys is the size of one generation of recentWrites.
 const maxRecentKeys = 4096
 
+// maxFirstTolerance keeps one slow round trip from causing a long tolerance. Each further return quadruples the limit.
+const maxFirstTolerance = 20 * time.Millisecond
+
 var recentKeySeed = maphash.MakeSeed()
 
 // checkCallers fails the calls whose clients have disconnected. It returns the others, and their request.CallerTime.
@@ -53,7 +56,7 @@ func checkCallers(target *route, calls []*routedCall) ([]*routedCall, *writeTime
 func recordContention(returned []*routedCall, roundTripTime time.Duration) {
 	for _, call := range returned {
 		if call.isContended {
-			call.tolerance = 2*roundTripTime + time.Millisecond
+			call.tolerance = min(2*roundTripTime+time.Millisecond, max(4*call.tolerance, maxFirstTolerance))
 		}
 		call.isContended = true
 	}
