@@ -124,10 +124,10 @@ func (c *Client) CallJSON(ctx context.Context, method, route string, input, outp
 // findUnboundedRoute reports whether the duration of a route grows with the stored data, and whether it is a scan.
 func findUnboundedRoute(method, route string) (isScan, isUnbounded bool) {
 	switch path, _, _ := strings.Cut(route, "?"); method + " " + path {
-	case "GET /v1/fsck", "GET /v1/retention/preview", "POST /v1/recovery", "POST /v1/reclamation/resume",
+	case "GET /v1/fsck", "POST /v1/recovery", "POST /v1/reclamation/resume",
 		"DELETE /v1/trash", "GET /v1/debug/pprof/profile", "GET /v1/debug/pprof/trace":
 		return true, true
-	case "GET /v1/find", "GET /v1/images", "GET /v1/nodes/ok-to-stop":
+	case "GET /v1/find", "GET /v1/images", "GET /v1/nodes/ok-to-stop", "GET /v1/retention/preview":
 		return false, true
 	}
 	return false, false

@@ -129,6 +129,39 @@ func TestLostScanRequestTimesOut(t *testing.T) {
 	knownbug.Expect(t, violation)
 }
 
+func TestLostPreviewRequestIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		var requestCount atomic.Int64
+		c := newSimulatedClient(t, answerProbes(0, func(w http.ResponseWriter, r *http.Request) {
+			if requestCount.Add(1) == 1 {
+				discardRequest(w, r)
+			}
+		}))
+		require.NoError(t, c.CallJSON(ctx, "GET", "/v1/retention/preview", nil, nil))
+	})
+}
+
+func TestLinkEndsAfterThreeLostRequests(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		var requestCount atomic.Int64
+		c := newSimulatedClient(t, answerProbes(0, func(w http.ResponseWriter, r *http.Request) {
+			if requestCount.Add(1) <= maxPendingAttempts {
+				discardRequest(w, r)
+			}
+			respondWith(201, "{}")(w, r)
+		}))
+		if _, err := c.Link(ctx, "a", "hash", nil); errors.Is(err, context.DeadlineExceeded) {
+			violation = fmt.Errorf("expected success or ErrNoProgress: %w", err)
+		}
+	})
+	knownbug.Expect(t, violation)
+}
+
 func TestUnansweredWriteHasAnUnknownOutcome(t *testing.T) {
 	runSimulated(t, "no response", func(t *testing.T) {
 		err := newSimulatedClient(t, respondNever).CallJSON(t.Context(), "POST", "/v1/tokens", nil, nil)

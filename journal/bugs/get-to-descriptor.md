@@ -9,4 +9,7 @@ replaced.
 
 **Fix:** The links are followed one at a time, and a name under `/proc/PID/fd` or `/dev/fd` is written through its descriptor.
 
+**Regression:** A second test found that a number which the caller had not opened named the command's own connection, and the
+command exited with 0. Descriptors with `FD_CLOEXEC`, which no inherited one has, are now refused.
+
 **Tests:** `TestCommandsChangeOnlyTheirTargets`.

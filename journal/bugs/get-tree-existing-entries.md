@@ -10,7 +10,8 @@ hard-linked files outside its target, kept an earlier build's directory modes, a
 modes, and only the umask was expected to mask a mode.
 
 **Fix:** A link is replaced by the directory. A file with other hard links is replaced by a local copy if its attributes must
-change. A directory with files of `put -r` and no mode in a marker gets the default mode. `cp -r` clears an outdated marker.
+change. A directory with files of `put -r` and no mode in a marker [approaches the default
+mode](get-tree-widened-private-directories.md). `cp -r` clears an outdated marker.
 
 **Cost:** A link inside the target no longer redirects a directory; a test that expected that now expects the replacement. One
 `fchmod` for each file.

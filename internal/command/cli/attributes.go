@@ -50,7 +50,7 @@ func isDirectoryMarker(file *client.File) bool {
 	return core.IsDirectoryMarker(core.Path(file.Path), file.Size)
 }
 
-// isTreeEntry reports whether put -r has saved file. Each of its directories then has a marker or the default mode.
+// isTreeEntry reports whether put -r has saved file.
 func isTreeEntry(file *client.File) bool {
 	return file.Metadata[core.FileModeName] != "" || isSymlink(file)
 }

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // descriptorPattern matches the name of a file descriptor. Its groups are the process ID, if any, and the number.
@@ -23,6 +25,10 @@ func openDescriptor(name string) (*os.File, error) {
 		return os.OpenFile(name, os.O_WRONLY|os.O_APPEND, 0)
 	}
 	number, _ := strconv.Atoi(match[2])
+	// This process opens its own descriptors with FD_CLOEXEC, which no inherited one has.
+	if flags, err := unix.FcntlInt(uintptr(number), unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EBADF}
+	}
 	duplicate, err := syscall.Dup(number) // Opening the name would not share the offset.
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: err}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
 )
 
@@ -75,8 +76,35 @@ func TestCommandsChangeOnlyTheirTargets(t *testing.T) {
 		requireSuccess(t, "get -r modeless used")
 		require.Equal(t, fs.FileMode(0o700), statEntry(t, "used/v1").Mode().Perm())
 
-		requireSuccess(t, "get -r build used")
-		require.Equal(t, statEntry(t, "source/v1").Mode(), statEntry(t, "used/v1").Mode())
+		expected := statEntry(t, "source/v1").Mode()
+		for _, mode := range []fs.FileMode{expected | 0o022, expected &^ 0o200} {
+			require.NoError(t, os.Chmod("used/v1", mode))
+			requireSuccess(t, "get -r build used")
+			require.Equal(t, expected, statEntry(t, "used/v1").Mode())
+		}
+	})
+
+	t.Run("a directory loses the private mode of an earlier tree", func(t *testing.T) {
+		if !hasDefaultMode(statEntry(t, "source/v1")) {
+			t.Skip("with this umask, the directory has a marker")
+		}
+		require.NoError(t, os.MkdirAll("narrow/v1", 0o700))
+		requireSuccess(t, "get -r build narrow")
+		var violation error
+		if actual, expected := statEntry(t, "narrow/v1").Mode(), statEntry(t, "source/v1").Mode(); actual != expected {
+			violation = fmt.Errorf("mode is %v, expected %v", actual, expected)
+		}
+		knownbug.Expect(t, violation)
+	})
+
+	t.Run("the root of a saved tree and its parents stay private", func(t *testing.T) {
+		require.NoError(t, os.MkdirAll("home/parent/root", 0o700))
+		require.NoError(t, os.WriteFile("home/parent/root/key", []byte("private"), 0o600))
+		requireSuccess(t, "put -r home/parent/root cache/parent/root")
+		requireSuccess(t, "get -r cache home")
+		for _, name := range []string{"home/parent", "home/parent/root"} {
+			require.Equal(t, fs.FileMode(0o700), statEntry(t, name).Mode().Perm(), name)
+		}
 	})
 
 	t.Run("a mask other than the initial umask changes no mode", func(t *testing.T) {
@@ -105,7 +133,11 @@ func TestCommandsChangeOnlyTheirTargets(t *testing.T) {
 		log, err := os.Create("log")
 		require.NoError(t, err)
 		defer log.Close()
-		require.NoError(t, os.Symlink(fmt.Sprint("/proc/self/fd/", log.Fd()), "stdout"))
+		requireFailure(t, fmt.Sprint("get build/v1/app /dev/fd/", log.Fd()), "bad file descriptor")
+		inherited, err := syscall.Dup(int(log.Fd())) // without FD_CLOEXEC
+		require.NoError(t, err)
+		defer os.NewFile(uintptr(inherited), "log").Close()
+		require.NoError(t, os.Symlink(fmt.Sprint("/proc/self/fd/", inherited), "stdout"))
 		fmt.Fprint(log, "before ")
 		requireSuccess(t, "get build/v1/app stdout")
 		fmt.Fprint(log, " after")

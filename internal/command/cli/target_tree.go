@@ -55,8 +55,7 @@ func (t *targetTree) openRoot(name string) error {
 	return nil
 }
 
-// createDirectory creates the directory name and its parents. With resetsMode, those that exist get the mode of a new
-// one, unless their markers have another.
+// createDirectory creates the directory name and its parents. With resetsMode, it calls resetModes.
 func (t *targetTree) createDirectory(name string, resetsMode bool) (_ *targetDirectory, err error) {
 	directory := t.byName[name]
 	if directory == nil {
@@ -105,18 +104,31 @@ func (t *targetTree) adoptEntry(directory *targetDirectory) error {
 	return nil
 }
 
-// resetModes gives the default mode to directory and its parents below the root, unless their markers have a mode.
+// resetModes applies computeResetMode to directory and its parents below the root, unless their markers have a mode.
 func (t *targetTree) resetModes(directory *targetDirectory) error {
 	for ; directory.parent != nil && !directory.isModeChecked; directory = directory.parent {
 		if directory.isModeChecked = true; directory.isNew || directory.attributes.hasMode {
 			continue
 		}
-		err := t.updateDirectory(directory, localAttributes{hasMode: true, mode: fs.ModePerm &^ umask})
+		info, err := t.handles.root.Stat(directory.name)
+		if err == nil {
+			err = t.updateDirectory(directory, localAttributes{hasMode: true, mode: computeResetMode(info)})
+		}
 		if err != nil && !errors.Is(err, fs.ErrPermission) { // Another user's directory may still be writable.
 			return err
 		}
 	}
 	return nil
+}
+
+// computeResetMode moves the permissions of existing toward the default. It gives other users no new access, and takes
+// none from a shared directory, because the root of a put -r and its parents have no marker whatever their modes.
+func computeResetMode(existing fs.FileInfo) fs.FileMode {
+	mode := existing.Mode().Perm() | 0o700
+	if selectDirectoryBits(existing) == 0 {
+		mode &^= umask & 0o022
+	}
+	return mode
 }
 
 // applyMarker must precede the files of directory. It hides those of a private directory from the start, and makes a
