@@ -8,12 +8,10 @@ review, and reproduced by a test.
 **Cause:** Every manifest without a tag, a parent and a stored subject was ranked. That included the referrers of deleted images,
 signatures that had lost their tag, and the children of a push whose index had not arrived.
 
-**Fix:** A manifest with a `subject` is never ranked. Nor is one that last gained or lost a `sha256-HEX` tag, or that has cosign's
-layers; its link has a mark. A new manifest is not ranked for 24 hours or the age, whichever is less.
+**Fix:** A manifest with a `subject` is never ranked. Nor is one that last gained or lost a `sha256-HEX` tag;
+its link has a mark. A new manifest is not ranked for 24 hours or the age, whichever is less.
 
-**Cost:** Older images stay for that much longer. Earlier releases wrote no marks, so a pass that deletes first reads the newest N
-manifests, and recognizes cosign's layers. Any other manifest that lost a `sha256-HEX` tag before the upgrade, or that comes from
-a backup, cannot be told from an image.
+**Cost:** Older images stay for that much longer. Manifests without a mark are [classified by their content](unmarked-referrers-displace-images.md).
 
 **Tests:** `TestOnlyImagesDisplaceTheNewestUntaggedImage`, `TestPushInProgressDisplacesNoUntaggedImage`,
 `TestRetentionMatchesModel`

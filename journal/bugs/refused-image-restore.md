@@ -10,7 +10,7 @@ be skipped. A restore that got 409 or 507 left manifests stored.
 **Fix:** It first checks the tag's absence and immutability and, for an index, the quota and the presence of all children.
 
 **Cost:** The restore of an index reads its manifests twice. A concurrent save that takes the quota after the check can still
-leave some children restored.
+leave some children restored. That is open: `TestIndexRestoreThatLosesItsQuotaToAPushStoresNoChild` is an expected failure.
 
 **Tests:** `TestRefusedTagRestoreStoresNoManifest`, `TestRestoreOfImmutableTagStoresNoManifest`,
 `TestRestoreOfAnIndexBeyondTheQuotaStoresNoChild`

@@ -14,7 +14,7 @@ saves the manifest's bytes.
 
 **Cost:** Those `HEAD`s read the content on its hosts, also when a pull with a writer's token sends them. They fail for a whole
 index if one platform is damaged. Corruption in an image that takes over 5 s to hash can remain undetected by the `HEAD` of its
-manifest.
+manifest. That is open, because pulls would wait for a longer check too: `TestWriterHeadConfirmsNoLargeCorruptImage` is an expected failure.
 
 **Tests:** `TestWriterHeadMissesAnIndexWithLostContent`, `TestWriterHeadConfirmsNoUnreadableLayer`
 

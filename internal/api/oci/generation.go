@@ -147,8 +147,8 @@ func (g generation) writeOwnedPaths(
 func (g generation) commitManifest(ctx context.Context, previous, intent core.File) error {
 	target := g.newTarget(previous.Path, core.Precondition{Ref: previous.Ref})
 	target.Attributes.Metadata[keyHasParentEntries] = "true"
-	if g.manifest.isReferrer {
-		target.Attributes.Metadata[keyIsReferrer] = "true"
+	if g.manifest.referrerMark != "" {
+		target.Attributes.Metadata[keyIsReferrer] = g.manifest.referrerMark
 	}
 	target.Modified = g.manifest.restoredTime
 	return g.linkContent(ctx, target, intent)

@@ -40,8 +40,8 @@ type manifest struct {
 	restoredTime core.Timestamp
 	// absentChildren may be missing from the repository. Disk format 1 permitted the delete of a listed manifest.
 	absentChildren []digest.Digest
-	// isReferrer gives a new generation keyIsReferrer.
-	isReferrer bool
+	// referrerMark, if not empty, is the keyIsReferrer of a new generation.
+	referrerMark string
 }
 
 // elementCount sums the lengths of the JSON arrays that are decoded into it: a key may be repeated.
@@ -91,7 +91,6 @@ func parseManifest(content []byte, manifestDigest digest.Digest, contentType str
 	}
 	m.children = m.Manifests
 	m.indexedBlobs = slices.DeleteFunc(slices.Clone(m.Manifests), descriptor.HasManifestType)
-	m.isReferrer = slices.ContainsFunc(m.Layers, isSignatureLayer)
 	return m, nil
 }
 

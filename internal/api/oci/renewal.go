@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/opencontainers/go-digest"
@@ -46,10 +47,8 @@ func (n renewal) newTarget(file core.File) volume.Target {
 	isImageTag := func(tagPath core.Path) bool {
 		return parseSubject(path.Base(string(tagPath)), getDigest(file)) == ""
 	}
-	if slices.ContainsFunc(n.tagPaths, isImageTag) {
-		delete(target.Attributes.Metadata, keyIsReferrer)
-	} else if len(n.tagPaths) > 0 {
-		target.Attributes.Metadata[keyIsReferrer] = "true"
+	if len(n.tagPaths) > 0 {
+		target.Attributes.Metadata[keyIsReferrer] = strconv.FormatBool(!slices.ContainsFunc(n.tagPaths, isImageTag))
 	}
 	return target
 }

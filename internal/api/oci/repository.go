@@ -37,7 +37,8 @@ const (
 	keyRepository  = "repository"
 	// keyHasParentEntries marks a manifest that wrote the parent entries of its children, if it has any.
 	keyHasParentEntries = "has-parent-entries"
-	// keyIsReferrer marks a manifest that a tag attaches, or has attached, to another one, such as a signature.
+	// keyIsReferrer is "true" if the tag that a manifest last gained or lost attaches it to another one, as for a
+	// signature, and "false" for any other tag. Disk format 3 and backups do not have it.
 	keyIsReferrer = "is-referrer"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"

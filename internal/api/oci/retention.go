@@ -82,33 +82,24 @@ func (p *retentionPass) applyRule(ctx context.Context) (err error) {
 	}
 }
 
-// buildPlan repeats planRetention until no signature displaces an untagged image. The signatures that disk format 3
-// and earlier stored lack keyIsReferrer, so only their bytes identify them.
+// buildPlan is planRetention that deletes no manifest before each of the newest untagged ones has a role.
 func (r repository) buildPlan(
 	ctx context.Context, graph inventory, rule *core.Policy, now core.Timestamp,
 ) (retentionPlan, error) {
-	isRead := map[core.Path]bool{}
-	for {
-		plan := planRetention(graph, rule, now)
-		unread := slices.DeleteFunc(slices.Clone(plan.newest), func(file core.File) bool { return isRead[file.Path] })
-		if !rule.IsUntaggedOnly || len(plan.manifests) == 0 || len(unread) == 0 {
-			return plan, nil
-		}
-		for _, listed := range unread {
-			isRead[listed.Path] = true
-		}
-		err := runParallel(unread, func(_ int, listed core.File) error {
-			_, name := splitPath(listed.Path)
-			file, err := r.statManifest(ctx, digest.Digest(name))
-			if err == nil {
-				err = r.visitManifest(ctx, file, func(m *manifest) { graph[m.digest].isReferrer = m.isReferrer })
-			}
-			return api.IgnoreNotFound(err)
-		})
-		if err != nil {
+	plan := planRetention(graph, rule, now)
+	if len(plan.manifests) == 0 || len(plan.unclassified) == 0 {
+		return plan, nil
+	}
+	// The newest manifests are usually images, and then no other is read.
+	for _, nodes := range [][]*manifestNode{plan.unclassified, graph.listNodes()} {
+		if err := r.assignRoles(ctx, nodes); err != nil {
 			return retentionPlan{}, err
 		}
+		if plan = planRetention(graph, rule, now); len(plan.unclassified) == 0 {
+			break
+		}
 	}
+	return plan, nil
 }
 
 // confirmNewest returns errNewestChanged unless all of plan.newest still have their ranks. A manifest with a

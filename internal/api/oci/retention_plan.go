@@ -17,6 +17,8 @@ type retentionPlan struct {
 	manifests []*manifestNode
 	// newest has the tags or manifests that core.Policy.KeepLastCount keeps.
 	newest []core.File
+	// unclassified has the manifests of newest with roleUnknown.
+	unclassified []*manifestNode
 	// reachesSubject has the paths of the referrers that would keep their own subjects, and so cannot wait for them.
 	reachesSubject map[core.Path]bool
 }
@@ -44,9 +46,12 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 		settled := slices.DeleteFunc(slices.Clone(nodes), func(node *manifestNode) bool {
 			return node.file.GetLastWrite().Add(min(rule.MaxAge, maxRankingDelay)) > now
 		})
-		for _, node := range selectNewest(settled, rule.KeepLastCount, (*manifestNode).getRankedFile) {
+		for _, node := range selectNewestImages(settled, rule.KeepLastCount) {
 			kept.addManifest(node)
 			plan.newest = append(plan.newest, node.file)
+			if node.role == roleUnknown {
+				plan.unclassified = append(plan.unclassified, node)
+			}
 		}
 	} else {
 		for _, tag := range selectNewest(tags, rule.KeepLastCount, (*tagNode).getRankedFile) {
@@ -132,10 +137,23 @@ func (t *tagNode) getRankedFile() *core.File {
 
 // getRankedFile returns nil unless n is an untagged image that is part of no other.
 func (n *manifestNode) getRankedFile() *core.File {
-	if len(n.tags) > 0 || len(n.parents) > 0 || n.subjectDigest != "" || n.isReferrer {
+	if len(n.tags) > 0 || len(n.parents) > 0 || n.subjectDigest != "" || n.role == roleReferrer {
 		return nil
 	}
 	return &n.file
+}
+
+// selectNewestImages returns the untagged manifests that are among the newest count, whether or not those with
+// roleAmbiguous are images.
+func selectNewestImages(nodes []*manifestNode, count int) []*manifestNode {
+	images := slices.DeleteFunc(slices.Clone(nodes), func(node *manifestNode) bool { return node.role == roleAmbiguous })
+	newest := selectNewest(images, count, (*manifestNode).getRankedFile)
+	for _, node := range selectNewest(nodes, count, (*manifestNode).getRankedFile) {
+		if node.role == roleAmbiguous {
+			newest = append(newest, node)
+		}
+	}
+	return newest
 }
 
 // selectNewest returns the count items whose files were written last, among those that have a file.

@@ -53,7 +53,7 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 			return err
 		}
 		if mayBePush {
-			err = c.checkImage(ctx, file)
+			err = c.checkSkippedContent(ctx, file)
 		}
 		if lostErr := err; errors.Is(lostErr, core.ErrContentMissing) {
 			// The bytes are also missing if the manifest was deleted since it was resolved.
@@ -80,6 +80,15 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// checkSkippedContent checks what the client does not push if its HEAD finds the manifest in file. oras skips layers
+// only after a HEAD by digest, and skips the delete of an image whose tag gets 404.
+func (c *call) checkSkippedContent(ctx context.Context, file core.File) error {
+	if !isDigest(c.reference) && strings.HasPrefix(c.request.UserAgent(), "oras/") {
+		return c.verifyContent(ctx, file)
+	}
+	return c.checkImage(ctx, file)
 }
 
 // recordPull takes the results of resolveManifest. Retention deletes a tag on a condition of the tag's own link, so

@@ -35,9 +35,3 @@ func (r repository) checkSignaturesKept(ctx context.Context, tagFile core.File, 
 	}
 	return nil
 }
-
-// isSignatureLayer reports whether layer is one of cosign's signatures or attestations.
-func isSignatureLayer(layer imagespec.Descriptor) bool {
-	return layer.MediaType == "application/vnd.dev.cosign.simplesigning.v1+json" ||
-		layer.MediaType == "application/vnd.dsse.envelope.v1+json"
-}

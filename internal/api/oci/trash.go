@@ -153,7 +153,7 @@ func (r repository) loadTrashed(
 	if m.content == nil {
 		return nil, newLostError(m.digest)
 	}
-	m.restoredTime, m.isReferrer = trashed.Modified, m.isReferrer || trashed.Attributes.Metadata[keyIsReferrer] != ""
+	m.restoredTime, m.referrerMark = trashed.Modified, trashed.Attributes.Metadata[keyIsReferrer]
 	return m, nil
 }
 
