@@ -9,3 +9,5 @@
 **Fix:** None is possible in the server. The distribution API has no response that ends a `PATCH` early with success, and the
 client must produce all bytes to learn the digest. The manual promised more than any registry can do, and now states the
 exception.
+
+**Test:** `TestConcurrentPushesWithoutAHeadUploadALayerOnce`, an expected failure

@@ -55,8 +55,9 @@ func TestArtifactWithAnEnvelopeIsRanked(t *testing.T) {
 
 func TestLastTagOverridesTheLayerTypes(t *testing.T) {
 	runWithImage(t, func(t *testing.T, image testImage) {
-		image = image.withLayerTypes("", "application/vnd.dev.cosign.simplesigning.v1+json")
-		require.Equal(t, []bool{true}, pushAndKeepLast(testImage.pushAndUntag, image))
+		const mediaType = "application/vnd.dev.cosign.simplesigning.v1+json"
+		older, newer := image.withLayerTypes("1", mediaType), image.withLayerTypes("2", mediaType)
+		require.Equal(t, []bool{false, true}, pushAndKeepLast(testImage.pushAndUntag, older, newer))
 	})
 }
 
