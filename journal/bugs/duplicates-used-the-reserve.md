@@ -18,7 +18,10 @@ the reserve of 256 MiB. Memtables, and so those logs, are now smaller on file sy
 the others are full too. It can still fill its disk and exit if it has no blob that can move, while the majority serves.
 `TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata` shows that, and is expected to fail. A fix needs a follower that stops replicating.
 
-**Limits.** The flag travels through the control shard, so it does not change without that quorum. The refusal of a keyed save is recorded until
-its key expires.
+**Limits.** The flag travels through the control shard, so it does not change without that quorum.
+
+**Recorded refusals.** An independent test then filled the reserve with the results of 1.27 million refused, keyed saves. Under a low reserve, a node
+now records 8,192 refusals, and then one in 10 s. The others get 503, because an unrecorded 507 could be contradicted by a delayed attempt
+(`TestRecordedRefusalsLeaveTheReserveToDeletes`).
 
 **Test.** `TestSavesLeaveTheReserveToDeletes`, `TestNodeWithALowReserveMovesBlobsAway` and `TestWriteAheadLogsFitTheReserveOfASmallDisk`.

@@ -248,6 +248,33 @@ func TestSavesLeaveTheReserveToDeletes(t *testing.T) {
 	})
 }
 
+func TestRecordedRefusalsLeaveTheReserveToDeletes(t *testing.T) {
+	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
+		files := c.Nodes[0].Volume
+		buildTarget := func(key string) volume.Target {
+			expires := core.NewTimestamp(time.Now().Truncate(time.Hour).Add(2 * time.Hour))
+			return volume.Target{Path: core.Path(key), Idempotency: volume.Idempotency{Key: key, Expires: expires}}
+		}
+		_, err := files.Put(t.Context(), volume.PutRequest{Target: buildTarget("saved"), Body: strings.NewReader("")})
+		require.NoError(t, err)
+		c.setFreeBytes(-reserveBytes/2, 0, 1, 2)
+		for batchIndex := range 10 {
+			refusals := make([]volume.Refusal, 1000)
+			for index := range refusals {
+				refusals[index] = volume.Refusal{Target: buildTarget(fmt.Sprint(batchIndex, index)), Err: core.ErrNoSpace}
+			}
+			files.RecallAll(t.Context(), refusals)
+		}
+		for key, expected := range map[string]error{"saved": nil, "0 0": core.ErrNoSpace, "new": core.ErrUnavailable} {
+			_, err = files.RecallSave(t.Context(), buildTarget(key), core.ErrNoSpace)
+			require.ErrorIs(t, err, expected, key)
+		}
+		c.setFreeBytes(capacityBytes/2, 0, 1, 2)
+		_, err = files.Put(t.Context(), volume.PutRequest{Target: buildTarget("new"), Body: strings.NewReader("")})
+		require.NoError(t, err, "the refusal was recorded")
+	})
+}
+
 func TestNodeWithALowReserveMovesBlobsAway(t *testing.T) {
 	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
 		c.saveRandomFiles(5, 100)

@@ -37,6 +37,7 @@ func (v *Volume) RecallAll(ctx context.Context, refusals []Refusal) []SaveOutcom
 		if refusal.Idempotency.Key == "" {
 			outcome.Err = refusal.Err
 		} else if outcome.Err = v.validateTarget(&refusal.Target); outcome.Err == nil {
+			v.limitRefusal(refusal)
 			calls, positions = append(calls, refusal.buildCall(v.epochs.Now())), append(positions, position)
 		}
 	}
@@ -55,7 +56,7 @@ func (r *Refusal) buildCall(epoch core.Epoch) *namespace.LinkCall {
 		Header: r.Idempotency.buildHeader("save", r.Path, epoch), File: core.File{Attributes: r.Attributes},
 	}
 	call.MayMiss, call.Precondition.CopiedRef = r.CanUpload, r.Precondition.CopiedRef
-	if core.IsClassified(r.Err) {
+	if r.isRecorded() {
 		call.Refusal = r.Err
 	} else {
 		call.IsResultQuery = true // An internal error is not a final answer.
@@ -66,7 +67,7 @@ func (r *Refusal) buildCall(epoch core.Epoch) *namespace.LinkCall {
 // interpretResult returns nil if recorded is the success of an earlier attempt.
 func (r *Refusal) interpretResult(recorded *namespace.Linked) error {
 	switch err := recorded.Err; {
-	case errors.Is(err, core.ErrFenced) && !core.IsClassified(r.Err), core.NewFailure(err) == core.NewFailure(r.Err):
+	case errors.Is(err, core.ErrFenced) && !r.isRecorded(), core.NewFailure(err) == core.NewFailure(r.Err):
 		return r.Err // The recorded form lacks the error's type.
 	case errors.Is(err, core.ErrFenced), errors.Is(err, core.ErrOutcomeUnknown):
 		return fmt.Errorf("%w: the result of earlier attempts is unknown (%s)", core.ErrUnavailable, err.Error())
@@ -74,4 +75,8 @@ func (r *Refusal) interpretResult(recorded *namespace.Linked) error {
 		return errKeyReused
 	}
 	return recorded.Err
+}
+
+func (r *Refusal) isRecorded() bool {
+	return core.IsClassified(r.Err) && !errors.Is(r.Err, errUnrecorded)
 }

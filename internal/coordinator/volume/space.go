@@ -2,12 +2,23 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
+
+// Under a low reserve, a node records maxRecordedRefusals refusals, and then one in each refusalInterval. That bounds
+// their rows, which last for up to MaxKeyLifetime.
+const (
+	maxRecordedRefusals = 8192
+	refusalInterval     = 10 * time.Second
+)
+
+var errUnrecorded = errors.New("the refusal cannot be recorded for its idempotency key")
 
 type auxiliaryKey struct{}
 
@@ -30,6 +41,14 @@ func (v *Volume) checkReserve(ctx context.Context, target *Target, fingerprint c
 		return err
 	}
 	return v.checkShardReserve(shard.Index, index.EncodeKey(fingerprint))
+}
+
+// limitRefusal replaces a refusal that must not be recorded with an answer that is not final.
+func (v *Volume) limitRefusal(refusal *Refusal) {
+	err := v.checkShardReserve(shard.Namespace, shard.Key(refusal.Path))
+	if err != nil && !v.refusalLimiter.Allow() {
+		refusal.Err = fmt.Errorf("%w: %w (%s)", core.ErrUnavailable, errUnrecorded, err.Error())
+	}
 }
 
 // checkShardReserve fails if the quorum of the shard of key depends on a voter whose reserve is low. A minority of such
