@@ -11,3 +11,6 @@ corrupt.
 blob, and a slow read keeps all copies of a deleted file allocated.
 
 **Test.** `TestReadOfDeletedContentSurvivesTheLossOfEitherReplica` and `TestReadOfDeletedContentSurvivesACorruptFragment`.
+
+**Open.** The leases cover only the blobs that were listed when the read began. It still fails if the content is then encoded, both hosts of its replicas
+restart, and it is deleted. `TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas` is expected to fail.

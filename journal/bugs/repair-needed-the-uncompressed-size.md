@@ -9,4 +9,7 @@
 **Fix.** They use the stored size. That costs a call to a host of a replica, which is made only if some node has less than twice the
 uncompressed size free.
 
+**First attempt.** An independent test found a compressible file on three replicas, because no code fitted its uncompressed size. The conversion of large
+content now always measures it (`TestEncodingNeedsOnlyTheStoredSize`).
+
 **Test.** `TestRepairNeedsOnlyTheStoredSize`.

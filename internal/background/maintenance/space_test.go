@@ -165,6 +165,17 @@ func TestEncodingNeedsOnlyTheSpaceOfItsFragments(t *testing.T) {
 	})
 }
 
+func TestEncodingNeedsOnlyTheStoredSize(t *testing.T) {
+	runWithSpace(t, 8, nil, func(t *testing.T, c *spaceCluster) {
+		c.setFreeBytes(3<<19, c.listOtherNodes([]int{0, 1})...)
+		data := make([]byte, 8<<20)
+		_, _ = c.random.Read(data[:8*spaceBlockSize])
+		fingerprint, err := c.saveBody("sparse", bytes.NewReader(data), int64(len(data)))
+		require.NoError(t, err)
+		c.waitForScheme(sixFragments, fingerprint)
+	})
+}
+
 func TestSmallSavesFindTheLastFreeDataDirectories(t *testing.T) {
 	runWithSpace(t, 12, []string{"/disk"}, func(_ *testing.T, c *spaceCluster) {
 		c.setFreeBytes(0, c.listOtherNodes(nil)...)

@@ -149,7 +149,9 @@ func (s *step) chooseTarget(
 	}
 	s.target = topology.ChooseScheme(s.entry.GetClass())
 	present := probed.SelectLocations(core.Present)
-	if !s.target.IsCoded() || s.entry.StoredSize != 0 || len(present) == 0 {
+	// The codes may lack space only for the uncompressed size of large content.
+	mayBeCoded := s.target.IsCoded() || !s.config.Content.IsSmall(s.entry.Size)
+	if !mayBeCoded || s.entry.StoredSize != 0 || len(present) == 0 {
 		return nil
 	}
 	s.measuredSize, err = s.config.Content.FetchStoredSize(ctx, s.fingerprint, present[0])

@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 // requireReadAfterFault opens a read on the last node, and finishes it after a delete and injectFault.
@@ -43,4 +45,29 @@ func TestReadOfDeletedContentSurvivesACorruptFragment(t *testing.T) {
 		c.corruptFragment(content, 0, 8*testBlockSize+500)
 		c.requireReadAfterFault(content, data, func() {})
 	})
+}
+
+func TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas(t *testing.T) {
+	var violation error
+	runWithCluster(t, 7, func(t *testing.T, c *testCluster) {
+		c.preferSecondNode()
+		content := c.saveData(c.generateData(largeSize))
+		listed, lookupErr := content, error(nil)
+		refresh := func(context.Context) (core.Content, error) { return listed, lookupErr }
+		reader, err := c.nodes[6].Open(t.Context(), content, 0, content.Size, refresh)
+		require.NoError(t, err)
+		defer reader.Close()
+		time.Sleep(time.Second)
+		scheme := core.Scheme{DataCount: 2, ParityCount: 2}
+		encoding, _, err := c.nodes[6].Encode(t.Context(), content, scheme, []core.NodeID{3, 4, 5, 6})
+		require.NoError(t, err)
+		listed.Replicas, listed.Encoding = nil, &encoding
+		time.Sleep(time.Minute)
+		c.deleteContent(listed)
+		lookupErr = core.ErrContentMissing
+		c.network.Detach(c.nodes[0].address)
+		c.network.Detach(c.nodes[1].address)
+		_, violation = io.ReadAll(reader)
+	})
+	knownbug.Expect(t, violation)
 }
