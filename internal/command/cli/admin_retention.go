@@ -24,7 +24,7 @@ func newRetentionCommand() *cli.Command {
 			Flags: []cli.Flag{
 				&cli.BoolFlag{Name: "since-read", Usage: "measure the age from the last read or write"},
 				&cli.IntFlag{
-					Name:  "keep-last",
+					Name: "keep-last", Config: cli.IntegerConfig{Base: 10},
 					Usage: "keep the newest `N` directories under PREFIX, and tags of each repository",
 				},
 				&cli.BoolFlag{Name: "untagged", Usage: "delete only images without a tag"},
