@@ -162,7 +162,7 @@ func getStatus(err error) int {
 
 // fetchIdentity returns the zero value for a release without that route.
 func fetchIdentity(ctx context.Context, remote *client.Client) (identity schema.ClusterIdentity, err error) {
-	if err = remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &identity); isRefusal(err) {
+	if err = remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &identity); IsRefusal(err) {
 		err = nil
 	}
 	return identity, err

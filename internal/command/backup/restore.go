@@ -151,7 +151,7 @@ func (r *restorer) recordOutcome(ctx context.Context, item record, err error) er
 		r.addRestoredUsage(item)
 	case errors.Is(err, client.ErrHashMismatch), errors.Is(err, client.ErrContentMissing):
 		r.reportFailure(item.getName(), fmt.Errorf("%w: %w", errDamaged, err))
-	case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, errUnstable), isRefusal(err):
+	case errors.Is(err, errDamaged), errors.Is(err, errDiffers), errors.Is(err, errUnstable), IsRefusal(err):
 		r.reportFailure(item.getName(), err)
 	case errors.Is(err, client.ErrNoProgress) && r.remote.CallJSON(ctx, http.MethodGet, "/-/ready", nil, nil) == nil:
 		r.reportFailure(item.getName(), err) // The cluster takes other saves.
@@ -161,8 +161,8 @@ func (r *restorer) recordOutcome(ctx context.Context, item record, err error) er
 	return nil
 }
 
-// isRefusal reports whether the cluster has refused one item, and may accept others.
-func isRefusal(err error) bool {
+// IsRefusal reports whether the cluster has refused one item, and may accept others.
+func IsRefusal(err error) bool {
 	status := getStatus(err)
 	return status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusTooManyRequests ||
 		status == http.StatusInsufficientStorage || errors.Is(err, client.ErrCorrupt)

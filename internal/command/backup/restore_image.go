@@ -70,7 +70,7 @@ func (r *restorer) assignMissingTimes(ctx context.Context, records []record) err
 	for path, items := range recordsByPath {
 		var existing []schema.Image
 		for images, err := range paging.WalkRepositories(ctx, r.remote, path) {
-			if err != nil && !isRefusal(err) { // A refusal is reported for each item.
+			if err != nil && !IsRefusal(err) { // A refusal is reported for each item.
 				return err
 			} else if err == nil && images[0].Repository+"/" == path {
 				existing = images

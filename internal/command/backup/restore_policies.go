@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 var errPolicyOmitted = errors.New("the policy is left out")
@@ -62,11 +64,9 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 		}
 	}
 
-	identity, err := fetchIdentity(ctx, r.remote)
-	if err != nil {
+	if plan.isSource, err = r.isSourceCluster(ctx, summary); err != nil {
 		return nil, err
 	}
-	plan.isSource = identity.IDHash != "" && identity == summary.Cluster
 
 	// A protection that scope inherits is restored under another prefix, but it is compared with that of its own.
 	inheritsDifference := slices.ContainsFunc(summary.Policies[protectionKind.name], func(p policy) bool {
@@ -97,6 +97,22 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 	return plan, nil
 }
 
+// isSourceCluster reports whether summary describes a backup of this cluster. If summary.Cluster is zero, it assumes
+// so if the cluster has a token that is older than the backup.
+func (r *restorer) isSourceCluster(ctx context.Context, summary *Summary) (bool, error) {
+	if summary.Cluster.IDHash != "" {
+		identity, err := fetchIdentity(ctx, r.remote)
+		return identity == summary.Cluster, err
+	}
+	var list schema.TokenList
+	if err := r.remote.CallJSON(ctx, http.MethodGet, "/v1/tokens", nil, &list); err != nil && !IsRefusal(err) {
+		return false, err
+	}
+	return slices.ContainsFunc(list.Tokens, func(token schema.Token) bool {
+		return !token.Created.IsZero() && token.Created.Before(summary.Started)
+	}), nil
+}
+
 // findSamePrefix returns nil if no policy has the prefix of p.
 func findSamePrefix(policies []policy, p policy) policy {
 	if index := slices.IndexFunc(policies, p.hasSamePrefix); index >= 0 {
@@ -118,7 +134,7 @@ func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPo
 	}
 	// The trash must take what the restore overwrites. A check that fails now is repeated after the data.
 	if slices.ContainsFunc(plan.existing[ruleKind], p.limitsRule) && !plan.shortensTrash(p) &&
-		!p.wasRemoved && r.checkDeletes(ctx, p) == nil {
+		!plan.mayStayRemoved(p) && r.checkDeletes(ctx, p) == nil {
 		plan.beforeData = append(plan.beforeData, p)
 	} else {
 		plan.afterData = append(plan.afterData, p)
@@ -144,7 +160,7 @@ func (p plannedPolicy) limitsRule(rule policy) bool {
 func (r *restorer) setPolicies(ctx context.Context, plan *policyPlan, policies []plannedPolicy) error {
 	current := map[policyKind][]policy{}
 	for _, p := range policies {
-		if p.wasRemoved && r.restoredUsage[p.getPrefix()].maxAge >= time.Duration(p.getDuration("max_age")) {
+		if plan.mayStayRemoved(p) && plan.isRemovalSafer(p, r.restoredUsage[p.getPrefix()].maxAge) {
 			r.OnWarning(fmt.Errorf("%q: the retention rule stays removed, because the backup has data beyond its age",
 				p.getPrefix()))
 			plan.omitted = append(plan.omitted, p)
@@ -159,7 +175,11 @@ func (r *restorer) setPolicies(ctx context.Context, plan *policyPlan, policies [
 		switch err = r.setPolicy(ctx, plan, p, findSamePrefix(current[p.kind], p.policy)); {
 		case err == nil:
 			r.result.PolicyCount++
-		case errors.Is(err, errPolicyOmitted), isRefusal(err):
+			if p.wasRemoved && r.restoredUsage[p.getPrefix()].maxAge >= time.Duration(p.getDuration("max_age")) {
+				r.OnWarning(fmt.Errorf("%q: the removed retention rule is set again, because it limits the "+
+					"enclosing rule; the backup has data beyond the ages of both", p.getPrefix()))
+			}
+		case errors.Is(err, errPolicyOmitted), IsRefusal(err):
 			r.omitPolicy(plan, p, err)
 		default:
 			return err

@@ -15,6 +15,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
+// exemptionFlags holds the flags with which a rule deletes less.
+var exemptionFlags = []string{"since_read", "untagged", "files_only"}
+
 // findEnclosing returns the last of policies, which are sorted, that covers the prefix of p and has field, or nil.
 func findEnclosing(policies []policy, p policy, field string) (longest policy) {
 	for _, other := range policies {
@@ -47,8 +50,36 @@ func (plan *policyPlan) mayDelete(p plannedPolicy) bool {
 	currentCount, _ := strconv.Atoi(current.getField("keep_last"))
 	keptCount, _ := strconv.Atoi(p.getField("keep_last"))
 	return current == nil || p.getDuration("max_age") < current.getDuration("max_age") ||
-		slices.ContainsFunc([]string{"since_read", "untagged", "files_only"}, isDropped) ||
+		slices.ContainsFunc(exemptionFlags, isDropped) ||
 		keptCount < currentCount || currentCount > 0 && !p.hasSamePrefix(current)
+}
+
+// findLimitedRule returns the cluster's rule that encloses p, if it may delete something that p keeps, or else nil.
+// It ignores a rule that deletes only untagged images, unless p is one too.
+func (plan *policyPlan) findLimitedRule(p plannedPolicy) policy {
+	enclosing := findEnclosing(plan.existing[ruleKind], p.policy, "max_age")
+	if enclosing.hasFlag("untagged") && !p.hasFlag("untagged") {
+		return nil
+	}
+	isAdded := func(flag string) bool { return p.hasFlag(flag) && !enclosing.hasFlag(flag) }
+	keptCount, _ := strconv.Atoi(p.getField("keep_last"))
+	if keptCount > 0 || p.getDuration("max_age") > enclosing.getDuration("max_age") ||
+		slices.ContainsFunc(exemptionFlags, isAdded) {
+		return enclosing
+	}
+	return nil
+}
+
+// mayStayRemoved reports whether p was removed, and isRemovalSafer is true for some age of the data.
+func (plan *policyPlan) mayStayRemoved(p plannedPolicy) bool {
+	return p.wasRemoved && plan.isRemovalSafer(p, time.Duration(p.getDuration("max_age")))
+}
+
+// isRemovalSafer reports whether dataAge has reached the age of the rule p, but not that of a rule which p limits.
+func (plan *policyPlan) isRemovalSafer(p plannedPolicy, dataAge time.Duration) bool {
+	limited := plan.findLimitedRule(p)
+	return dataAge >= time.Duration(p.getDuration("max_age")) &&
+		(limited == nil || dataAge < time.Duration(limited.getDuration("max_age")))
 }
 
 // previewDeletes reports whether p is a rule that would delete something now.
