@@ -15,7 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-// newestLifetime is how long a scan relies on one search for the newest directories.
+// newestLifetime is how long a scan relies on one search for the newest directories, from the end of that search.
 const newestLifetime = 5 * time.Second
 
 // Scan finds the files that Rule deletes at the time Now, or would delete if it were one of Policies.
@@ -73,10 +73,10 @@ func (s *Scan) omitNewest(ctx context.Context, expired []core.File) (_ []core.Fi
 		for _, nested := range s.Policies.Select(s.isNested) {
 			excluded = append(excluded, nested.Prefix)
 		}
-		s.newestTime, s.lateAdditions = time.Now(), map[core.Path]bool{}
 		if s.newest, err = s.Namespace.FindNewest(ctx, s.Rule.Prefix, s.Rule.KeepLastCount, excluded); err != nil {
 			return nil, err
 		}
+		s.newestTime, s.lateAdditions = time.Now(), map[core.Path]bool{}
 	}
 	var remaining []core.File
 	for _, file := range expired {

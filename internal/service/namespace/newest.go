@@ -18,6 +18,10 @@ import (
 // The first time is the lowest core.File.GetFirstWrite, which an overwrite keeps, but deleting a directory's oldest
 // files would raise it. They therefore stay for as long as its later ones could make it one of the newest.
 
+// fileListingThreshold is the number of overwritten files at which FindNewest replaces its query for each file with
+// one listing of the prefix.
+const fileListingThreshold = 250
+
 // Newest holds the files under a prefix that core.Policy.KeepLastCount exempts.
 type Newest struct {
 	prefix core.Path
@@ -64,8 +68,12 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 	isCandidate := func(child Child, lastCreated []Child) bool {
 		return len(lastCreated) < count || compareNewestFirst(child, lastCreated[count-1]) <= 0
 	}
+	hasListedFiles := false
 	for limit := count + 1; ; limit *= 4 {
 		directories, files, err := c.queryLastWritten(ctx, prefix, limit, ranges)
+		if hasListedFiles {
+			files = files[:min(count, len(files))]
+		}
 		if err == nil {
 			err = cmp.Or(c.queryFirstWrites(ctx, directories, excluded, firstWrites),
 				c.queryFirstWrites(ctx, files, excluded, fileFirstWrites))
@@ -75,8 +83,14 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 		}
 		lastCreated := firstWrites.listFirst(count, compareNewestFirst)
 		lastCreatedFiles := fileFirstWrites.listFirst(count, compareNewestFirst)
-		if len(directories) == limit && isCandidate(directories[limit-1], lastCreated) ||
-			len(files) == limit && isCandidate(files[limit-1], lastCreatedFiles) {
+		needsMoreFiles := len(files) == limit && isCandidate(files[limit-1], lastCreatedFiles)
+		if needsMoreFiles && limit-count >= fileListingThreshold {
+			if fileFirstWrites, err = c.listLastCreatedFiles(ctx, prefix, count, excluded); err != nil {
+				return Newest{}, err
+			}
+			hasListedFiles = true
+		}
+		if needsMoreFiles || len(directories) == limit && isCandidate(directories[limit-1], lastCreated) {
 			continue
 		}
 		for _, ranked := range [][]Child{files, lastCreatedFiles, directories, lastCreated} {
@@ -91,6 +105,33 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 			}
 		}
 		return newest, nil
+	}
+}
+
+// listLastCreatedFiles returns the first writes of the count files directly under prefix that were created last. It
+// ignores the directory marker, and the files under excluded.
+func (c Client) listLastCreatedFiles(
+	ctx context.Context, prefix core.Path, count int, excluded []core.Path,
+) (childSet, error) {
+	firstWrites := childSet{}
+	for request := (core.ListRequest{Prefix: prefix, Delimiter: "/"}); ; {
+		page, err := c.List(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range page.Files {
+			if !strings.HasSuffix(string(file.Path), "/") && !slices.ContainsFunc(excluded, file.Path.HasPrefix) {
+				firstWrites.addParts(Child{Path: file.Path, Modified: file.GetFirstWrite()})
+			}
+		}
+		if len(firstWrites) > 2*count {
+			lastCreated := firstWrites.listFirst(count, compareNewestFirst)
+			clear(firstWrites)
+			firstWrites.addParts(lastCreated...)
+		}
+		if request.After = page.Next; page.Next == "" {
+			return firstWrites, nil
+		}
 	}
 }
 
