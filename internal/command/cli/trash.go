@@ -20,6 +20,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/command/backup"
 	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
@@ -201,7 +202,7 @@ func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 		case errors.Is(err, client.ErrPrecondition):
 			skippedCount++
 		case errors.Is(err, client.ErrNotFound) && isManifest(entry): // restored together with its tag or index
-		case isEntryFailure(err):
+		case backup.IsRefusal(err):
 			failedCount++
 			fmt.Fprintln(command.Root().ErrWriter, "dedupvol:", quoteUnprintable(err.Error()))
 		case err != nil:
@@ -225,14 +226,6 @@ func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 		return fmt.Errorf("%w: the trash has nothing to restore under %q", client.ErrNotFound, prefix)
 	}
 	return nil
-}
-
-// isEntryFailure reports whether other entries may be restored after err.
-func isEntryFailure(err error) bool {
-	return slices.ContainsFunc([]error{
-		client.ErrNotFound, client.ErrContentMissing, client.ErrCorrupt, client.ErrImmutable, client.ErrQuotaExceeded,
-		client.ErrForbidden,
-	}, func(target error) bool { return errors.Is(err, target) })
 }
 
 func isManifest(entry schema.TrashEntry) bool {

@@ -14,6 +14,11 @@ import (
 // serveTrash serves a trash under "team/" whose first entry cannot be restored. The result receives the query of each
 // other restore.
 func serveTrash(t *testing.T) <-chan string {
+	return serveTrashWithError(t, http.StatusNotFound, "not_found")
+}
+
+// serveTrashWithError is serveTrash with the status and the error code of the first entry's restore.
+func serveTrashWithError(t *testing.T, status int, code string) <-chan string {
 	queries, mux := make(chan string, 10), http.NewServeMux()
 	mux.HandleFunc("/v1/trash", func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Query().Get("prefix") != "team/" {
@@ -29,8 +34,8 @@ func serveTrash(t *testing.T) <-chan string {
 			queries <- r.URL.RawQuery
 			return
 		}
-		w.WriteHeader(http.StatusNotFound)
-		_, _ = io.WriteString(w, `{"code": "not_found", "message": "the manifest is not in the trash"}`)
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"code": %q, "message": "the manifest is not in the trash"}`, code)
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -53,4 +58,10 @@ func TestTrashRestoreContinuesAfterARefusedEntry(t *testing.T) {
 func TestTrashListsImagesByReference(t *testing.T) {
 	serveTrash(t)
 	require.Regexp(t, `^.* team:v1\n$`, requireSuccess(t, "trash ls team:v1"))
+}
+
+func TestTrashRestoreContinuesAfterAnIndexWithoutItsChild(t *testing.T) {
+	queries := serveTrashWithError(t, http.StatusBadRequest, "invalid")
+	requireFailure(t, "trash restore -r --parallel 1 team", "could not restore 1 path")
+	require.Len(t, queries, 1)
 }
