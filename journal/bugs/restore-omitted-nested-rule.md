@@ -9,3 +9,6 @@
 - **Cost:** A restore cannot tell which of two such rules is wrong. It sets the backup's, as the last release did, and
   warns.
 - **Test:** `TestRemovedRuleIsRestoredIfItLimitsTheEnclosingRule`.
+- **Open:** A wrong nested rule with the longer age is therefore set again even if the enclosing `--keep-last` keeps its
+  data, and deletes that data one age later. `--no-policies` avoids it. Expected failure:
+  `TestRemovedRuleStaysRemovedIfTheEnclosingRuleExemptsItsData`.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 func (c testCluster) saveAgedFile(path string, age time.Duration) {
@@ -54,4 +56,34 @@ func TestRemovedRuleStaysRemovedIfTheBackupNamesNoCluster(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, cluster.readState().policies[2], expectedRuleCount)
 	}
+}
+
+// restoreAfterRuleRemoval backs up a file beyond the age of its rule, deletes both, and restores the summary as
+// editSummary leaves it. It returns an error if the restore sets the rule again.
+func (c testCluster) restoreAfterRuleRemoval(editSummary func(*Summary)) error {
+	expectedRuleCount := len(c.readState().policies[2])
+	c.saveAgedFile("team/releases/app", 10*time.Hour)
+	c.setPolicies("retention?prefix=team/releases/&max_age=6h")
+	options, _ := newOptions(directoryStore{c.t.TempDir()})
+	summary := c.createBackup(options)
+	editSummary(summary)
+	c.deleteResources("/v1/files/team/releases/app", "/v1/retention?prefix=team/releases/")
+	_, err := Restore(c.t.Context(), c.remote, summary, options, RestoreMode{})
+	require.NoError(c.t, err)
+	if len(c.readState().policies[2]) > expectedRuleCount {
+		return errors.New("the restore has set the removed rule, which deletes the restored file one age later")
+	}
+	return nil
+}
+
+func TestRemovedRuleStaysRemovedIfTheEnclosingRuleExemptsItsData(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.setPolicies("retention?prefix=team/&max_age=2h&keep_last=10")
+	knownbug.Expect(t, cluster.restoreAfterRuleRemoval(func(*Summary) {}))
+}
+
+func TestRemovedRuleStaysRemovedIfAnOldBackupPredatesAllTokens(t *testing.T) {
+	knownbug.Expect(t, startCluster(t).restoreAfterRuleRemoval(func(summary *Summary) {
+		summary.Cluster, summary.Started = schema.ClusterIdentity{}, summary.Started.Add(-time.Hour)
+	}))
 }
