@@ -1,11 +1,17 @@
-# An older backup set a removed rule again
+# A restore set a removed rule again
 
-- **Found by:** A model's independent test of the fixes to restores.
-- **Symptom:** After the removal of a wrong rule, the restore of a backup from disk format 3 set it again, and it deleted
-  the restored files.
-- **Cause:** Such a backup does not name its cluster, so every cluster counted as a new one.
-- **Fix:** A cluster with a token that is older than such a backup counts as its source.
-- **Cost:** This is an estimate. Another cluster that predates the backup also leaves the rule out, with a warning.
-- **Test:** `TestRemovedRuleStaysRemovedIfTheBackupNamesNoCluster`.
-- **Open:** A source whose older tokens were all revoked counts as new, and needs `--no-policies`. Expected failure:
-  `TestRemovedRuleStaysRemovedIfAnOldBackupPredatesAllTokens`.
+- **Found by:** Two models' independent tests of the fixes to restores.
+- **Symptom:** After the removal of a wrong rule, a restore set it again, and it deleted the restored files one age later.
+  That took a backup of disk format 3, a nested rule whose data the enclosing `--keep-last` kept, or a second restore into
+  a new cluster.
+- **Cause:** The restore estimated whether a rule had been removed, and whether on purpose.
+- **Failed attempts:** The ID of the backup's cluster (old backups lack it), the age of the cluster's tokens (they can be
+  revoked), and a comparison of the data's age with the ages of both rules (it ignores exemptions).
+- **Fix:** The cluster knows: control never deletes the record of a prefix's policy. `GET /v1/retention/removed` reports a
+  record without a rule, unless its new field shows that it never had one. Such a rule stays removed if it may delete
+  anything more, and the restore prints the command that sets it. All three estimates are gone.
+- **Cost:** A rule that was removed by mistake needs that command, or `--overwrite` while no data has reached its age. A
+  prefix that had only a quota or a protection before the upgrade counts as one with a removed rule.
+- **Tests:** `TestRemovedRuleStaysRemovedIfTheEnclosingRuleExemptsItsData`,
+  `TestRemovedRuleStaysRemovedIfAnOldBackupPredatesAllTokens`, `TestRuleThatWasRemovedAfterARestoreStaysRemoved`,
+  `TestRemovedRuleStaysRemovedIfTheBackupNamesNoCluster`.

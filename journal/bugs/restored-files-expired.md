@@ -5,11 +5,12 @@
   time within one age.
 - **Cause:** Restored files kept their ages, and scans are scheduled on the assumption that no new link is old.
 - **Fix:** The age starts at `File.Restored`. A restore also leaves out, and reports, a policy that would delete existing
-  data, and a rule that was removed from the backup's own cluster if restored data is beyond its age. Older backups do
-  not name their cluster.
+  data, and [a rule that was removed](old-backup-restored-removed-rule.md).
 - **Cost:** Restored files stay for one more age. A rule over data that the backup lacks needs `--overwrite` or
   `retention set`.
 - **Tests:** `TestRestoredFileExpiresOneAgeAfterItsRestore`, `TestRestoreSetsNoPolicyThatDeletesExistingData`,
   `TestRemovedRuleStaysRemovedIfItWouldDeleteRestoredFiles`.
-- **Notes:** One reproduction expected a restored old file to be deleted within 20 s. The fix contradicts that on
-  purpose: the file is deleted one age after its restore.
+- **Notes:** One reproduction expects an old file that is restored under an existing rule to be deleted within 20 s, with
+  and without its trigger, and now fails on purpose. Its bug was that the time of the delete was arbitrary. A delete at
+  once would make such a restore useless, and break the promise that a rule deletes only what was last written more than
+  its age ago. The file is now deleted one age after its restore, whatever else changes.

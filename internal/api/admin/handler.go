@@ -92,6 +92,7 @@ func NewHandler(config Config) *Handler {
 		"PUT /v1/retention":           h.setRule,
 		"DELETE /v1/retention":        h.removeParts(control.RetentionPart),
 		"GET /v1/retention/preview":   h.previewRule,
+		"GET /v1/retention/removed":   h.checkRuleRemoval,
 		"GET /v1/quotas":              h.listQuotas,
 		"PUT /v1/quotas":              h.setQuota,
 		"DELETE /v1/quotas":           h.removeParts(control.QuotaPart),

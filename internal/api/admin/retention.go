@@ -63,6 +63,14 @@ func (h *Handler) listRules(r *http.Request) (any, error) {
 	return list, err
 }
 
+func (h *Handler) checkRuleRemoval(r *http.Request) (any, error) {
+	prefix, err := parsePolicyPrefix(r)
+	if err == nil {
+		err = h.config.Mirror.Refresh(r.Context())
+	}
+	return schema.RuleRemoval{Removed: h.config.Mirror.IsRuleRemoved(prefix)}, err
+}
+
 func (h *Handler) previewRule(r *http.Request) (any, error) {
 	rule, err := parseRule(r)
 	if err == nil {

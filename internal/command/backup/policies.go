@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/wutong-build/dedupvol/client"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
 
 // policyKind is a route of the administration API. A GET returns the policies in the field name.
@@ -105,6 +106,22 @@ func (p policy) formatQuery() string {
 		query.Set(name, p.getField(name))
 	}
 	return query.Encode()
+}
+
+// formatCommandHint returns the end of a message about p: for a rule, the shell command that sets it.
+func (p plannedPolicy) formatCommandHint() string {
+	var rule schema.Rule
+	if data, _ := json.Marshal(p.policy); p.kind != ruleKind || json.Unmarshal(data, &rule) != nil {
+		return " (" + p.formatQuery() + ")"
+	}
+	words := rule.ListOptions()
+	if rule.Prefix == "" {
+		words = append(words, "--all-paths")
+	} else if strings.HasPrefix(rule.Prefix, "-") {
+		words = append(words, "--")
+	}
+	words = append(words, "'"+strings.ReplaceAll(rule.Prefix, "'", `'\''`)+"'", rule.MaxAge)
+	return "; to set it, run: dedupvol retention set " + strings.Join(words, " ")
 }
 
 func (c *creator) copyPolicies(ctx context.Context) error {

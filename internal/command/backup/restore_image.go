@@ -95,7 +95,7 @@ func assignTimesBefore(records []record, existing []schema.Image, latest time.Ti
 	}
 	for _, item := range slices.Backward(records) {
 		if item.Image != nil {
-			item.Image.Modified = imageTime.Add(-time.Millisecond)
+			item.Image.Modified, item.Image.isUndated = imageTime.Add(-time.Millisecond), true
 			continue
 		}
 		if known, isKnown := tagTimes[[2]string{item.Tag.Name, item.Tag.Digest}]; isKnown && known.Before(tagTime) {

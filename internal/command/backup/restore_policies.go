@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 )
@@ -24,8 +24,6 @@ type policyPlan struct {
 	existing map[policyKind][]policy
 	// omitted holds the policies without which the rules that they limit must not be set.
 	omitted []plannedPolicy
-	// isSource means that the backup is of this cluster.
-	isSource bool
 }
 
 type plannedPolicy struct {
@@ -35,7 +33,7 @@ type plannedPolicy struct {
 	mayDelete bool
 	// coversExistingData means that the prefix was not empty at the start of the restore.
 	coversExistingData bool
-	// wasRemoved means that the rule mayDelete, and that it was removed from this cluster since the backup.
+	// wasRemoved means that the rule mayDelete, and that it was removed from this cluster.
 	wasRemoved bool
 }
 
@@ -62,10 +60,6 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 		if existing[kind], err = kind.fetchPolicies(ctx, r.remote); err != nil {
 			return plan, err
 		}
-	}
-
-	if plan.isSource, err = r.isSourceCluster(ctx, summary); err != nil {
-		return nil, err
 	}
 
 	// A protection that scope inherits is restored under another prefix, but it is compared with that of its own.
@@ -97,20 +91,19 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 	return plan, nil
 }
 
-// isSourceCluster reports whether summary describes a backup of this cluster. If summary.Cluster is zero, it assumes
-// so if the cluster has a token that is older than the backup.
-func (r *restorer) isSourceCluster(ctx context.Context, summary *Summary) (bool, error) {
-	if summary.Cluster.IDHash != "" {
-		identity, err := fetchIdentity(ctx, r.remote)
-		return identity == summary.Cluster, err
+// checkRemoval reports whether p is a rule that this cluster may have had, and has no longer. A release before disk
+// format 4 cannot tell, and so may have had any.
+func (r *restorer) checkRemoval(ctx context.Context, plan *policyPlan, p plannedPolicy) (bool, error) {
+	if p.kind != ruleKind {
+		return false, nil
 	}
-	var list schema.TokenList
-	if err := r.remote.CallJSON(ctx, http.MethodGet, "/v1/tokens", nil, &list); err != nil && !IsRefusal(err) {
-		return false, err
+	var removal schema.RuleRemoval
+	route := ruleKind.route + "/removed?prefix=" + url.QueryEscape(p.getPrefix())
+	err := r.remote.CallJSON(ctx, http.MethodGet, route, nil, &removal)
+	if IsRefusal(err) {
+		return findSamePrefix(plan.existing[ruleKind], p.policy) == nil, nil
 	}
-	return slices.ContainsFunc(list.Tokens, func(token schema.Token) bool {
-		return !token.Created.IsZero() && token.Created.Before(summary.Started)
-	}), nil
+	return removal.Removed, err
 }
 
 // findSamePrefix returns nil if no policy has the prefix of p.
@@ -130,11 +123,13 @@ func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPo
 			return err
 		}
 		p.coversExistingData = usage.FileCount+usage.LogicalBytes > 0
-		p.wasRemoved = plan.isSource && findSamePrefix(plan.existing[p.kind], p.policy) == nil
+		if p.wasRemoved, err = r.checkRemoval(ctx, plan, p); err != nil {
+			return err
+		}
 	}
 	// The trash must take what the restore overwrites. A check that fails now is repeated after the data.
 	if slices.ContainsFunc(plan.existing[ruleKind], p.limitsRule) && !plan.shortensTrash(p) &&
-		!plan.mayStayRemoved(p) && r.checkDeletes(ctx, p) == nil {
+		!p.wasRemoved && r.checkDeletes(ctx, p) == nil {
 		plan.beforeData = append(plan.beforeData, p)
 	} else {
 		plan.afterData = append(plan.afterData, p)
@@ -143,11 +138,22 @@ func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPo
 }
 
 func (r *restorer) omitPolicy(plan *policyPlan, p plannedPolicy, reason error) {
-	r.reportFailure(p.getPrefix(), fmt.Errorf("%s: %w", p.kind.name, reason))
+	r.reportFailure(p.getPrefix(), fmt.Errorf("%s: %w%s", p.kind.name, reason, p.formatCommandHint()))
 	// Another version of a nested rule also keeps the enclosing ones from its paths.
 	if p.kind != ruleKind || findSamePrefix(plan.existing[ruleKind], p.policy) == nil {
 		plan.omitted = append(plan.omitted, p)
 	}
+}
+
+// keepRemoval leaves out the removed rule p. That is a failure only if another rule may delete data that p would keep.
+func (r *restorer) keepRemoval(plan *policyPlan, p plannedPolicy) {
+	if limited := plan.findLimitedRule(p); limited != nil {
+		r.omitPolicy(plan, p, fmt.Errorf("the retention rule stays removed, although that of %q may delete data "+
+			"that it would keep", limited.getPrefix()))
+		return
+	}
+	r.OnWarning(fmt.Errorf("%q: the retention rule stays removed%s", p.getPrefix(), p.formatCommandHint()))
+	plan.omitted = append(plan.omitted, p)
 }
 
 // limitsRule reports whether p decides the fate of some paths that rule alone would delete. A rule does so for
@@ -160,10 +166,8 @@ func (p plannedPolicy) limitsRule(rule policy) bool {
 func (r *restorer) setPolicies(ctx context.Context, plan *policyPlan, policies []plannedPolicy) error {
 	current := map[policyKind][]policy{}
 	for _, p := range policies {
-		if plan.mayStayRemoved(p) && plan.isRemovalSafer(p, r.restoredUsage[p.getPrefix()].maxAge) {
-			r.OnWarning(fmt.Errorf("%q: the retention rule stays removed, because the backup has data beyond its age",
-				p.getPrefix()))
-			plan.omitted = append(plan.omitted, p)
+		if p.wasRemoved && (!r.mode.Overwrites || r.restoredUsage[p.getPrefix()].mayHaveReached(p)) {
+			r.keepRemoval(plan, p)
 			continue
 		}
 		var err error
@@ -175,10 +179,6 @@ func (r *restorer) setPolicies(ctx context.Context, plan *policyPlan, policies [
 		switch err = r.setPolicy(ctx, plan, p, findSamePrefix(current[p.kind], p.policy)); {
 		case err == nil:
 			r.result.PolicyCount++
-			if p.wasRemoved && r.restoredUsage[p.getPrefix()].maxAge >= time.Duration(p.getDuration("max_age")) {
-				r.OnWarning(fmt.Errorf("%q: the removed retention rule is set again, because it limits the "+
-					"enclosing rule; the backup has data beyond the ages of both", p.getPrefix()))
-			}
 		case errors.Is(err, errPolicyOmitted), IsRefusal(err):
 			r.omitPolicy(plan, p, err)
 		default:

@@ -58,11 +58,15 @@ func TestRestoreSetsNoPolicyThatDeletesExistingData(t *testing.T) {
 		"retention?prefix=team/c/&max_age=1h", "protections?prefix=team/c/&trash_age=1s")
 	options, warnings := newOptions(directoryStore{t.TempDir()})
 	cluster.createBackup(options)
-	cluster.deleteResources("/v1/retention?prefix=team/a")
-	require.NoError(t, cluster.restoreLatest(options, RestoreMode{}), "the backup has all that the rule covers")
+	startWithData := func() testCluster {
+		destination := startCluster(t)
+		require.NoError(t, destination.restoreLatest(options, RestoreMode{SkipsPolicies: true}))
+		return destination
+	}
+	require.NoError(t, startWithData().restoreLatest(options, RestoreMode{}), "the backup has all that the rule covers")
 
-	cluster.deleteResources("/v1/retention?prefix=team/a", "/v1/retention?prefix=team/b/")
-	cluster.setPolicies("protections?prefix=team/c/&immutable=true")
+	cluster = startWithData()
+	cluster.setPolicies("retention?prefix=team/c/&max_age=1h", "protections?prefix=team/c/&trash_age=1s&immutable=true")
 	for _, path := range []string{"team/a/new", "team/b/new", "team/c/new"} {
 		cluster.saveFile(path, "in no backup")
 	}

@@ -55,12 +55,8 @@ func (plan *policyPlan) mayDelete(p plannedPolicy) bool {
 }
 
 // findLimitedRule returns the cluster's rule that encloses p, if it may delete something that p keeps, or else nil.
-// It ignores a rule that deletes only untagged images, unless p is one too.
 func (plan *policyPlan) findLimitedRule(p plannedPolicy) policy {
 	enclosing := findEnclosing(plan.existing[ruleKind], p.policy, "max_age")
-	if enclosing.hasFlag("untagged") && !p.hasFlag("untagged") {
-		return nil
-	}
 	isAdded := func(flag string) bool { return p.hasFlag(flag) && !enclosing.hasFlag(flag) }
 	keptCount, _ := strconv.Atoi(p.getField("keep_last"))
 	if keptCount > 0 || p.getDuration("max_age") > enclosing.getDuration("max_age") ||
@@ -68,18 +64,6 @@ func (plan *policyPlan) findLimitedRule(p plannedPolicy) policy {
 		return enclosing
 	}
 	return nil
-}
-
-// mayStayRemoved reports whether p was removed, and isRemovalSafer is true for some age of the data.
-func (plan *policyPlan) mayStayRemoved(p plannedPolicy) bool {
-	return p.wasRemoved && plan.isRemovalSafer(p, time.Duration(p.getDuration("max_age")))
-}
-
-// isRemovalSafer reports whether dataAge has reached the age of the rule p, but not that of a rule which p limits.
-func (plan *policyPlan) isRemovalSafer(p plannedPolicy, dataAge time.Duration) bool {
-	limited := plan.findLimitedRule(p)
-	return dataAge >= time.Duration(p.getDuration("max_age")) &&
-		(limited == nil || dataAge < time.Duration(limited.getDuration("max_age")))
 }
 
 // previewDeletes reports whether p is a rule that would delete something now.
@@ -95,8 +79,14 @@ func (r *restorer) previewDeletes(ctx context.Context, p plannedPolicy) (bool, e
 // restoredUsage measures the restored records under a prefix.
 type restoredUsage struct {
 	schema.Usage
-	// maxAge is the longest time since a record's modification.
-	maxAge time.Duration
+	// maxAge is the longest time since a record's modification, and hasUndated means that some time is unknown.
+	maxAge     time.Duration
+	hasUndated bool
+}
+
+// mayHaveReached reports whether some record may have the age of rule, counted from its modification.
+func (u *restoredUsage) mayHaveReached(rule plannedPolicy) bool {
+	return u.hasUndated || u.maxAge >= time.Duration(rule.getDuration("max_age"))
 }
 
 // addRestoredUsage counts item as the cluster's usage does, which includes directory markers. It requires job.mu.
@@ -106,6 +96,7 @@ func (r *restorer) addRestoredUsage(item record) {
 			continue
 		}
 		usage.maxAge = max(usage.maxAge, time.Since(item.getModified()))
+		usage.hasUndated = usage.hasUndated || item.Image != nil && item.Image.isUndated
 		if item.File != nil {
 			usage.FileCount++
 		}
@@ -127,7 +118,7 @@ func (r *restorer) checkDeletes(ctx context.Context, p plannedPolicy) error {
 		if deletes, err := r.previewDeletes(ctx, p); err != nil {
 			return err
 		} else if deletes {
-			return fmt.Errorf("%w, because it would delete existing data now (%s)", errPolicyOmitted, p.formatQuery())
+			return fmt.Errorf("%w, because it would delete existing data now", errPolicyOmitted)
 		}
 	}
 	if !p.mayDelete || p.kind == ruleKind && r.mode.Overwrites {
@@ -136,8 +127,7 @@ func (r *restorer) checkDeletes(ctx context.Context, p plannedPolicy) error {
 	usage, err := r.fetchUsage(ctx, p.getPrefix())
 	restored := r.restoredUsage[p.getPrefix()]
 	if err == nil && (usage.FileCount > restored.FileCount || usage.LogicalBytes > restored.LogicalBytes) {
-		return fmt.Errorf("%w, because retention could then delete data that the backup lacks (%s)",
-			errPolicyOmitted, p.formatQuery())
+		return fmt.Errorf("%w, because retention could then delete data that the backup lacks", errPolicyOmitted)
 	}
 	return err
 }

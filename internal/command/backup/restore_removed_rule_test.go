@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 func (c testCluster) saveAgedFile(path string, age time.Duration) {
@@ -19,27 +18,32 @@ func (c testCluster) saveAgedFile(path string, age time.Duration) {
 	require.NoError(c.t, err)
 }
 
-func TestRemovedRuleIsRestoredIfItLimitsTheEnclosingRule(t *testing.T) {
+func TestRemovedNestedRuleIsRestoredOnlyIfItDeletesNothingMore(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.saveAgedFile("team/releases/1/app", 10*time.Hour)
 	for _, testCase := range []struct {
 		enclosing, nested string
 		expectedRuleCount int
+		isFailure         bool
 	}{
-		{"2h&keep_last=2", "6h&keep_last=5", 2},
-		{"2h&since_read=true", "6h&keep_last=5", 2},
-		{"8h", "6h&keep_last=5", 2},
-		{"1y", "6h&keep_last=5", 1},
-		{"8h&keep_last=2", "6h", 1},
-		{"2h&untagged=true", "6h", 1},
+		{"2h", "6h&keep_last=5", 2, false},
+		{"2h&keep_last=2", "6h&keep_last=5", 1, true},
+		{"2h&since_read=true", "6h&keep_last=5", 1, true},
+		{"8h", "6h&keep_last=5", 1, true},
+		{"2h&untagged=true", "6h", 1, true},
+		{"8h&keep_last=2", "6h", 1, false},
 	} {
 		cluster.setPolicies("retention?prefix=team/releases/&max_age="+testCase.nested,
 			"retention?prefix=team/&max_age="+testCase.enclosing)
-		options, _ := newOptions(directoryStore{t.TempDir()})
+		options, warnings := newOptions(directoryStore{t.TempDir()})
 		cluster.createBackup(options)
 		cluster.deleteResources("/v1/retention?prefix=team/releases/", "/v1/files/team/releases/1/app")
-		require.NoError(t, cluster.restoreLatest(options, RestoreMode{}), testCase)
+		err := cluster.restoreLatest(options, RestoreMode{})
 		require.Len(t, cluster.readState().policies[2], testCase.expectedRuleCount, testCase)
+		require.Equal(t, testCase.isFailure, err != nil, "%v: %v", testCase, err)
+		if testCase.expectedRuleCount == 1 {
+			require.Regexp(t, `run: dedupvol retention set (--keep-last 5 )?'team/releases/' 6h\n`, warnings.String())
+		}
 	}
 }
 
@@ -59,31 +63,56 @@ func TestRemovedRuleStaysRemovedIfTheBackupNamesNoCluster(t *testing.T) {
 }
 
 // restoreAfterRuleRemoval backs up a file beyond the age of its rule, deletes both, and restores the summary as
-// editSummary leaves it. It returns an error if the restore sets the rule again.
+// editSummary leaves it. It requires that the file returns and the rule does not, and returns the restore's error.
 func (c testCluster) restoreAfterRuleRemoval(editSummary func(*Summary)) error {
-	expectedRuleCount := len(c.readState().policies[2])
 	c.saveAgedFile("team/releases/app", 10*time.Hour)
+	expected := c.readState()
 	c.setPolicies("retention?prefix=team/releases/&max_age=6h")
 	options, _ := newOptions(directoryStore{c.t.TempDir()})
 	summary := c.createBackup(options)
 	editSummary(summary)
 	c.deleteResources("/v1/files/team/releases/app", "/v1/retention?prefix=team/releases/")
-	_, err := Restore(c.t.Context(), c.remote, summary, options, RestoreMode{})
-	require.NoError(c.t, err)
-	if len(c.readState().policies[2]) > expectedRuleCount {
-		return errors.New("the restore has set the removed rule, which deletes the restored file one age later")
+	var err error
+	for _, mode := range []RestoreMode{{Overwrites: true}, {}} {
+		_, err = Restore(c.t.Context(), c.remote, summary, options, mode)
+		require.Equal(c.t, expected, c.readState(), mode)
 	}
-	return nil
+	return err
 }
 
 func TestRemovedRuleStaysRemovedIfTheEnclosingRuleExemptsItsData(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.setPolicies("retention?prefix=team/&max_age=2h&keep_last=10")
-	knownbug.Expect(t, cluster.restoreAfterRuleRemoval(func(*Summary) {}))
+	require.ErrorContains(t, cluster.restoreAfterRuleRemoval(func(*Summary) {}), "left out 1 items",
+		"the enclosing rule has the shorter age")
 }
 
 func TestRemovedRuleStaysRemovedIfAnOldBackupPredatesAllTokens(t *testing.T) {
-	knownbug.Expect(t, startCluster(t).restoreAfterRuleRemoval(func(summary *Summary) {
+	require.NoError(t, startCluster(t).restoreAfterRuleRemoval(func(summary *Summary) {
 		summary.Cluster, summary.Started = schema.ClusterIdentity{}, summary.Started.Add(-time.Hour)
 	}))
+}
+
+func TestRuleThatWasRemovedAfterARestoreStaysRemoved(t *testing.T) {
+	source, destination := startCluster(t), startCluster(t)
+	source.saveFile("team/file", "1")
+	source.setPolicies("retention?prefix=team/&max_age=1h", "quotas?prefix=team/&quota_bytes=100")
+	options, _ := newOptions(directoryStore{t.TempDir()})
+	source.createBackup(options)
+	requireRuleCount := func(cluster testCluster, mode RestoreMode, expected int, message string) {
+		require.NoError(t, cluster.restoreLatest(options, mode), message)
+		require.Len(t, cluster.readState().policies[2], expected, message)
+	}
+	oldRelease := destination.useProxy(destination.RootToken, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/retention/removed" {
+			http.NotFound(w, r)
+		}
+		return r.URL.Path == "/v1/retention/removed"
+	})
+	requireRuleCount(oldRelease, RestoreMode{}, 0, "the cluster cannot tell whether the rule was removed")
+	requireRuleCount(destination, RestoreMode{}, 1, "the prefix has had only a quota")
+	destination.deleteResources("/v1/retention?prefix=team/")
+	destination.setPolicies("quotas?prefix=team/&quota_bytes=100")
+	requireRuleCount(destination, RestoreMode{}, 0, "the rule was removed")
+	requireRuleCount(destination, RestoreMode{Overwrites: true}, 1, "no file has reached the age")
 }

@@ -38,29 +38,11 @@ func newRetentionCommand() *cli.Command {
 		newListingCommand("list the rules", "/v1/retention", func(w io.Writer, list *schema.RuleList) {
 			fmt.Fprintln(w, "PREFIX\tAGE\tOPTIONS")
 			for _, rule := range list.Rules {
-				fmt.Fprintf(w, "%q\t%s\t%s\n", rule.Prefix, rule.MaxAge, formatRuleOptions(rule))
+				fmt.Fprintf(w, "%q\t%s\t%s\n", rule.Prefix, rule.MaxAge, strings.Join(rule.ListOptions(), " "))
 			}
 		}),
 		newPolicyRemovalCommand("remove the rule for a prefix", "/v1/retention"),
 	}}
-}
-
-// formatRuleOptions returns the flags of "retention set" that give rule.
-func formatRuleOptions(rule schema.Rule) string {
-	var options []string
-	if rule.SinceRead {
-		options = append(options, "--since-read")
-	}
-	if rule.KeepLast > 0 {
-		options = append(options, "--keep-last", strconv.Itoa(rule.KeepLast))
-	}
-	if rule.Untagged {
-		options = append(options, "--untagged")
-	}
-	if rule.FilesOnly {
-		options = append(options, "--files-only")
-	}
-	return strings.Join(options, " ")
 }
 
 func setRetentionRule(ctx context.Context, command *cli.Command) error {

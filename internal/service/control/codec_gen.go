@@ -1404,8 +1404,8 @@ func (z *policyUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
 	if z.Member == nil {
@@ -1448,6 +1448,7 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsSet)
 	o = msgp.AppendUint64(o, z.DomainChangeCount)
 	o = msgp.AppendString(o, z.RuleName)
+	o = msgp.AppendBool(o, z.NeverHadRule)
 	return
 }
 
@@ -1588,6 +1589,14 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeverHadRule, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeverHadRule")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1624,7 +1633,7 @@ func (z *record) Msgsize() (s int) {
 	} else {
 		s += z.Policy.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RuleName)
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RuleName) + msgp.BoolSize
 	return
 }
 

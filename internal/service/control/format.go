@@ -44,6 +44,8 @@ type record struct {
 	DomainChangeCount uint64
 	// RuleName is set in the tombstone of an OIDC rule, so that its removal can be repeated by name.
 	RuleName string
+	// NeverHadRule means that the prefix of Policy has never had a retention rule. It is false if that is unknown.
+	NeverHadRule bool
 }
 
 // DirectoryEntry is what the leader of a shard has published about it.

@@ -17,8 +17,8 @@ const (
 	QuotaPart
 	ImmutabilityPart
 	TrashPart
-	// transfersPaths accompanies RetentionPart from disk format 4 on, so that older commands keep their effect.
-	transfersPaths
+	// isFromFormat4 is in each command from disk format 4 on, so that older commands keep their effect.
+	isFromFormat4
 
 	ProtectionParts = ImmutabilityPart | TrashPart
 )
@@ -32,10 +32,14 @@ var updatePolicyCommand = shard.NewCommand[policyUpdate, codec.Empty](shard.Cont
 // UpdatePolicy sets parts of the policy of values.Prefix to those of values, and leaves the others. Zero
 // values remove the parts, or give core.ErrNotFound if none was set.
 func (s *Service) UpdatePolicy(ctx context.Context, parts PolicyParts, values core.Policy) error {
-	if parts&RetentionPart != 0 {
-		parts |= transfersPaths
-	}
-	return submitCommand(ctx, s, updatePolicyCommand, &policyUpdate{Parts: parts, Values: values})
+	return submitCommand(ctx, s, updatePolicyCommand, &policyUpdate{Parts: parts | isFromFormat4, Values: values})
+}
+
+// IsRuleRemoved reports whether prefix has no retention rule, and may have had one. The record of a policy is never
+// deleted, but before disk format 4 it did not show which parts it had lost.
+func (m *Mirror) IsRuleRemoved(prefix core.Path) bool {
+	stored := m.getRecord(policyPrefix + string(prefix))
+	return stored.Version != 0 && !stored.NeverHadRule && (stored.Policy == nil || !stored.Policy.HasRetention())
 }
 
 // ListPolicies returns the policies, which the caller must not modify.
@@ -73,7 +77,9 @@ func applyUpdatePolicy(tx *shard.Transaction, update *policyUpdate) error {
 	if merged == empty {
 		stored.Policy = nil
 	}
-	if update.Parts&transfersPaths != 0 && previous.HasRetention() && !merged.HasRetention() {
+	isNewRecord := stored.Version == 0 && update.Parts&isFromFormat4 != 0
+	stored.NeverHadRule = (stored.NeverHadRule || isNewRecord) && !merged.HasRetention()
+	if update.Parts&isFromFormat4 != 0 && previous.HasRetention() && !merged.HasRetention() {
 		transferToEnclosingRule(tx, &previous) // first, so that no mirror has the removal without it
 	}
 	putRecord(tx, stored)

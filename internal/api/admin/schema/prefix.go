@@ -1,6 +1,9 @@
 package schema
 
-import "time"
+import (
+	"strconv"
+	"time"
+)
 
 // Usage is the size of the files and images under a prefix. Images add no files.
 type Usage struct {
@@ -37,6 +40,29 @@ type UsageReport struct {
 // QuotaList is the response to GET /v1/quotas.
 type QuotaList struct {
 	Quotas []Usage `json:"quotas"`
+}
+
+// RuleRemoval is the response to GET /v1/retention/removed.
+type RuleRemoval struct {
+	// Removed means that the prefix has no retention rule, and may have had one in this cluster.
+	Removed bool `json:"removed"`
+}
+
+// ListOptions returns the flags of "retention set" that give r.
+func (r Rule) ListOptions() (options []string) {
+	if r.SinceRead {
+		options = append(options, "--since-read")
+	}
+	if r.KeepLast > 0 {
+		options = append(options, "--keep-last", strconv.Itoa(r.KeepLast))
+	}
+	if r.Untagged {
+		options = append(options, "--untagged")
+	}
+	if r.FilesOnly {
+		options = append(options, "--files-only")
+	}
+	return options
 }
 
 // Protection describes a protected prefix. TrashAge is a duration such as "12h" or "30d".
