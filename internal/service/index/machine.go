@@ -42,6 +42,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	lister := blobLister{sums, claims}
 	commitCommand.Handle(machine, lister.applyCommit)
 	commitCommand.FindResult(machine, findCommitResult)
+	commitCommand.AllowSingleVoter(machine) // The link's acquisition stays queued, and lists the same blobs.
 	acquireCommand.Handle(machine, applyAcquire)
 	acquireCommand.FindResult(machine, findAcquireResult)
 	acquireCommand.ImplySuccess(machine)

@@ -37,6 +37,8 @@ type handler struct {
 	isStale bool
 	// waitsForOutbox delays the command while the outbox is full.
 	waitsForOutbox bool
+	// allowsSingleVoter exempts the command from replica.isReplicated.
+	allowsSingleVoter bool
 	// checkSuccess, if not nil, can replace the leader's answer to a command that has succeeded.
 	checkSuccess func(payload []byte) error
 	// findImplied, if not nil, derives the result of a repeated command from the rows (implied_result.go).
@@ -83,6 +85,8 @@ func (m *Machine) registerBuiltins() {
 	newAcknowledgeCommand(m.Kind).Handle(m, applyAcknowledge)
 	newFreezeCommand(m.Kind).Handle(m, applyFreeze)
 	newNeighborCommand(m.Kind).Handle(m, applyNeighbor)
+	// The only survivor of a forced recovery must complete a merge to serve its rows, which also stay as remnants.
+	m.handlers[codeAbsorb].allowsSingleVoter = true
 	newScanQuery(m.Kind).Handle(m, serveScan)
 	newSumQuery(m.Kind).Handle(m, serveSum)
 	newDescribeQuery(m.Kind).Handle(m,

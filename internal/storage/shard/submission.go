@@ -85,12 +85,14 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 		return
 	}
 	var batch []*submission
-	batchBytes := 0
+	batchBytes, isReplicated := 0, len(submissions) > 0 && r.isReplicated()
 	for _, submitted := range submissions {
 		r.markRequested()
 		switch {
 		case len(submitted.operations) == 0:
 			r.leadership.queuedReads = append(r.leadership.queuedReads, submitted)
+		case !isReplicated && !r.machine.handlers[submitted.operations[0].Code].allowsSingleVoter:
+			submitted.done <- false
 		case submitted.awaited != nil && !r.leadership.filterCommands(submitted):
 			submitted.done <- true
 		case submitted.operations[0].changesDescriptor():
@@ -125,14 +127,21 @@ func (r *replica) proposeBatch(batch []*submission) {
 	for index := range proposed.Operations {
 		proposed.Epoch = max(proposed.Epoch, proposed.Operations[index].Epoch)
 	}
-	// With one voter, an acknowledged link would be on one host. Control must admit the second.
-	isReplicated := r.machine.Kind == Control || r.state.Descriptor.CountVoters() > 1
-	if r.machine.Kind == Namespace && r.state.Descriptor.HasQuorumOnOneHost(r.store.config.Members) {
-		isReplicated = false // the operator has corrected the host of a voter
+	r.trackProposal(batch, r.raft.Propose(codec.Encode(&proposed)) == nil)
+}
+
+// isReplicated is false if an acknowledged command could be on one host. Control must admit the second.
+func (r *replica) isReplicated() bool {
+	if r.machine.Kind == Namespace { // The operator may have corrected the host of a voter.
+		return !r.state.Descriptor.HasQuorumOnOneHost(r.store.config.Members)
 	}
-	// The only survivor of a forced recovery must complete a merge to serve its rows, which also stay as remnants.
-	isReplicated = isReplicated || proposed.Operations[0].Code == codeAbsorb
-	r.trackProposal(batch, isReplicated && r.raft.Propose(codec.Encode(&proposed)) == nil)
+	return r.machine.Kind == Control || r.state.Descriptor.CountVoters() > 1
+}
+
+// AllowSingleVoter makes a shard accept the command while one host has its quorum. It is for a command that a read
+// needs, and that no acknowledged write depends on. Call it after Handle.
+func (c Command[Request, Response]) AllowSingleVoter(machine *Machine) {
+	machine.handlers[c.code].allowsSingleVoter = true
 }
 
 // trackProposal records that batch waits for the entry just proposed, or fails it.

@@ -89,10 +89,10 @@ func (r *recoveryIncident) loseHosts() {
 	for _, i := range lost {
 		r.waitUntil("a node that was declared lost has exited", i.checkExited)
 	}
+	r.checkSentinelRows(requiredRows)
 	for _, i := range lost {
 		r.addInstance(choose(i.address, r.allocateName("address")), newDisk())
 	}
-	r.checkSentinelRows(requiredRows) // A read may have to write an index entry, which needs a second host.
 }
 
 // checkHistoryUnlessLost checks the history up to the first loss of the round, which the caller then causes.
