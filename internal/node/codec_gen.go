@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0001 := range z.Lost {
 		o, err = z.Lost[za0001].MarshalMsg(o)
@@ -35,6 +35,7 @@ func (z *declareLostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "DeclaredBy")
 		return
 	}
+	o = msgp.AppendString(o, z.CoordinatorAddress)
 	return
 }
 
@@ -95,6 +96,14 @@ func (z *declareLostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CoordinatorAddress, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CoordinatorAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -118,7 +127,7 @@ func (z *declareLostRequest) Msgsize() (s int) {
 	} else {
 		s += z.Plan.Msgsize()
 	}
-	s += z.DeclaredBy.Msgsize()
+	s += z.DeclaredBy.Msgsize() + msgp.StringPrefixSize + len(z.CoordinatorAddress)
 	return
 }
 

@@ -44,6 +44,8 @@ type declareLostRequest struct {
 	// Plan is nil in the first round, which only stores the losses and suspends reclamation.
 	Plan       *shard.RecoveryPlan
 	DeclaredBy core.NodeID
+	// CoordinatorAddress is the peer address of DeclaredBy, which the callee's mirror may lack.
+	CoordinatorAddress string
 }
 
 type declareLostResponse struct {

@@ -62,6 +62,10 @@ func (n *Node) AbandonLostRanges(
 }
 
 func (r *forcedRecovery) runRecovery(ctx context.Context) error {
+	// A member that the mirror lacks would not be asked for its copies, which may be the newest.
+	if err := r.Control.CatchUpMirror(ctx); err != nil {
+		return fmt.Errorf("%w: find the current members: %w", core.ErrUnavailable, err)
+	}
 	for _, id := range r.lost {
 		if running, err := r.locateProcess(ctx, &id); err == nil {
 			return fmt.Errorf("%w: node %s is running at %s; drain it instead",
@@ -203,7 +207,7 @@ func (n *Node) collectInventories(
 func (r *forcedRecovery) broadcastPlan(
 	ctx context.Context, plan *shard.RecoveryPlan, timeout time.Duration,
 ) (restartedCount int, _ error) {
-	request := &declareLostRequest{Lost: r.lost, Plan: plan, DeclaredBy: r.ID()}
+	request := &declareLostRequest{Lost: r.lost, Plan: plan, DeclaredBy: r.ID(), CoordinatorAddress: r.config.Address}
 	responses, err := callNodes(ctx, r.Node, r.survivors, declareLostMethod, request, timeout)
 	for id, response := range responses {
 		restartedCount += response.RestartedCount
@@ -226,11 +230,18 @@ func (n *Node) serveDeclareLost(ctx context.Context, request *declareLostRequest
 		return nil, err
 	}
 	n.Endpoint.Losses().DeclareNodes(request.Lost, request.DeclaredBy)
-	if err := n.saveLosses(); err != nil || request.Plan == nil {
-		return &declareLostResponse{}, err
+	if err := n.saveLosses(); err != nil {
+		return nil, err
 	}
 	ctx, cancel := n.group.BindContext(ctx)
 	defer cancel()
+	if request.Plan == nil {
+		// This node may be the one that restores control from its mirror.
+		if request.DeclaredBy == n.ID() {
+			return &declareLostResponse{}, nil
+		}
+		return &declareLostResponse{}, n.Control.SyncFromAddress(ctx, request.CoordinatorAddress)
+	}
 	restartedCount, err := n.Shards.ExecuteRecovery(ctx, request.Plan)
 	return &declareLostResponse{RestartedCount: restartedCount, Failure: core.NewFailure(err)}, nil
 }

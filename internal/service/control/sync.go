@@ -34,7 +34,7 @@ func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
 	for delay := time.Duration(0); core.Sleep(ctx, delay); {
 		var err error
 		if known := s.leader.Load(); known.node == 0 {
-			err = errors.Join(s.syncFromReplica(ctx, readReplica), s.syncFromPeers(ctx))
+			err = errors.Join(s.syncFromReplica(ctx, readReplica), s.syncFromPeers(ctx, s.SamplePeerAddresses()))
 		} else {
 			select {
 			case <-known.replaced:
@@ -60,10 +60,9 @@ func (s *Service) syncFromReplica(ctx context.Context, readReplica func(func(*sh
 	})
 }
 
-func (s *Service) syncFromPeers(ctx context.Context) error {
+func (s *Service) syncFromPeers(ctx context.Context, addresses []string) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	addresses := s.SamplePeerAddresses()
 	failures := make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
@@ -111,28 +110,38 @@ func (s *Service) callSilentMember(ctx context.Context, address string) error {
 // SamplePeerAddresses returns a few of the join addresses and of the other members' addresses, and
 // those of the last peers that called.
 func (s *Service) SamplePeerAddresses() []string {
-	var memberAddresses []string
+	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(s.listMemberAddresses()),
+		s.listCallerAddresses())
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+func (s *Service) listMemberAddresses() (addresses []string) {
 	for _, member := range s.listPresentMembers() {
 		// Either the record or a hint may be stale.
-		memberAddresses = append(memberAddresses, member.Address)
+		addresses = append(addresses, member.Address)
 		if hinted, _ := s.mirror.GetMember(member.ID); hinted.Address != member.Address {
-			memberAddresses = append(memberAddresses, hinted.Address)
+			addresses = append(addresses, hinted.Address)
 		}
 	}
-	addresses := slices.Concat(s.samplePeers(s.config.JoinAddresses), s.samplePeers(memberAddresses))
+	return addresses
+}
+
+func (s *Service) listCallerAddresses() (addresses []string) {
 	for _, caller := range []*string{s.lastCallerAddress.Load(), s.newerCallerAddress.Load()} {
 		if caller != nil {
 			addresses = append(addresses, *caller)
 		}
 	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
+	return addresses
+}
+
+func (s *Service) isPeerAddress(address string) bool {
+	return address != "" && address != s.config.Self.Address
 }
 
 func (s *Service) samplePeers(addresses []string) []string {
-	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return address == "" || address == s.config.Self.Address
-	})
+	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !s.isPeerAddress(address) })
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return addresses[:min(len(addresses), peerSampleSize)]
 }
