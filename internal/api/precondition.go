@@ -56,17 +56,23 @@ func CheckReadConditions(header http.Header, file *core.File) error {
 	if err := match.Check(file); err != nil {
 		return err
 	}
-	modified := file.Modified.Time().Truncate(time.Second)
-	if date, ok := parseDateCondition(header, "If-Unmodified-Since", "If-Match"); ok && modified.After(date) {
-		return fmt.Errorf("%w: path was modified at %s", core.ErrPrecondition, modified.Format(http.TimeFormat))
+	if date, ok := parseDateCondition(header, "If-Unmodified-Since", "If-Match"); ok && isModifiedSince(file, date) {
+		return fmt.Errorf("%w: path was modified at %s",
+			core.ErrPrecondition, file.GetLastWrite().Time().Format(http.TimeFormat))
 	}
 	if parsed.Check(file) != nil {
 		return errNotModified
 	}
-	if date, ok := parseDateCondition(header, "If-Modified-Since", "If-None-Match"); ok && !modified.After(date) {
+	if date, ok := parseDateCondition(header, "If-Modified-Since", "If-None-Match"); ok && !isModifiedSince(file, date) {
 		return errNotModified
 	}
 	return nil
+}
+
+// isModifiedSince counts a restore from a backup as a write, unless date is the file's own Last-Modified. A later date
+// may be that of a version which the restore has replaced.
+func isModifiedSince(file *core.File, date time.Time) bool {
+	return file.Modified.Time().Unix() != date.Unix() && file.GetLastWrite().Time().Unix() > date.Unix()
 }
 
 // parseDateCondition returns the date in the header name, unless the header overridingName is present.

@@ -57,10 +57,15 @@ type File struct {
 	Restored Timestamp
 	// IsFromTrash marks the result of a restore from the trash.
 	IsFromTrash bool
+	// RankTime, if nonzero, is the Modified that a file had before its restore from the trash.
+	RankTime Timestamp
 }
 
+// GetRankTime returns the time of the last write by which Policy.KeepLastCount ranks the file.
+func (f *File) GetRankTime() Timestamp { return cmp.Or(f.RankTime, f.Modified) }
+
 // GetFirstWrite returns the time since which the path has existed.
-func (f *File) GetFirstWrite() Timestamp { return cmp.Or(f.Created, f.Modified) }
+func (f *File) GetFirstWrite() Timestamp { return cmp.Or(f.Created, f.GetRankTime()) }
 
 // GetLastWrite returns the time of the save or the restore, at which the file's age starts.
 func (f *File) GetLastWrite() Timestamp { return max(f.Modified, f.Restored) }

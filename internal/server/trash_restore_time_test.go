@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 // restoreEarlierVersion overwrites a file, sends requestLines, and restores the first version. It returns an error
@@ -49,5 +48,5 @@ func TestRestoredVersionIsNewerThanALaterTrashedOne(t *testing.T) {
 }
 
 func TestRestoredVersionIsNewerThanOneDeletedWithoutATrash(t *testing.T) {
-	knownbug.Expect(t, restoreEarlierVersion(t, "DELETE /v1/protections?prefix=team/", "DELETE /v1/files/team/a"))
+	require.NoError(t, restoreEarlierVersion(t, "DELETE /v1/protections?prefix=team/", "DELETE /v1/files/team/a"))
 }

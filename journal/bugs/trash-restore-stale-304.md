@@ -4,8 +4,11 @@
 - **Symptom:** A file was overwritten and deleted, and its first version restored. `If-Modified-Since` with the second
   version's time got 304.
 - **Cause:** [An earlier fix](restore-displaced-newer-data.md) kept the modification time whenever the path was absent.
-- **Fix:** Only the last trashed version keeps its time. Test: `TestRestoredVersionIsNewerThanALaterTrashedOne`.
-- **Cost:** One more query for each restore of an absent path.
-- **Open:** If the later version was deleted while the prefix had no trash, nothing records it, and the old time returns.
-  `If-None-Match` is not affected. A new time for every restore would let `--keep-last` delete newer data, which is
-  worse. Expected failure: `TestRestoredVersionIsNewerThanOneDeletedWithoutATrash`.
+- **Fix:** A file from the trash gets a new modification time, as in e20d869. Its old time stays in `File.RankTime`, which only
+  `--keep-last` reads. A restore from a backup must keep the time, so date conditions count that restore as a write, unless
+  the date is the file's own.
+- **First attempt:** Only the last trashed version kept its time. That missed a later version that was deleted without a trash,
+  or that had expired from it.
+- **Cost:** One field in each link. A backup has only the new time, so after a further restore the file ranks as written then.
+- **Tests:** `TestRestoredVersionIsNewerThanALaterTrashedOne`, `TestRestoredVersionIsNewerThanOneDeletedWithoutATrash`,
+  `TestDateConditionsNoticeARestoreFromABackup`; `TestRestoredDirectoryDisplacesNoNewerOne` checks the rank.

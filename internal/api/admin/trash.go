@@ -99,14 +99,7 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	}
 	switch current, err := h.namespace.Resolve(ctx, file.Path); {
 	case errors.Is(err, core.ErrNotFound):
-		// A version that replaces a later one, existing or trashed, gets a new time, so that caches notice it.
-		last, err := h.namespace.FindTrashed(ctx, file.Path, core.RefID{})
-		if err != nil {
-			return nil, err
-		}
-		if last.File.Ref == file.Ref || file.Path.IsHidden() {
-			target.Modified = file.Modified
-		}
+		target.Modified = file.GetRankTime()
 	case err != nil:
 		return nil, err
 	case needsAbsence:

@@ -72,6 +72,8 @@ func (r *linkRequest) setTimes(current *core.File, now core.Timestamp) {
 	switch {
 	case file.Modified == 0 || file.Modified > now:
 		file.Modified = now
+	case file.IsFromTrash && !file.Path.IsHidden(): // A client may have cached a later version.
+		file.RankTime, file.Modified = file.Modified, now
 	case r.RecordsTimes:
 		file.Restored = now
 	default:

@@ -259,7 +259,7 @@ func selectNewest(reader *shard.Reader, blocks []block, request *usageRequest, s
 		}
 		for file := range scanRange(reader, next.keyRange) {
 			if child, isDirectory := findChild(prefix, file.Path); isDirectory == selectsDirectories {
-				candidates.addParts(Child{Path: child, Modified: file.Modified})
+				candidates.addParts(Child{Path: child, Modified: file.GetRankTime()})
 			}
 		}
 		// A sort after each block would make a large limit quadratic. An outdated newest only ends the scan later.

@@ -38,7 +38,7 @@ func summarizeLink(file *core.File) summary {
 	depth := countDepth(file.Path)
 	link := summary{
 		rowCount: 1, minDepth: depth, maxDepth: depth,
-		minFirstWrite: file.GetFirstWrite(), minLastWrite: file.GetLastWrite(), maxModified: file.Modified,
+		minFirstWrite: file.GetFirstWrite(), minLastWrite: file.GetLastWrite(), maxModified: file.GetRankTime(),
 	}
 	switch _, _, isInRepository := file.Path.SplitRepository(); {
 	case core.IsDirectoryMarker(file.Path, file.Size):
