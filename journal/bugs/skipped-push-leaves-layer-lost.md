@@ -8,13 +8,12 @@ removed.
 **Cause:** crane stops after a `HEAD` of the manifest, which checked only the manifest's own bytes. The `HEAD` of a blob read no
 bytes, and took silent hosts for a present blob.
 
-**Fix:** A writer's `HEAD` of a manifest checks all its blobs and children, and their hosts hash them for up to 5 s. It answers
+**Fix:** A writer's `HEAD` of a manifest checks all its blobs and children, and their hosts hash them. It answers
 404 for a loss, and 503 while no host answers. A writer's `HEAD` of a blob misses unless a host has verified it. A repeated `PUT`
 saves the manifest's bytes.
 
 **Cost:** Those `HEAD`s read the content on its hosts, also when a pull with a writer's token sends them. They fail for a whole
-index if one platform is damaged. Corruption in an image that takes over 5 s to hash can remain undetected by the `HEAD` of its
-manifest. That is open, because pulls would wait for a longer check too: `TestWriterHeadConfirmsNoLargeCorruptImage` is an expected failure.
+index if one platform is damaged. A limit of 5 s on the hashing was [another bug](unfinished-verification-confirmed-content.md).
 
 **Tests:** `TestWriterHeadMissesAnIndexWithLostContent`, `TestWriterHeadConfirmsNoUnreadableLayer`
 

@@ -11,8 +11,7 @@ saves share one reading. After 15 s, an upload seals its own bytes instead. A tr
 
 **Cost.** A duplicate now reads its content on every host that has a blob of it, and waits for that. Before, it needed no seek. A copy is unchanged.
 
-**What is left.** A save by hash whose hosts need over 15 s links on their confirmation of the length, since a miss would upload every very large
-duplicate again. The hosts finish the reading and have any damage repaired, which fails only if too many blobs are damaged at once.
+A save by hash at first [linked after those 15 s](unfinished-verification-confirmed-content.md).
 
 **Rejected.** Verifying only bodies would miss `put`, pushes and restores, which send the hash first. Sealing every duplicate would pile up copies of popular content.
 

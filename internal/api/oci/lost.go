@@ -26,8 +26,8 @@ func (r repository) isLost(ctx context.Context, file core.File) bool {
 	return errors.Is(r.checkContent(ctx, file), core.ErrContentMissing)
 }
 
-// imageVerificationTimeout bounds the time for which checkImage lets hosts hash blobs. Pulls wait for it too.
-const imageVerificationTimeout = 5 * time.Second
+// blobVerificationTimeout bounds the wait of a blob's HEAD for hosts that hash it. Clients give up after 30 to 60 s.
+const blobVerificationTimeout = 15 * time.Second
 
 // verifyContent is Volume.VerifyContent for a file that may come from a listing.
 func (r repository) verifyContent(ctx context.Context, file core.File) error {
@@ -39,22 +39,18 @@ func (r repository) verifyContent(ctx context.Context, file core.File) error {
 // needsUpload reports whether a writer's HEAD must miss the blob in link, because no host confirms intact bytes. A
 // client skips whatever a HEAD finds, so no push could otherwise restore them.
 func (r repository) needsUpload(ctx context.Context, link core.File) bool {
+	ctx, cancel := context.WithTimeout(ctx, blobVerificationTimeout)
+	defer cancel()
 	return r.verifyContent(ctx, link) != nil
 }
 
 // checkImage returns core.ErrContentMissing if the bytes of the manifest in file are lost, or those of a blob or a
-// manifest that it references at any depth. It returns core.ErrUnavailable while no host of one answers.
-func (r repository) checkImage(ctx context.Context, file core.File) error {
-	verificationCtx, cancel := context.WithTimeout(ctx, imageVerificationTimeout)
-	defer cancel()
-	checkFile := func(file core.File) error {
-		if verificationCtx.Err() == nil {
-			if err := r.verifyContent(verificationCtx, file); verificationCtx.Err() == nil {
-				return err
-			}
-		}
-		return r.checkContent(ctx, file)
-	}
+// manifest that it references at any depth. It returns core.ErrUnavailable while no host of one answers. check
+// is checkContent or verifyContent.
+func (r repository) checkImage(
+	ctx context.Context, file core.File, check func(context.Context, core.File) error,
+) error {
+	checkFile := func(file core.File) error { return check(ctx, file) }
 	isVisited := map[digest.Digest]bool{}
 	for level := []digest.Digest{getDigest(file)}; len(level) > 0; {
 		var mu sync.Mutex

@@ -88,7 +88,17 @@ func (c *call) checkSkippedContent(ctx context.Context, file core.File) error {
 	if !isDigest(c.reference) && strings.HasPrefix(c.request.UserAgent(), "oras/") {
 		return c.verifyContent(ctx, file)
 	}
-	return c.checkImage(ctx, file)
+	if checksEachBlob(c.request.UserAgent()) {
+		return c.checkImage(ctx, file, c.checkContent)
+	}
+	return c.checkImage(ctx, file, c.verifyContent)
+}
+
+// checksEachBlob reports whether the client with userAgent sends a HEAD for each blob of every push, which verifies
+// that blob. The pulls of these clients start with a HEAD of the manifest, and time out while large layers are hashed.
+func checksEachBlob(userAgent string) bool {
+	product, _, _ := strings.Cut(userAgent, "/")
+	return product == "containerd" || product == "docker" || product == "buildkit"
 }
 
 // recordPull takes the results of resolveManifest. Retention deletes a tag on a condition of the tag's own link, so

@@ -16,9 +16,6 @@ import (
 // ProbeTimeout bounds the wait for hosts of which too few answer.
 const ProbeTimeout = probe.SilenceTimeout
 
-// minVerificationRate, in bytes per second, is far below that of a busy hard disk.
-const minVerificationRate = 1 << 20
-
 // ProbeDurability asks the hosts of stored for their blobs, until the answers make it durable.
 func ProbeDurability(ctx context.Context, service *content.Service, stored core.Content) redundancy.ProbeResult {
 	return probeHosts(ctx, service, stored, redundancy.MinReplicaCount)
@@ -54,7 +51,7 @@ func (r *Repairer) verifyBlobs(ctx context.Context, stored core.Content, isUrgen
 // verifyRemaining has the hosts hash the blobs that a trim leaves. The surplus may be an upload that a save has sealed
 // because it could not confirm them. It returns core.ErrPrecondition if one is damaged, so that the repair plans again.
 func (r *Repairer) verifyRemaining(ctx context.Context, remaining core.Content) error {
-	timeout := time.Minute + time.Duration(remaining.Size/minVerificationRate)*time.Second
+	timeout := time.Minute + probe.EstimateMaxReadDuration(remaining.Size)
 	var blobs []core.Content
 	for _, location := range remaining.ListLocations() {
 		blobs = append(blobs, isolateBlob(remaining, location))

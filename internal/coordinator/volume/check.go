@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 )
 
 // presenceTimeout bounds the wait of CheckContent for hosts of which none confirms its replica.
@@ -21,22 +22,27 @@ func (v *Volume) CheckContent(ctx context.Context, fingerprint core.Fingerprint)
 }
 
 // VerifyContent is CheckContent for a caller that could upload the content. The hosts hash their blobs first, and
-// mark the damaged ones for repair.
+// mark the damaged ones for repair. The timeout for that grows with the size, and gives core.ErrUnavailable.
 func (v *Volume) VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error {
 	return v.checkContent(ctx, fingerprint, func(ctx context.Context, stored core.Content) core.Presence {
-		return v.config.Content.Verify(ctx, stored, redundancy.MinReplicaCount, verificationTimeout).CombinePresence()
+		timeout := verificationTimeout + probe.EstimateMaxReadDuration(stored.Size)
+		verified := v.config.Content.Verify(ctx, stored, redundancy.MinReplicaCount, timeout)
+		if verified.IsUnverified {
+			return core.Unknown
+		}
+		return verified.CombinePresence()
 	})
 }
 
 func (v *Volume) checkContent(
-	ctx context.Context, fingerprint core.Fingerprint, probe func(context.Context, core.Content) core.Presence,
+	ctx context.Context, fingerprint core.Fingerprint, getPresence func(context.Context, core.Content) core.Presence,
 ) error {
 	if fingerprint == core.EmptyFingerprint {
 		return nil
 	}
 	probed, _ := v.entries.Get(fingerprint)
 	for range maxAttempts {
-		presence := probe(ctx, probed.ToContent(fingerprint))
+		presence := getPresence(ctx, probed.ToContent(fingerprint))
 		if presence == core.Present {
 			return nil
 		}

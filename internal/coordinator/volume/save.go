@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
@@ -54,7 +55,7 @@ const (
 	// The remaining values end a save.
 	linked
 	notStored   // there is no entry, or every host lacks its replica
-	unconfirmed // there is an entry, but no host confirms a replica
+	unconfirmed // there is an entry, but no host confirms a replica in time
 	failed      // save.err says why
 )
 
@@ -100,6 +101,8 @@ type save struct {
 	entry       index.Entry
 	claimAnswer index.ClaimAnswer
 	probed      redundancy.ProbeResult
+	// isVerified means that a long verification has passed. Its link may be fenced, and so would that of another.
+	isVerified bool
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
 	reservation *quota.Reservation
 	afterQuota  step
@@ -224,13 +227,28 @@ func (s *save) acceptRenewal(answer index.Answer) step {
 // acknowledged as surviving the loss of any host.
 func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
 	s.probed = probed
-	// Bytes that have arrived are discarded only in favor of blobs that were verified, or sealed meanwhile.
-	mustSeal := probed.IsUnverified && s.source == bytesStaged && s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal] == 0 &&
-		!probed.HasMaxReplicas()
-	if probed.IsDurable(s.config.Members) && !mustSeal {
-		return s.prepareStoredLink(probed.SelectLocations(core.Present))
+	needsBytes := probed.IsUnverified && !s.hasRecentBlobs()
+	switch {
+	case needsBytes && s.source != bytesStaged:
+		return unconfirmed
+	case needsBytes || !probed.IsDurable(s.config.Members):
+		return stepRecheck
 	}
-	return stepRecheck
+	s.isVerified = s.allowsLongVerification()
+	return s.prepareStoredLink(probed.SelectLocations(core.Present))
+}
+
+// hasRecentBlobs reports whether the entry lists blobs that were hashed on arrival during this save, or since the last
+// trim. Those need no verification.
+func (s *save) hasRecentBlobs() bool {
+	return s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal]+s.runCounts[stepAwaitClaim] > 0 || s.probed.HasMaxReplicas()
+}
+
+// allowsLongVerification reports whether the timeout of stepProbe grows with the size. A client that would wait without
+// limit for another upload also waits for the hosts to hash their blobs, which spares it an upload.
+func (s *save) allowsLongVerification() bool {
+	return s.source == bytesOnRequest && s.claim.Claimant != "" && s.claim.MaxWait == 0 &&
+		probe.EstimateMaxReadDuration(s.size) > 0
 }
 
 func (s *save) acceptRecheck(current index.Answer) step {

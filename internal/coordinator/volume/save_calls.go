@@ -11,6 +11,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
 	"github.com/wutong-build/dedupvol/internal/service/content"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
@@ -37,7 +38,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)),
 			(*save).acceptRenewal)
 	case stepProbe:
-		v.probeSaves(ctx, saves, performed.verifiesBytes)
+		v.probeSaves(ctx, saves, performed)
 	case stepRecheck:
 		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
 	case stepSeal:
@@ -75,9 +76,14 @@ func advanceSaves[Answer any](
 }
 
 // probeSaves advances the saves whose hosts have answered while others wait for a silent one.
-func (v *Volume) probeSaves(ctx context.Context, saves []*save, verifiesBytes bool) {
+func (v *Volume) probeSaves(ctx context.Context, saves []*save, performed lane) {
 	timeout := verificationTimeout
-	if !verifiesBytes {
+	if performed.isLong {
+		for _, s := range saves {
+			timeout += probe.EstimateMaxReadDuration(s.size)
+		}
+	}
+	if !performed.verifiesBytes {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, repair.ProbeTimeout)
 		defer cancel()

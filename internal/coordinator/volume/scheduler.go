@@ -38,6 +38,8 @@ type lane struct {
 	job *saveJob
 	// verifiesBytes means that the hosts hash their blobs, because the clients could replace damaged ones.
 	verifiesBytes bool
+	// isLong means that the timeout for that grows with the sizes of the contents.
+	isLong bool
 }
 
 func (s *save) getJob() *job { return &s.job.job }
@@ -102,7 +104,11 @@ func (s *save) chooseLane(next step) lane {
 	case stepLink:
 		return lane{step: next, shard: shards.FindID(shard.Namespace, shard.Key(s.target.Path))}
 	case stepProbe:
-		return lane{step: next, verifiesBytes: s.source != bytesUnavailable}
+		verifiesBytes := s.source != bytesUnavailable && !s.isVerified
+		if verifiesBytes && s.allowsLongVerification() {
+			return lane{step: next, job: s.job, verifiesBytes: true, isLong: true}
+		}
+		return lane{step: next, verifiesBytes: verifiesBytes}
 	case stepSeal:
 		if !s.job.isBatch && s.size <= maxSharedSealSize && s.config.Content.IsSmall(s.size) {
 			return lane{step: next}

@@ -22,9 +22,17 @@ const (
 	verificationPollTimeout = BatchTimeout
 	// verdictRetention is how long a verdict waits for the callers that were told to ask again.
 	verdictRetention = 2 * ProbeRetryInterval
-	// verificationQueueTimeout bounds the backlog of a host whose callers have stopped waiting.
+	// verificationQueueTimeout is how long a verification stays queued after the last probe for it. That bounds the
+	// backlog of a host whose callers have stopped waiting.
 	verificationQueueTimeout = time.Minute
+	// minVerificationRate, in bytes per second, is far below that of a busy hard disk.
+	minVerificationRate = 1 << 20
 )
+
+// EstimateMaxReadDuration returns the whole seconds that a busy host may need to hash a blob of size bytes.
+func EstimateMaxReadDuration(size int64) time.Duration {
+	return time.Duration(size/minVerificationRate) * time.Second
+}
 
 // verifier reads blobs for the probes that ask for it. All that ask for a blob meanwhile share one reading.
 type verifier struct {
@@ -42,6 +50,10 @@ type verification struct {
 	done     chan struct{}
 	// isPolled means that a caller will ask again. verifier.mu guards it.
 	isPolled bool
+	// queueCtx ends the wait for a slot when queueTimer expires. Each probe resets that.
+	queueCtx    context.Context
+	cancelQueue context.CancelFunc
+	queueTimer  *time.Timer
 }
 
 func newVerifier(local *blobrpc.Host) *verifier {
@@ -85,8 +97,10 @@ func (v *verifier) startVerifications(request *probeRequest, presence []core.Pre
 			continue
 		}
 		if v.running[key] == nil {
-			v.running[key] = &verification{key: key, done: make(chan struct{})}
+			v.running[key] = v.newVerification(key)
 			added = append(added, v.running[key])
+		} else if !core.IsClosed(v.running[key].done) {
+			v.running[key].queueTimer.Reset(verificationQueueTimeout)
 		}
 		verifications[index] = v.running[key]
 	}
@@ -97,26 +111,32 @@ func (v *verifier) startVerifications(request *probeRequest, presence []core.Pre
 	for sequence := range slices.Chunk(added, sequenceLength) {
 		v.Group.Go(func() {
 			for _, current := range sequence {
-				v.recordVerdict(current, classifyError(v.readBlob(current.key, request.IsLarge)))
+				v.recordVerdict(current, classifyError(v.readBlob(current, request.IsLarge)))
 			}
 		})
 	}
 	return verifications
 }
 
+func (v *verifier) newVerification(key blob.Key) *verification {
+	ctx, cancel := context.WithCancel(v.Group.Context())
+	return &verification{
+		key: key, done: make(chan struct{}),
+		queueCtx: ctx, cancelQueue: cancel, queueTimer: time.AfterFunc(verificationQueueTimeout, cancel),
+	}
+}
+
 // readBlob outlasts its callers, so that damage is marked for repair however large the blob is.
-func (v *verifier) readBlob(key blob.Key, isLarge bool) error {
+func (v *verifier) readBlob(queued *verification, isLarge bool) error {
 	slots := v.smallSlots
 	if isLarge {
 		slots = v.largeSlots
 	}
-	queueCtx, cancel := context.WithTimeout(v.Group.Context(), verificationQueueTimeout)
-	defer cancel()
-	if err := slots.Acquire(queueCtx, 1); err != nil {
+	if err := slots.Acquire(queued.queueCtx, 1); err != nil {
 		return err
 	}
 	defer slots.Release(1)
-	return v.Store.VerifyBlob(v.Group.Context(), key)
+	return v.Store.VerifyBlob(v.Group.Context(), queued.key)
 }
 
 func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
@@ -124,6 +144,8 @@ func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
 	defer v.mu.Unlock()
 	ended.presence = presence
 	close(ended.done)
+	ended.queueTimer.Stop()
+	ended.cancelQueue()
 	if !ended.isPolled {
 		delete(v.running, ended.key)
 		return

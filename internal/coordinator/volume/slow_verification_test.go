@@ -1,0 +1,76 @@
+package volume_test
+
+import (
+	"crypto/sha256"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+)
+
+// runWithSlowReplicas stores data, and calls test while each read of a blob takes readDelay. coordinator has no replica.
+func runWithSlowReplicas(
+	t *testing.T, data []byte, isCorrupt bool, readDelay time.Duration, test func(c testCluster, coordinator int),
+) {
+	var isSlow atomic.Bool
+	delayBlobReads := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSlow.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/blobs/") {
+			time.Sleep(readDelay)
+		}
+		return nil
+	})
+	runCluster(t, func(c testCluster) {
+		c.putFile(0, "old", data)
+		holders, others := c.splitByReplica(data)
+		if isCorrupt {
+			c.corruptReplicas(data, holders)
+		}
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		test(c, others[0])
+	}, disableScrubber, func(config *node.Config) { config.FS = errorfs.Wrap(config.FS, delayBlobReads) })
+}
+
+func TestUnfinishedVerificationConfirmsNothing(t *testing.T) {
+	data := generateData(4<<20 + 1000)
+	linkContent := func(c testCluster, coordinator int, claimant string) error {
+		link := newLink("new", data)
+		link.CanUpload, link.Claimant = true, claimant
+		_, err := c.getVolume(coordinator).Link(c.Context(), link)
+		return err
+	}
+	for name, check := range map[string]func(c testCluster, coordinator int){
+		"link": func(c testCluster, coordinator int) {
+			require.ErrorIs(c, linkContent(c, coordinator, ""), volume.ErrUnconfirmed)
+		},
+		"link with a claimant": func(c testCluster, coordinator int) {
+			require.ErrorIs(c, linkContent(c, coordinator, "new"), volume.ErrUnconfirmed)
+		},
+		"VerifyContent": func(c testCluster, coordinator int) {
+			require.ErrorIs(c, c.getVolume(coordinator).VerifyContent(c.Context(), sha256.Sum256(data)), core.ErrUnavailable)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { runWithSlowReplicas(t, data, true, 8*time.Second, check) })
+	}
+}
+
+func TestSaveByHashWaitsForALongVerification(t *testing.T) {
+	data := generateData(24 << 20)
+	runWithSlowReplicas(t, data, false, 500*time.Millisecond, func(c testCluster, coordinator int) {
+		link := newLink("new", data)
+		link.Claimant = "new"
+		start := time.Now()
+		result, err := c.getVolume(coordinator).Link(c.Context(), link)
+		require.NoError(c, err)
+		require.True(c, result.Deduplicated)
+		require.Greater(c, time.Since(start), 20*time.Second, "the link must follow the verification")
+		require.Less(c, time.Since(start), 40*time.Second, "the link must need only one verification")
+	})
+}

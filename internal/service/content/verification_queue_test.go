@@ -1,0 +1,28 @@
+package content
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func TestAwaitedVerificationStaysQueued(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		contents := make([]core.Content, 17) // one more than a host reads at once
+		for index := range contents {
+			contents[index] = c.saveData(c.generateData(largeSize))
+		}
+		c.readDelay.Store(int64(65 * time.Second))
+		time.AfterFunc(time.Second, func() { c.readDelay.Store(0) })
+		start := time.Now()
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, time.Hour) {
+			for _, result := range results {
+				require.Equal(t, []core.Presence{core.Present, core.Present}, result.Presence)
+			}
+		}
+		require.Greater(t, time.Since(start), time.Minute, "the last blob must be queued for over a minute")
+	})
+}

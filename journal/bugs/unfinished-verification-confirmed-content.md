@@ -1,0 +1,24 @@
+# An unfinished verification confirmed corrupt content
+
+**Found by** a model's independent test of the fix for corrupt duplicates.
+
+**Symptom.** A push skipped an image with a corrupt layer if hashing took over 5 s. A save by hash, or a `PUT` with a declared hash, linked to
+corrupt blobs after 15 s. A host also dropped a verification that had been queued for a minute, although its caller still waited.
+
+**Cause.** After the timeout, the host's confirmation of the length counted as a verification.
+
+**Fix.** A save then asks for the bytes, and the `HEAD` of a blob misses. Callers that can wait get 1 s more for each MiB: a native save by
+hash, and the `HEAD` of a manifest, which ends with 503. Each probe restarts the queue's timeout.
+
+A link after a long verification may be fenced, so its save does not hash again. Two cases still link after the timeout, because blobs were
+just hashed on arrival: the save has waited for their upload, or the entry lists 8 replicas that await a trim.
+
+**Cost.** An S3 or registry client, and a batch of hashes, upload a duplicate whose hosts need over 15 s. A native save by hash and a writer's
+`HEAD` of a manifest last as long as the hashing. Docker, containerd and BuildKit are exempt from the latter: their pulls would time out, and
+their pushes check each blob.
+
+**Rejected.** A 404 for an unverified manifest would fail pulls. Cached verdicts would hide later damage. Repeating the probe of 15 s does not
+end, because the hosts finish in different rounds.
+
+**Tests.** `TestUnfinishedVerificationConfirmsNothing`, `TestSaveByHashWaitsForALongVerification`, `TestWriterHeadConfirmsNoLargeCorruptImage`,
+`TestAwaitedVerificationStaysQueued`.
