@@ -12,5 +12,7 @@ blob, and a slow read keeps all copies of a deleted file allocated.
 
 **Test.** `TestReadOfDeletedContentSurvivesTheLossOfEitherReplica` and `TestReadOfDeletedContentSurvivesACorruptFragment`.
 
-**Open.** The leases cover only the blobs that were listed when the read began. It still fails if the content is then encoded, both hosts of its replicas
-restart, and it is deleted. `TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas` is expected to fail.
+**Second cause.** The leases covered only the blobs that were listed when the read began. A read failed if the content was then encoded, both hosts of
+its replicas restarted, and it was deleted. A long read now looks up the entry every 10 s and moves its leases, which costs one linearizable read each time.
+A lookup that fails no longer evicts the cached entry, or that read would have made others fail during an outage of the index.
+The test is `TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas`.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
@@ -43,10 +44,10 @@ func (v *Volume) findEntries(ctx context.Context, fingerprints []core.Fingerprin
 func (v *Volume) refreshEntries(ctx context.Context, fingerprints []core.Fingerprint) []index.Answer {
 	answers := v.index.LookupEach(ctx, fingerprints)
 	for position, answer := range answers {
-		if answer.Err != nil {
-			v.entries.Remove(fingerprints[position])
-		} else {
+		if answer.Err == nil {
 			v.entries.Add(fingerprints[position], answer.Entry)
+		} else if errors.Is(answer.Err, core.ErrContentMissing) { // Reads use the cache while the index is unavailable.
+			v.entries.Remove(fingerprints[position])
 		}
 	}
 	return answers

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 // requireReadAfterFault opens a read on the last node, and finishes it after a delete and injectFault.
@@ -48,12 +48,18 @@ func TestReadOfDeletedContentSurvivesACorruptFragment(t *testing.T) {
 }
 
 func TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas(t *testing.T) {
-	var violation error
 	runWithCluster(t, 7, func(t *testing.T, c *testCluster) {
 		c.preferSecondNode()
-		content := c.saveData(c.generateData(largeSize))
-		listed, lookupErr := content, error(nil)
-		refresh := func(context.Context) (core.Content, error) { return listed, lookupErr }
+		data := c.generateData(largeSize)
+		content := c.saveData(data)
+		var listed atomic.Pointer[core.Content]
+		listed.Store(&content)
+		refresh := func(context.Context) (core.Content, error) {
+			if current := listed.Load(); current != nil {
+				return *current, nil
+			}
+			return core.Content{}, core.ErrContentMissing
+		}
 		reader, err := c.nodes[6].Open(t.Context(), content, 0, content.Size, refresh)
 		require.NoError(t, err)
 		defer reader.Close()
@@ -61,13 +67,14 @@ func TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas(t *test
 		scheme := core.Scheme{DataCount: 2, ParityCount: 2}
 		encoding, _, err := c.nodes[6].Encode(t.Context(), content, scheme, []core.NodeID{3, 4, 5, 6})
 		require.NoError(t, err)
-		listed.Replicas, listed.Encoding = nil, &encoding
+		listed.Store(&core.Content{Fingerprint: content.Fingerprint, Size: content.Size, Encoding: &encoding})
 		time.Sleep(time.Minute)
-		c.deleteContent(listed)
-		lookupErr = core.ErrContentMissing
+		c.deleteContent(*listed.Swap(nil))
+		time.Sleep(2 * blobrpc.IdleTimeout)
 		c.network.Detach(c.nodes[0].address)
 		c.network.Detach(c.nodes[1].address)
-		_, violation = io.ReadAll(reader)
+		actual, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, actual))
 	})
-	knownbug.Expect(t, violation)
 }

@@ -2,11 +2,15 @@ package download
 
 import (
 	"context"
+	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/content/blobrpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
+
+// leaseRefreshInterval is well below the time for which an entry outlasts its last ref by default.
+const leaseRefreshInterval = 10 * time.Second
 
 // sourcePin is a pin with the replica or the fragments that it holds.
 type sourcePin struct {
@@ -32,13 +36,36 @@ func (f *fetcher) pinContent(ctx context.Context, blockCount int64) (blobrpc.Pin
 	f.pinned, f.affinity.isEnabled = pinned.replicas, pinned.IsOnDisk
 	f.pinnedFragments = pinned.fragments
 	if err == nil && !f.isBackground {
-		releasePin, releaseLeases := pinned.Release, f.downloader.fragments.LeaseBlobs(f.sources.Load().listed)
+		releasePin, releaseLeases := pinned.Release, f.leaseListedBlobs()
 		pinned.Release = func() {
 			releasePin()
 			releaseLeases()
 		}
 	}
 	return pinned.Pin, err
+}
+
+// leaseListedBlobs leases the blobs of the content until the caller calls release. It follows the index, because an
+// encoding or a repair replaces them during a long read, and a deleted entry no longer names the replacements.
+func (f *fetcher) leaseListedBlobs() (release func()) {
+	fragments, leased := f.downloader.fragments, f.sources.Load()
+	ctx, cancel := context.WithCancel(f.downloader.Group.Context())
+	releaseLeases := fragments.LeaseBlobs(leased.listed)
+	timer := time.AfterFunc(leaseRefreshInterval, func() {
+		for isRunning := true; isRunning; isRunning = core.Sleep(ctx, leaseRefreshInterval) {
+			_ = f.refreshSources(ctx, time.Now().Add(refreshTimeout), leased) // A failure leaves the sources.
+			if current := f.sources.Load(); current != leased {
+				time.AfterFunc(leaseRefreshInterval, releaseLeases) // A deleted blob can be leased only while it is pinned.
+				leased, releaseLeases = current, fragments.LeaseBlobs(current.listed)
+			}
+		}
+		releaseLeases()
+	})
+	return func() {
+		if cancel(); timer.Stop() {
+			releaseLeases()
+		}
+	}
 }
 
 // pinBlob returns once node has pinned the blob. The pin outlives ctx.
