@@ -27,6 +27,8 @@ type Manifest struct {
 	KeepsExistingTags bool
 	// AbsentChildren are digests that an index may list although the repository lacks them.
 	AbsentChildren []string
+	// ReferrerMark restores the referrer_mark of a listing of images. It needs Modified.
+	ReferrerMark string
 }
 
 // GetManifest is Get for the manifest that a tag or a digest names.
@@ -67,6 +69,9 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	header := http.Header{"Content-Type": {manifest.MediaType}}
 	if !manifest.Modified.IsZero() {
 		header.Set(wire.ModifiedHeader, manifest.Modified.Format(time.RFC3339Nano))
+	}
+	if manifest.ReferrerMark != "" {
+		header.Set(wire.ReferrerMarkHeader, manifest.ReferrerMark)
 	}
 	if manifest.KeepsExistingTags {
 		header.Set("If-None-Match", "*")

@@ -3,16 +3,17 @@
 **Found by:** the model that wrote [the first fix](keep-last-ranks-other-manifests.md), and a model's test of that fix.
 
 **Symptom:** After an upgrade, `--untagged --keep-last 3` kept three superseded referrer indexes of oras, and deleted all untagged images.
+The manifest of a referrer whose push died before its tag displaced an image too.
 
-**Cause:** Disk format 3 and backups do not record that a manifest once had a `sha256-HEX` tag. Retention recognized only cosign's layers.
+**Cause:** Disk format 3 and backups did not record that a manifest once had a `sha256-HEX` tag. A push recorded it only after the tag.
 
-**Fix:** An unmarked manifest is ambiguous if it has only text, JSON or XML layers, lists only referrers, is empty, or is lost. It
-displaces no image, and stays if it is among the newest N of all.
+**Fix:** Every new manifest gets its mark with its commit, also in a push by digest, and backups carry it. A manifest without a mark
+displaces nothing, and stays until N images are newer.
 
-**Cost:** Up to 2N untagged manifests stay.
+**Cost:** The untagged images of an earlier release stay until N later ones exist, however many they are.
 
-**Test:** `TestUnmarkedReferrersDisplaceNoImage`
+**Tests:** `TestUnmarkedReferrerWithAnImageLayerDisplacesNoImage`, `TestInterruptedPushOfAReferrerDisplacesNoImage`,
+`TestRestoredImageDisplacesOlderOnesOnlyWithItsMark`, `TestRestoreKeepsTheReferrerMarksOfUntaggedManifests`
 
-**Open:** An unmarked referrer with a tar or binary layer has the same bytes as an image, and can still displace one
-(`TestUnmarkedReferrerWithAnImageLayerDisplacesNoImage`, an expected failure). Likewise, an ambiguous referrer can displace an ambiguous
-artifact. Only keeping every unmarked manifest would prevent both, and the rule would then never delete an image of an earlier release.
+**Failed attempt:** A classification by media types missed referrers with a tar layer, which have the bytes of an image. It now
+applies only to manifests that have had no tag (`TestUnmarkedReferrersDisplaceNoImage`), and to cosign's signatures.

@@ -124,6 +124,7 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 		Repository: r.name, Digest: node.digest.String(), MediaType: file.Attributes.ContentType,
 		Size: file.Size, Modified: file.Modified.Time(), Tags: []schema.Tag{},
 		ManifestSHA256: file.Fingerprint.String(), ManifestSize: file.Size,
+		ReferrerMark: file.Attributes.Metadata[keyIsReferrer],
 	}
 	for _, tag := range node.tags {
 		image.Tags = append(image.Tags, schema.Tag{Name: tag.name, Modified: tag.file.Modified.Time()})

@@ -46,8 +46,9 @@ type manifestNode struct {
 	referrerTags      []*tagNode
 	// subjectDigest is set even if the inventory lacks that manifest.
 	subjectDigest digest.Digest
-	// role follows from keyIsReferrer, or else from inferRole.
-	role manifestRole
+	// referrerMark is the manifest's keyIsReferrer. role follows from it, or else from inferRole.
+	referrerMark string
+	role         manifestRole
 	// hasUnknownChildren marks an index of disk format 1 whose bytes are lost.
 	hasUnknownChildren bool
 	// isRemoved marks the record that retention has left of a deleted manifest. Its file is zero.
@@ -120,7 +121,7 @@ func splitPath(path core.Path) (directory, name string) {
 
 func (graph inventory) addFile(file core.File) {
 	directory, name := splitPath(file.Path)
-	ownerDigest, role := getDigest(file), rolesByReferrerMark[file.Attributes.Metadata[keyIsReferrer]]
+	ownerDigest, mark := getDigest(file), file.Attributes.Metadata[keyIsReferrer]
 	file.Attributes = core.Attributes{}
 	if directory == "tags" && graph[ownerDigest] == nil {
 		// A tag that has moved to a new manifest during the listing must not be missing from it.
@@ -128,7 +129,9 @@ func (graph inventory) addFile(file core.File) {
 	}
 	switch owner := graph[ownerDigest]; {
 	case directory == "manifests":
-		graph[ownerDigest] = &manifestNode{digest: ownerDigest, file: file, role: role}
+		graph[ownerDigest] = &manifestNode{
+			digest: ownerDigest, file: file, referrerMark: mark, role: rolesByReferrerMark[mark],
+		}
 	case directory == "removed" && owner == nil:
 		graph[ownerDigest] = &manifestNode{digest: ownerDigest, isRemoved: true}
 	case owner == nil: // It was deleted, or pushed during the listing.

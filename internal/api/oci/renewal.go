@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/opencontainers/go-digest"
@@ -15,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/batching"
 )
 
 const (
@@ -44,11 +43,9 @@ func (n renewal) newTarget(file core.File) volume.Target {
 	if !n.keepsRank {
 		target.Modified = 0
 	}
-	isImageTag := func(tagPath core.Path) bool {
-		return parseSubject(path.Base(string(tagPath)), getDigest(file)) == ""
-	}
 	if len(n.tagPaths) > 0 {
-		target.Attributes.Metadata[keyIsReferrer] = strconv.FormatBool(!slices.ContainsFunc(n.tagPaths, isImageTag))
+		tags := batching.Map(n.tagPaths, func(tagPath core.Path) string { return path.Base(string(tagPath)) })
+		target.Attributes.Metadata[keyIsReferrer] = formatReferrerMark(tags, getDigest(file))
 	}
 	return target
 }

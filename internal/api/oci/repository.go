@@ -38,7 +38,7 @@ const (
 	// keyHasParentEntries marks a manifest that wrote the parent entries of its children, if it has any.
 	keyHasParentEntries = "has-parent-entries"
 	// keyIsReferrer is "true" if the tag that a manifest last gained or lost attaches it to another one, as for a
-	// signature, and "false" for any other tag. Disk format 3 and backups do not have it.
+	// signature, "false" for any other tag, or else neverTaggedMark. Disk format 3 and its backups do not have it.
 	keyIsReferrer = "is-referrer"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"

@@ -144,12 +144,22 @@ func (n *manifestNode) getRankedFile() *core.File {
 }
 
 // selectNewestImages returns the untagged manifests that are among the newest count, whether or not those with
-// roleAmbiguous are images.
+// roleAmbiguous or roleUnproven are images.
 func selectNewestImages(nodes []*manifestNode, count int) []*manifestNode {
-	images := slices.DeleteFunc(slices.Clone(nodes), func(node *manifestNode) bool { return node.role == roleAmbiguous })
-	newest := selectNewest(images, count, (*manifestNode).getRankedFile)
-	for _, node := range selectNewest(nodes, count, (*manifestNode).getRankedFile) {
+	selectExcept := func(roles ...manifestRole) []*manifestNode {
+		isOmitted := func(node *manifestNode) bool { return slices.Contains(roles, node.role) }
+		return selectNewest(slices.DeleteFunc(slices.Clone(nodes), isOmitted), count, (*manifestNode).getRankedFile)
+	}
+	images := selectExcept(roleAmbiguous, roleUnproven)
+	newest := slices.Clone(images)
+	for _, node := range selectExcept(roleUnproven) {
 		if node.role == roleAmbiguous {
+			newest = append(newest, node)
+		}
+	}
+	for _, node := range nodes {
+		isDisplaced := len(images) == count && (count == 0 || images[count-1].file.Modified > node.file.Modified)
+		if node.referrerMark == "" && node.getRankedFile() != nil && !isDisplaced && !slices.Contains(images, node) {
 			newest = append(newest, node)
 		}
 	}

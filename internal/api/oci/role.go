@@ -4,6 +4,9 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"strconv"
+
+	"github.com/opencontainers/go-digest"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 )
@@ -17,14 +20,28 @@ const (
 	roleReferrer
 	// roleAmbiguous is kept as an image would be, but displaces no manifest with roleImage.
 	roleAmbiguous
+	// roleUnproven may be a superseded referrer with the bytes of an image. It is kept as an image would be, but
+	// displaces no manifest.
+	roleUnproven
 )
+
+// neverTaggedMark is the keyIsReferrer of a manifest that was pushed by digest, and has had no tag since.
+const neverTaggedMark = "untagged"
 
 const signatureMediaType = "application/vnd.dev.cosign.simplesigning.v1+json"
 
-var rolesByReferrerMark = map[string]manifestRole{"true": roleReferrer, "false": roleImage}
+var rolesByReferrerMark = map[string]manifestRole{
+	"true": roleReferrer, "false": roleImage, neverTaggedMark: roleUnknown,
+}
 
 // documentTypePattern matches the media types of attestations and SBOMs. Independent artifacts can have them too.
 var documentTypePattern = regexp.MustCompile(`^text/|json|xml|spdx|cyclonedx`)
+
+// formatReferrerMark returns the keyIsReferrer of a manifest that gains or loses tags, which must not be empty.
+func formatReferrerMark(tags []string, manifestDigest digest.Digest) string {
+	isImageTag := func(tag string) bool { return parseSubject(tag, manifestDigest) == "" }
+	return strconv.FormatBool(!slices.ContainsFunc(tags, isImageTag))
+}
 
 // assignRoles reads the ranked manifests among nodes that have roleUnknown, and sets their roles.
 func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) error {
@@ -32,7 +49,7 @@ func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) erro
 		if node.role != roleUnknown || node.getRankedFile() == nil {
 			return nil
 		}
-		node.role = roleAmbiguous // It may have been deleted since the inventory.
+		node.role = roleUnproven // It may have been deleted since the inventory.
 		file, err := r.statManifest(ctx, node.digest)
 		if err == nil {
 			err = r.visitManifest(ctx, file, func(m *manifest) { node.role = inferRole(node, m) })
@@ -41,7 +58,7 @@ func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) erro
 	})
 }
 
-// inferRole returns the role of a manifest without keyIsReferrer. m is its parsed content.
+// inferRole returns the role of a manifest whose last tag is unknown or absent. m is its parsed content.
 func inferRole(node *manifestNode, m *manifest) manifestRole {
 	hasOnlySignatures, hasOnlyDocuments := len(m.Layers) > 0, len(m.Layers) > 0
 	for _, layer := range m.Layers {
@@ -54,6 +71,8 @@ func inferRole(node *manifestNode, m *manifest) manifestRole {
 	switch {
 	case hasOnlySignatures:
 		return roleReferrer
+	case node.referrerMark == "":
+		return roleUnproven
 	case hasOnlyDocuments, listsOnlyReferrers, isEmptyOrLost:
 		return roleAmbiguous
 	}

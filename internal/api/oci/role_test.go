@@ -1,15 +1,14 @@
 package oci
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 const envelopeMediaType = "application/vnd.dsse.envelope.v1+json"
@@ -61,7 +60,7 @@ func TestLastTagOverridesTheLayerTypes(t *testing.T) {
 	})
 }
 
-// A push by digest leaves no keyIsReferrer, like disk format 3 and the restore of a backup.
+// After a push by digest, only the content shows a manifest's role.
 func TestUnmarkedReferrersDisplaceNoImage(t *testing.T) {
 	runWithImage(t, func(t *testing.T, report testImage) {
 		isStored := pushAndKeepLast(testImage.pushUntagged,
@@ -73,19 +72,52 @@ func TestUnmarkedReferrersDisplaceNoImage(t *testing.T) {
 }
 
 func TestUnmarkedReferrerWithAnImageLayerDisplacesNoImage(t *testing.T) {
-	var violation error
-	runWithImage(t, func(_ *testing.T, image testImage) {
-		attachment := image.withLayerTypes("attachment", imagespec.MediaTypeImageLayer)
+	for _, isImageUnmarked := range []bool{false, true} {
+		runWithImage(t, func(t *testing.T, image testImage) {
+			attachment := image.withLayerTypes("attachment", imagespec.MediaTypeImageLayer)
+			kept := image.withLabel("kept", nil)
+			if kept.pushUntagged(); isImageUnmarked {
+				kept.removeReferrerMark()
+			}
+			time.Sleep(time.Millisecond)
+			attachment.pushTag(kept.formatReferrerTag(".sbom"))
+			kept.attachReferrer(kept.manifest, ".sbom")
+			pushAndKeepLast(testImage.removeReferrerMark, attachment)
+			require.True(t, kept.isStored())
+
+			require.Equal(t, []bool{true}, pushAndKeepLast(testImage.pushUntagged, image.withLabel("newer", nil)))
+			require.Equal(t, []bool{false, false}, []bool{kept.isStored(), attachment.isStored()})
+		})
+	}
+}
+
+func TestInterruptedPushOfAReferrerDisplacesNoImage(t *testing.T) {
+	runAtEachWrite(t, func(image testImage, writeIndex int) (*interruptedVolume, bool) {
 		kept := image.withLabel("kept", nil)
 		kept.pushUntagged()
-		time.Sleep(time.Millisecond)
-		attachment.pushTag(kept.formatReferrerTag(".sbom"))
-		kept.attachReferrer(kept.manifest, ".sbom")
-		if pushAndKeepLast(testImage.removeReferrerMark, attachment); !kept.isStored() {
-			violation = errors.New("a superseded referrer of disk format 3 displaced the only untagged image")
-		}
+		crashing, interrupted := image.withInterruption(writeIndex, crashNode)
+		url := "/v2/" + image.name + "/manifests/" + kept.formatReferrerTag(".sbom")
+		crashing.sendRequest("PUT", url, image.manifest)
+		wasStored := image.isStored()
+		require.NoError(t, kept.applyRule(core.Policy{IsUntaggedOnly: true, KeepLastCount: 1}))
+		require.True(t, kept.isStored())
+		return interrupted, wasStored
 	})
-	knownbug.Expect(t, violation)
+}
+
+func TestRestoredImageDisplacesOlderOnesOnlyWithItsMark(t *testing.T) {
+	for mark, expected := range map[string][]bool{
+		"": {true, true}, "false": {false, true}, "untagged": {false, true}, "true": {false, false},
+	} {
+		runWithImage(t, func(t *testing.T, image testImage) {
+			restore := func(restored testImage) {
+				image.requireStatus(201, "PUT", formatManifestURL("app", restored.manifest), restored.manifest,
+					wire.ModifiedHeader, time.Now().Format(time.RFC3339Nano), wire.ReferrerMarkHeader, mark)
+			}
+			require.Equal(t, expected, pushAndKeepLast(restore, image.withLabel(1, nil), image.withLabel(2, nil)), mark)
+			image.requireStatus(400, "PUT", "/v2/app/manifests/v1", image.manifest, wire.ReferrerMarkHeader, "yes")
+		})
+	}
 }
 
 // removeReferrerMark rewrites the manifest as disk format 3 stored it.

@@ -151,6 +151,11 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err := m.parseRestoreHeaders(c.request.Header); err != nil {
 		return err
 	}
+	if len(tags) > 0 { // The mark precedes the tags, so that an interrupted push of a referrer leaves no image.
+		m.referrerMark = formatReferrerMark(tags, m.digest)
+	} else if m.restoredTime == 0 {
+		m.referrerMark = neverTaggedMark
+	}
 	targets, err := c.buildTagTargets(ctx, tags, m)
 	if err != nil {
 		return err
@@ -196,7 +201,7 @@ func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
 	return parseManifest(content, declared, contentType)
 }
 
-// parseRestoreHeaders sets restoredTime and absentChildren.
+// parseRestoreHeaders sets restoredTime, referrerMark and absentChildren.
 func (m *manifest) parseRestoreHeaders(header http.Header) error {
 	if text := header.Get(wire.ModifiedHeader); text != "" {
 		modified, err := time.Parse(time.RFC3339, text)
@@ -204,6 +209,11 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
 		}
+	}
+	m.referrerMark = header.Get(wire.ReferrerMarkHeader)
+	if _, isKnown := rolesByReferrerMark[m.referrerMark]; !isKnown && m.referrerMark != "" {
+		return fmt.Errorf("%w: %s %.40q is not true, false or %s",
+			core.ErrInvalid, wire.ReferrerMarkHeader, m.referrerMark, neverTaggedMark)
 	}
 	isComma := func(character rune) bool { return character == ',' }
 	for text := range strings.FieldsFuncSeq(header.Get(wire.AbsentChildrenHeader), isComma) {

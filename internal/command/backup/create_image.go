@@ -137,7 +137,8 @@ func (r *repositoryCopier) copyImage(ctx context.Context, manifestDigest string)
 	}
 	image := &imageRecord{
 		Repository: r.name, Digest: manifestDigest, MediaType: file.ContentType, content: getContent(&file),
-		Modified: cmp.Or(r.listed[manifestDigest].Modified, file.Modified),
+		Modified:     cmp.Or(r.listed[manifestDigest].Modified, file.Modified),
+		ReferrerMark: r.listed[manifestDigest].ReferrerMark,
 	}
 	err = r.copyReferences(ctx, image, data)
 	if errors.Is(err, client.ErrNotFound) || isLost(err) || len(image.AbsentChildren) > 0 {

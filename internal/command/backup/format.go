@@ -81,6 +81,8 @@ type imageRecord struct {
 	Modified time.Time `json:"modified,omitzero"`
 	// AbsentChildren are the listed manifests that a client has deleted under disk format 1.
 	AbsentChildren []string `json:"absent_children,omitempty"`
+	// ReferrerMark is that of schema.Image.
+	ReferrerMark string `json:"referrer_mark,omitempty"`
 
 	// isUndated means that a restore has set Modified to the end of the backup, which is only an upper bound.
 	isUndated bool

@@ -23,6 +23,9 @@ type Image struct {
 	Parents []string `json:"parents,omitempty"`
 	// Subject is the digest of the stored manifest to which this one refers.
 	Subject string `json:"subject,omitempty"`
+	// ReferrerMark is "true" if the manifest's last tag attached it to another, "false" after any other tag, and
+	// "untagged" if it has had none. It is empty if an earlier release stored the manifest.
+	ReferrerMark string `json:"referrer_mark,omitempty"`
 }
 
 // Tag is a tag of an Image.
