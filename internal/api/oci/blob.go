@@ -84,12 +84,13 @@ func (r repository) findBlobAndLease(ctx context.Context, blobDigest digest.Dige
 // the results of findBlobAndLease. It returns errBlobUnknown if the blob was deleted since.
 //
 // Retention removes the leases that predate an expired manifest, so a shorter rule, if not nil, needs a
-// new lease each time. That one stays for the rule's MaxAge.
+// new lease each time. That one stays for the rule's MaxAge. Such a rule can also be set after the call, so
+// any lease is renewed once it is maxRuleRenewalSpacing old.
 func (r repository) renewLease(
 	ctx context.Context, blobDigest digest.Digest, link, lease core.File, rule *core.Policy,
 ) error {
 	hasShortRule := rule != nil && rule.MaxAge < leaseLifetime
-	if !hasShortRule && link.Attributes.Expires > computeExpiry(leaseLifetime/2) {
+	if !hasShortRule && link.Attributes.Expires > computeExpiry(leaseLifetime-maxRuleRenewalSpacing) {
 		return nil
 	}
 	// A lease that another request has renewed meanwhile is as good as an own one.

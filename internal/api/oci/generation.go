@@ -102,7 +102,9 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 	if err != nil {
 		return generation{}, err
 	}
+	start := time.Now()
 	reservation, err := r.reserveManifest(ctx, m.digest)
+	hasTakenOver := time.Since(start) >= maxReservationWait
 	if err == nil {
 		err = r.pruneTagsOfIntents(ctx, m.digest)
 	}
@@ -114,6 +116,11 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 		return g.commitManifest(ctx, reservation, intent)
 	})
 	g.isNew = false
+	// The failure has ended the shared reservation, so the push that wrote it cannot commit. If its node has died,
+	// its pins would stay until the sweep.
+	if hasTakenOver && errors.Is(err, core.ErrQuotaExceeded) && r.abortPushes(ctx, m.digest) {
+		err = fmt.Errorf("%w: another push of %s held a part of the quota", core.ErrPrecondition, m.digest)
+	}
 	return g, err
 }
 

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/opencontainers/go-digest"
+
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -19,16 +22,32 @@ func (h *Handler) Sweep(ctx context.Context) error {
 
 // sweepIntents resolves the intents that are at least minAge old.
 func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error {
+	// The absolute value covers an intent that was dated by a clock running ahead.
+	isOld := func(intent core.File) bool { return time.Since(intent.Modified.Time()).Abs() >= minAge }
+	return abortIntents(ctx, h.config.Volume, isOld)
+}
+
+// abortPushes resolves the intents for a manifest, whose pins may count in a quota. It reports whether there were any.
+func (r repository) abortPushes(ctx context.Context, manifestDigest digest.Digest) (hasAborted bool) {
+	err := abortIntents(ctx, r.volume, func(intent core.File) bool {
+		isSelected := intent.Attributes.Metadata[keyRepository] == r.name && getDigest(intent) == manifestDigest
+		hasAborted = hasAborted || isSelected
+		return isSelected
+	})
+	return hasAborted && err == nil
+}
+
+// abortIntents resolves the intents that isSelected accepts. It continues after the failure of one.
+func abortIntents(ctx context.Context, volume api.Volume, isSelected func(intent core.File) bool) error {
 	var lastErr error
-	for intent, err := range walkFiles(ctx, h.config.Volume, core.ListRequest{Prefix: intentPrefix}) {
+	for intent, err := range walkFiles(ctx, volume, core.ListRequest{Prefix: intentPrefix}) {
 		if err != nil {
 			return err
 		}
-		// The absolute value covers an intent that was dated by a clock running ahead.
-		if time.Since(intent.Modified.Time()).Abs() < minAge {
+		if !isSelected(intent) {
 			continue
 		}
-		r := repository{h.config.Volume, intent.Attributes.Metadata[keyRepository]}
+		r := repository{volume, intent.Attributes.Metadata[keyRepository]}
 		g, err := r.loadGeneration(ctx, intent, &admission.Reservation{})
 		if err == nil {
 			err = g.abortIntent(ctx, intent)
