@@ -141,16 +141,19 @@ func (r *repositoryCopier) copyImage(ctx context.Context, manifestDigest string)
 		ReferrerMark: r.listed[manifestDigest].ReferrerMark,
 	}
 	err = r.copyReferences(ctx, image, data)
-	if errors.Is(err, client.ErrNotFound) || isLost(err) || len(image.AbsentChildren) > 0 {
+	if errors.Is(err, client.ErrNotFound) || isLost(err) || image.hasOmissions() {
 		// References outlive their manifest. So either that was deleted, and perhaps pushed again, or they are lost.
 		if _, _, err := r.readManifest(ctx, manifestDigest); err != nil {
 			return nil, err
 		}
-		image.Blobs, image.AbsentChildren = nil, nil
+		image.Blobs, image.AbsentChildren, image.lacksForeignLayer = nil, nil, false
 		if err = r.copyReferences(ctx, image, data); errors.Is(err, client.ErrNotFound) {
 			err = fmt.Errorf("%w: %s", client.ErrContentMissing, err.Error())
-		} else if err == nil && len(image.AbsentChildren) > 0 {
-			_, _, err = r.readManifest(ctx, manifestDigest) // The index must have outlived them.
+		} else if err == nil && slices.ContainsFunc(image.AbsentChildren, r.isListed) {
+			// A stored index keeps its children, so this one was deleted again.
+			err = fmt.Errorf("%w: a child of %s was deleted during the backup", client.ErrNotFound, manifestDigest)
+		} else if err == nil && image.hasOmissions() {
+			_, _, err = r.readManifest(ctx, manifestDigest) // The manifest must have outlived them.
 		}
 	}
 	if err != nil {
@@ -158,6 +161,14 @@ func (r *repositoryCopier) copyImage(ctx context.Context, manifestDigest string)
 	}
 	return image, storeBytes(ctx, r.Store, data)
 }
+
+func (r *repositoryCopier) isListed(manifestDigest string) bool {
+	_, isListed := r.listed[manifestDigest]
+	return isListed
+}
+
+// hasOmissions reports whether the repository lacked a reference, which a concurrent delete of i also causes.
+func (i *imageRecord) hasOmissions() bool { return len(i.AbsentChildren) > 0 || i.lacksForeignLayer }
 
 func (r *repositoryCopier) copyReferences(ctx context.Context, image *imageRecord, data []byte) error {
 	var manifest struct {
@@ -172,8 +183,9 @@ func (r *repositoryCopier) copyReferences(ctx context.Context, image *imageRecor
 	}
 	for _, blob := range manifest.Layers {
 		err := r.copyBlob(ctx, image, blob)
-		isOmitted := descriptor.IsForeign(blob) && getStatus(err) == http.StatusNotFound
-		if err != nil && !isOmitted {
+		if descriptor.IsForeign(blob) && getStatus(err) == http.StatusNotFound { // A lost one gets 500.
+			image.lacksForeignLayer = true
+		} else if err != nil {
 			return err
 		}
 	}

@@ -86,6 +86,8 @@ type imageRecord struct {
 
 	// isUndated means that a restore has set Modified to the end of the backup, which is only an upper bound.
 	isUndated bool
+	// lacksForeignLayer is used only while a backup is created.
+	lacksForeignLayer bool
 }
 
 type blobRecord struct {
