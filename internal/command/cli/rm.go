@@ -32,7 +32,7 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 		}
 	}
 	if command.Bool("dry-run") {
-		return previewRemoval(ctx, command, remote)
+		return previewRemoval(client.KeepLastRead(ctx), command, remote)
 	}
 	return reportProgress(command, "deleted", func(counters *progress) error {
 		fileErr := remote.Delete(ctx, path, nil)
