@@ -13,6 +13,9 @@ import (
 const (
 	// MaxKeepLastCount limits Policy.KeepLastCount.
 	MaxKeepLastCount = 1000
+	// MaxRankedSkew is how far in the future a write may be dated, and still count for Policy.KeepLastCount. A later
+	// one is from a clock that ran ahead, and would outrank every write until that date.
+	MaxRankedSkew = time.Minute
 
 	// A file's reads are recorded about readRecordsPerMaxAge times within Policy.MaxAge, and at least
 	// once per maxReadResolution.

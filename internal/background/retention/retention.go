@@ -73,7 +73,9 @@ func (s *Scan) omitNewest(ctx context.Context, expired []core.File) (_ []core.Fi
 		for _, nested := range s.Policies.Select(s.isNested) {
 			excluded = append(excluded, nested.Prefix)
 		}
-		if s.newest, err = s.Namespace.FindNewest(ctx, s.Rule.Prefix, s.Rule.KeepLastCount, excluded); err != nil {
+		s.newest, err = s.Namespace.FindNewest(ctx, s.Rule.Prefix, s.Rule.KeepLastCount, excluded,
+			s.Now.Add(core.MaxRankedSkew))
+		if err != nil {
 			return nil, err
 		}
 		s.newestTime, s.lateAdditions = time.Now(), map[core.Path]bool{}

@@ -56,6 +56,8 @@ type task struct {
 	dueTimes []core.Timestamp
 	rules    core.Policies
 	end      shard.Key
+	// lastTime is the time of the last check.
+	lastTime core.Timestamp
 }
 
 func (t *task) applyDueRules(ctx context.Context) error {
@@ -72,7 +74,10 @@ func (t *task) applyDueRules(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if now >= t.dueTimes[index] {
+		if now.Add(checkInterval) < t.lastTime { // The clocks were set back.
+			clear(t.dueTimes)
+		}
+		if t.lastTime = now; now >= t.dueTimes[index] {
 			t.dueTimes[index], err = t.applyRule(ctx, &descriptor, rule, now)
 			failures = append(failures, err)
 		}

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func KeepLastRead(ctx context.Context) context.Context {
 }
 
 // RecordRead extends the life of file, if its retention rule counts reads. Stat and Get call it for a user's
-// path. It returns core.ErrNotFound if the file was deleted first.
+// path. It returns core.ErrNotFound if the file was deleted first, and core.ErrUnavailable if the record has failed.
 //
 // Most reads need no record, and most records are written later, in batches. A file in the second half of its
 // life is recorded before the read is answered. Neither a crash of this node nor a race with retention can
@@ -63,7 +64,8 @@ func (v *Volume) queueRead(path core.Path) bool {
 	}
 }
 
-// sendReads returns core.ErrNotFound for each absent path. After any other failure it queues the path again.
+// sendReads returns core.ErrNotFound for each absent path. After any other failure it queues the path again, and
+// returns core.ErrUnavailable.
 func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
 	ctx, cancel := context.WithTimeout(ctx, recordReadTimeout)
 	defer cancel()
@@ -71,7 +73,8 @@ func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
 	for index, err := range errs {
 		if err != nil && !errors.Is(err, core.ErrNotFound) {
 			v.queueRead(paths[index])
-			errs[index] = nil
+			errs[index] = fmt.Errorf("%w: record the read of %q for retention: %s",
+				core.ErrUnavailable, paths[index].GetDisplayName(), err.Error())
 		}
 	}
 	return errs

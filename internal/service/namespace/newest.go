@@ -56,8 +56,11 @@ func (n Newest) IsLateAddition(file *core.File) bool {
 }
 
 // FindNewest selects the count newest files directly under prefix, and the count newest directories there, by each
-// of their two times. Whatever is under one of excluded, which are sorted, is ignored.
-func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, excluded []core.Path) (Newest, error) {
+// of their two times. Whatever is under one of excluded, which are sorted, is ignored. Children that were written after
+// maxModified are not counted, and those directories are all selected.
+func (c Client) FindNewest(
+	ctx context.Context, prefix core.Path, count int, excluded []core.Path, maxModified core.Timestamp,
+) (Newest, error) {
 	newest := Newest{prefix: prefix, children: childSet{}, firstWrites: childSet{}}
 	firstWrites, fileFirstWrites, ranges := childSet{}, childSet{}, listRangesExcept(prefix, excluded)
 	if strings.HasSuffix(string(prefix), "/") { // The marker of the directory prefix stays, and is not ranked.
@@ -70,7 +73,12 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 	}
 	hasListedFiles := false
 	for limit := count + 1; ; limit *= 4 {
-		directories, files, err := c.queryLastWritten(ctx, prefix, limit, ranges)
+		request := usageRequest{Prefix: prefix, Limit: limit, MaxModified: maxModified}
+		directories, files, err := c.queryLastWritten(ctx, request, ranges)
+		hasMoreDirectories := len(directories) == limit
+		for ; len(directories) > 0 && directories[0].Modified > maxModified; directories = directories[1:] {
+			newest.children.addParts(directories[0])
+		}
 		if hasListedFiles {
 			files = files[:min(count, len(files))]
 		}
@@ -85,12 +93,13 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 		lastCreatedFiles := fileFirstWrites.listFirst(count, compareNewestFirst)
 		needsMoreFiles := len(files) == limit && isCandidate(files[limit-1], lastCreatedFiles)
 		if needsMoreFiles && limit-count >= fileListingThreshold {
-			if fileFirstWrites, err = c.listLastCreatedFiles(ctx, prefix, count, excluded); err != nil {
+			if fileFirstWrites, err = c.listLastCreatedFiles(ctx, prefix, count, excluded, maxModified); err != nil {
 				return Newest{}, err
 			}
 			hasListedFiles = true
 		}
-		if needsMoreFiles || len(directories) == limit && isCandidate(directories[limit-1], lastCreated) {
+		if needsMoreFiles || hasMoreDirectories &&
+			(len(directories) == 0 || isCandidate(directories[len(directories)-1], lastCreated)) {
 			continue
 		}
 		for _, ranked := range [][]Child{files, lastCreatedFiles, directories, lastCreated} {
@@ -109,9 +118,9 @@ func (c Client) FindNewest(ctx context.Context, prefix core.Path, count int, exc
 }
 
 // listLastCreatedFiles returns the first writes of the count files directly under prefix that were created last. It
-// ignores the directory marker, and the files under excluded.
+// ignores the directory marker, the files under excluded, and those written after maxModified.
 func (c Client) listLastCreatedFiles(
-	ctx context.Context, prefix core.Path, count int, excluded []core.Path,
+	ctx context.Context, prefix core.Path, count int, excluded []core.Path, maxModified core.Timestamp,
 ) (childSet, error) {
 	firstWrites := childSet{}
 	for request := (core.ListRequest{Prefix: prefix, Delimiter: "/"}); ; {
@@ -120,7 +129,8 @@ func (c Client) listLastCreatedFiles(
 			return nil, err
 		}
 		for _, file := range page.Files {
-			if !strings.HasSuffix(string(file.Path), "/") && !slices.ContainsFunc(excluded, file.Path.HasPrefix) {
+			if !strings.HasSuffix(string(file.Path), "/") && !slices.ContainsFunc(excluded, file.Path.HasPrefix) &&
+				file.Modified <= maxModified {
 				firstWrites.addParts(Child{Path: file.Path, Modified: file.GetFirstWrite()})
 			}
 		}
@@ -148,11 +158,11 @@ func listRangesExcept(prefix core.Path, excluded []core.Path) (ranges []keyRange
 	return append(ranges, rest)
 }
 
-// queryLastWritten returns the limit directories and the limit files that were written last, newest first.
+// queryLastWritten returns request.Limit each of the directories and the files that were written last, newest first.
 func (c Client) queryLastWritten(
-	ctx context.Context, prefix core.Path, limit int, ranges []keyRange,
+	ctx context.Context, request usageRequest, ranges []keyRange,
 ) (directories, files []Child, _ error) {
-	request := usageRequest{Prefix: prefix, Limit: limit}
+	prefix, limit := request.Prefix, request.Limit
 	responses, errs := c.queryUsage(ctx, newestQuery, request, ranges...)
 	byKind := map[bool]childSet{false: {}, true: {}}
 	for _, response := range slices.Concat(responses...) {
@@ -258,7 +268,9 @@ func selectNewest(reader *shard.Reader, blocks []block, request *usageRequest, s
 			continue
 		}
 		for file := range scanRange(reader, next.keyRange) {
-			if child, isDirectory := findChild(prefix, file.Path); isDirectory == selectsDirectories {
+			child, isDirectory := findChild(prefix, file.Path)
+			isRanked := isDirectory || request.MaxModified == 0 || file.Modified <= request.MaxModified
+			if isRanked && isDirectory == selectsDirectories {
 				candidates.addParts(Child{Path: child, Modified: file.GetRankTime()})
 			}
 		}

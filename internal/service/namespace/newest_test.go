@@ -39,7 +39,7 @@ func TestFindNewestSendsNoQueryForEachOverwrittenFile(t *testing.T) {
 		time.Sleep(5 * time.Second) // The usage index divides its blocks in the background.
 
 		initialCount := countAllocations()
-		newest, err := client.FindNewest(t.Context(), "cache/", 3, []core.Path{"cache/nested"})
+		newest, err := client.FindNewest(t.Context(), "cache/", 3, []core.Path{"cache/nested"}, 3*fileCount)
 		allocationsPerFile := int(countAllocations()-initialCount) / fileCount
 		require.NoError(t, err)
 		var kept []core.Path

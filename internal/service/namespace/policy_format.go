@@ -109,6 +109,8 @@ type usageRequest struct {
 	Prefix core.Path
 	// Limit bounds the children.
 	Limit int
+	// MaxModified, if nonzero, omits the later files directly under Prefix from the newest children.
+	MaxModified core.Timestamp
 }
 
 type usageResponse struct {

@@ -667,8 +667,8 @@ func (z *trashResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *usageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "End")
@@ -680,6 +680,11 @@ func (z *usageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Limit)
+	o, err = z.MaxModified.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxModified")
+		return
+	}
 	return
 }
 
@@ -716,6 +721,14 @@ func (z *usageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MaxModified.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxModified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -730,7 +743,7 @@ func (z *usageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageRequest) Msgsize() (s int) {
-	s = 1 + z.End.Msgsize() + z.Prefix.Msgsize() + msgp.IntSize
+	s = 1 + z.End.Msgsize() + z.Prefix.Msgsize() + msgp.IntSize + z.MaxModified.Msgsize()
 	return
 }
 

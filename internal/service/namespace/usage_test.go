@@ -71,7 +71,7 @@ func (m usageModel) requireUsage(t *testing.T, client namespace.Client, prefix c
 }
 
 func (m usageModel) requireNewest(t *testing.T, client namespace.Client, prefix core.Path, count int) {
-	newest, err := client.FindNewest(t.Context(), prefix, count, nil)
+	newest, err := client.FindNewest(t.Context(), prefix, count, nil, core.NewTimestamp(time.Now()))
 	require.NoError(t, err)
 	_, directories, files := m.measurePrefix(prefix)
 	getChildPath := func(path core.Path) core.Path {
