@@ -7,6 +7,6 @@
 - **Fix:** Backups record the times of tags and manifests, and every restore sends the old times. That needs only
   `write`, because an old time no longer hastens expiry. The tags of an old backup are dated before its start, and
   before their successors in the cluster.
-- **Cost:** A token with `write` can choose a past modification time. Old backups have no order of untagged images.
+- **Cost:** A token with `write` can choose a past modification time. Old backups have [no order of untagged images](old-backup-ranked-untagged-images.md).
 - **Tests:** `TestRestoredImagesKeepTheirRanks`, `TestRestoreWithoutAdminKeepsTimesAndUnchangedFiles`,
   `TestRestoredDirectoryDisplacesNoNewerOne`.

@@ -54,7 +54,10 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 			}
 		}
 	} else {
-		for _, tag := range selectNewest(tags, rule.KeepLastCount, (*tagNode).getRankedFile) {
+		dated := slices.DeleteFunc(slices.Clone(tags), func(tag *tagNode) bool {
+			return tag.file.Modified > now.Add(core.MaxRankedSkew)
+		})
+		for _, tag := range selectNewest(dated, rule.KeepLastCount, (*tagNode).getRankedFile) {
 			kept.addTag(tag)
 			plan.newest = append(plan.newest, tag.file)
 		}

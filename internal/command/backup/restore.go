@@ -43,8 +43,9 @@ type restorer struct {
 	canLink bool
 	// uploaded holds contents that this run has saved.
 	uploaded *lru.Cache[content, struct{}]
-	// latestDefaultTime is the upper bound of the times that assignMissingTimes gives to the current segment.
+	// latestDefaultTime is the upper bound of the times that assignMissingTimes gives to the current segment's tags.
 	latestDefaultTime time.Time
+	backupEndTime     time.Time
 	// result and restoredUsage are guarded by job.mu.
 	result RestoreResult
 	// restoredUsage is the part of result under the prefix of each policy that may delete data.
@@ -66,6 +67,7 @@ func Restore(
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
 	r.restoredUsage = map[string]*restoredUsage{}
 	r.latestDefaultTime = summary.Started.Add(-time.Duration(summary.TagCount) * time.Millisecond)
+	r.backupEndTime = summary.Finished
 	if !r.isAdmin {
 		options.OnWarning(errors.New("S3 headers are left out, because the token lacks the admin grant"))
 	}

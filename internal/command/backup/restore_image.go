@@ -56,14 +56,17 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	return err
 }
 
-// assignMissingTimes gives the images and tags of an old backup times with which they outrank no newer ones.
+// assignMissingTimes gives the images and tags of an old backup times with which they outrank no newer ones. An
+// image gets the latest time that it can have had. Without a ReferrerMark, it outranks no other.
 func (r *restorer) assignMissingTimes(ctx context.Context, records []record) error {
 	recordsByPath := map[string][]record{}
 	for _, item := range records {
 		if item.Tag != nil {
 			r.latestDefaultTime = r.latestDefaultTime.Add(time.Millisecond)
 		}
-		if item.Tag != nil && item.Tag.Modified.IsZero() || item.Image != nil && item.Image.Modified.IsZero() {
+		if item.Image != nil && item.Image.Modified.IsZero() {
+			item.Image.Modified, item.Image.isUndated = r.backupEndTime, true
+		} else if item.Tag != nil && item.Tag.Modified.IsZero() {
 			recordsByPath[item.getPath()] = append(recordsByPath[item.getPath()], item)
 		}
 	}
@@ -82,22 +85,15 @@ func (r *restorer) assignMissingTimes(ctx context.Context, records []record) err
 }
 
 // assignTimesBefore dates each tag of one repository 1 ms before its successor in records, whose time is known if
-// existing has it. The order of the manifests is unknown, so they precede all existing ones.
+// existing has it.
 func assignTimesBefore(records []record, existing []schema.Image, latest time.Time) {
-	imageTime, tagTime, tagTimes := latest, latest, map[[2]string]time.Time{}
+	tagTime, tagTimes := latest, map[[2]string]time.Time{}
 	for _, image := range existing {
-		if image.Modified.Before(imageTime) {
-			imageTime = image.Modified
-		}
 		for _, tag := range image.Tags {
 			tagTimes[[2]string{tag.Name, image.Digest}] = tag.Modified
 		}
 	}
 	for _, item := range slices.Backward(records) {
-		if item.Image != nil {
-			item.Image.Modified, item.Image.isUndated = imageTime.Add(-time.Millisecond), true
-			continue
-		}
 		if known, isKnown := tagTimes[[2]string{item.Tag.Name, item.Tag.Digest}]; isKnown && known.Before(tagTime) {
 			tagTime = known
 		}

@@ -61,11 +61,15 @@ func (c testCluster) listImageTimes() (names []string, timesByDigest map[string]
 
 // removeImageTimes returns summary as the releases before disk format 4 wrote it.
 func removeImageTimes(t *testing.T, options Options, summary *Summary) *Summary {
-	writer := segmentWriter{store: options.Store, summary: &Summary{Started: summary.Started}}
+	old := &Summary{Started: summary.Started, Finished: summary.Finished, Policies: summary.Policies}
+	writer := segmentWriter{store: options.Store, summary: old}
 	err := newJob(options).visitSegments(t.Context(), summary, func(ctx context.Context, records []record) error {
 		for _, item := range records {
-			zeroTime := `{"image": {"modified": "0001-01-01T00:00:00Z"}}`
-			if item.Tag != nil {
+			zeroTime := `{"image": {"modified": "0001-01-01T00:00:00Z", "referrer_mark": ""}}`
+			if item.File != nil {
+				item.File.Created = time.Time{}
+				continue
+			} else if item.Tag != nil {
 				zeroTime = strings.Replace(zeroTime, "image", "tag", 1)
 			}
 			require.NoError(t, json.Unmarshal([]byte(zeroTime), &item))

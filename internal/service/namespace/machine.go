@@ -51,6 +51,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 
 	protectCommand.Handle(machine, applyProtect)
 	recordReadCommand.Handle(machine, applyRecordRead)
+	recordReadCommand.AllowSingleVoter(machine)
 	purgeCommand.Handle(machine, linkWriter{usage}.applyPurge)
 	purgeCommand.WaitForOutbox(machine)
 	findTrashedQuery.Handle(machine, serveFindTrashed)
