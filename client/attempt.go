@@ -26,8 +26,8 @@ type request struct {
 	write *writeState
 	// isLong means that a healthy node may be silent for long, or that a hedge is expensive.
 	isLong bool
-	// mayWait marks a long request whose silence is progress while its node is ready, as in a wait for a claim.
-	// isScan marks one that is also too expensive to repeat for that silence alone.
+	// mayWait marks a long request of unbounded duration, as in a wait for a claim. Without heartbeats, its silence is
+	// progress while its node is ready. isScan marks one that is also too expensive to repeat for that silence alone.
 	mayWait, isScan bool
 	// isBatch marks a long request that may use the connection of the affinity, and that is repeatable.
 	isBatch bool
@@ -51,15 +51,18 @@ type attempt struct {
 	start     time.Time
 	cancel    context.CancelFunc
 	isPending bool
-	// isSuperseded means that the exchange has canceled the attempt, because another is further ahead.
+	// isSuperseded means that the exchange has canceled the attempt, because another is further ahead, or to replace it.
 	isSuperseded bool
 	// lastProgress is zero until traffic was first sampled.
 	lastProgress time.Time
-	traffic      trafficMeter
-	upload       uploadBody
-	response     *http.Response
-	data         []byte
-	err          error
+	// expectsHeartbeats means that silence is no progress, even if request.mayWait is set.
+	expectsHeartbeats atomic.Bool
+
+	traffic  trafficMeter
+	upload   uploadBody
+	response *http.Response
+	data     []byte
+	err      error
 }
 
 func (a *attempt) mayBeAnswered() bool {
@@ -76,6 +79,10 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	message.Header["Authorization"] = c.authorization
 	setLastReadHeader(ctx, message.Header)
 	setRequestIDHeader(ctx, message.Header)
+	if call.mayWait && c.checkHeartbeats(ctx, a.endpoint) {
+		requestHeartbeats(message.Header, c.getHeartbeatInterval())
+		a.expectsHeartbeats.Store(true)
+	}
 	if call.section != nil {
 		message.Body, message.GetBody, message.ContentLength = &a.upload, nil, call.section.Size()
 		message.Header.Set("Expect", "100-continue") // A refusal or a duplicate then costs no upload.

@@ -17,6 +17,7 @@ import (
 
 const (
 	endpointsRoute = "/v1/endpoints"
+	readyRoute     = "/-/ready"
 	// quarantinePeriod is how long an endpoint is avoided after a failure.
 	quarantinePeriod = 10 * time.Second
 	probeTimeout     = time.Second
@@ -38,8 +39,9 @@ type endpoint struct {
 	// lastResponse is the time of the last response of any status.
 	lastResponse atomic.Pointer[time.Time]
 	// isStalled holds from the evidence that the endpoint leaves requests unanswered until it answers one.
-	isStalled atomic.Bool
-	probes    singleflight.Group
+	isStalled  atomic.Bool
+	heartbeats atomic.Pointer[heartbeatSupport]
+	probes     singleflight.Group
 }
 
 func parseEndpoints(urls []string) ([]*endpoint, error) {
@@ -132,7 +134,7 @@ func (c *Client) probeEndpoint(target *endpoint) <-chan singleflight.Result {
 
 func (c *Client) sendProbe(ctx context.Context, target *endpoint) *attempt {
 	probe := &attempt{endpoint: target}
-	probe.err = c.runAttempt(ctx, &request{method: http.MethodGet, route: "/-/ready"}, probe)
+	probe.err = c.runAttempt(ctx, &request{method: http.MethodGet, route: readyRoute}, probe)
 	return probe
 }
 

@@ -36,6 +36,8 @@ type exchange struct {
 	lastProgress time.Time
 	// lastActivity is the later of the last attempt's start and the last transferred byte.
 	lastActivity time.Time
+	// lastTransfer is the later of the first attempt's start and the last transferred byte.
+	lastTransfer time.Time
 	firstFailure time.Time
 	failureCount int
 	// supersededCount is the number of needless hedges.
@@ -57,7 +59,7 @@ func (c *Client) sendRequest(ctx context.Context, call *request) (*attempt, erro
 	defer c.activeCount.Add(-1)
 	e := exchange{
 		client: c, call: call, finished: make(chan *attempt, maxPendingAttempts), lastProgress: time.Now(),
-		lastError: errNoResponse,
+		lastTransfer: time.Now(), lastError: errNoResponse,
 	}
 	defer e.cancelAttempts()
 	e.suspicion = time.NewTimer(minSuspicionDelay)
@@ -130,15 +132,28 @@ func (e *exchange) isSilent() bool {
 	return time.Since(e.lastActivity) >= min(stallTimeout, e.client.retryTimeout/2)
 }
 
+// needsNewConnection reports whether a silent request is repeated although its node is ready, which does not prove that
+// the request's connection works.
+func (e *exchange) needsNewConnection() bool {
+	return e.isSilent() && (!e.call.isScan || e.getLastAttempt().expectsHeartbeats.Load())
+}
+
 // acceptProbe continues after a probe of the endpoint of the silent attempt probed.
 func (e *exchange) acceptProbe(ctx context.Context, probed *attempt, probeErr error) {
 	switch {
 	case e.collectProgress():
 	case probeErr == nil:
-		if e.call.mayWait && !probed.upload.isPartlySent.Load() {
+		isWaiting := e.call.mayWait && !probed.expectsHeartbeats.Load() && !probed.upload.isPartlySent.Load() &&
+			time.Since(e.lastTransfer)/maxSilenceFactor < e.client.retryTimeout
+		if isWaiting {
 			e.lastProgress, probed.lastProgress = time.Now(), time.Now()
 		}
-		if e.isSilent() && !e.call.isScan { // A ready node does not prove that this request's connection works.
+		switch {
+		case !e.needsNewConnection():
+		case isWaiting && e.pendingCount == maxPendingAttempts: // Its timeout is far, so it makes room for another.
+			probed.isSuperseded = true
+			probed.cancel()
+		default:
 			e.startAttempt(ctx)
 		}
 	case e.isSilent() || time.Since(e.lastActivity) >= computeSilenceLimit(e.supersededCount):
@@ -193,7 +208,7 @@ func (e *exchange) startAttempt(ctx context.Context) {
 	target := cmp.Or(e.call.firstEndpoint, e.client.getAffinity(e.call))
 	if target == nil || len(e.attempts)+len(e.call.earlierFailures) > 0 {
 		// After a long silence, a new connection to the same endpoint is worth a try. It may be a load balancer.
-		used, mayRepeat := slices.Clone(e.call.earlierFailures), e.isSilent() && !e.call.isScan
+		used, mayRepeat := slices.Clone(e.call.earlierFailures), len(e.attempts) > 0 && e.needsNewConnection()
 		for _, a := range e.attempts {
 			used = append(used, &attempt{endpoint: a.endpoint, isPending: a.isPending && !mayRepeat})
 		}
@@ -237,7 +252,8 @@ func (e *exchange) collectProgress() bool {
 		if !a.isPending || a.isSuperseded || !a.traffic.sampleProgress() {
 			continue
 		}
-		e.lastProgress, e.lastActivity, a.lastProgress = time.Now(), time.Now(), time.Now()
+		now := time.Now()
+		e.lastProgress, e.lastActivity, e.lastTransfer, a.lastProgress = now, now, now, now
 		if leader == nil || a.traffic.countSentBytes() > leader.traffic.countSentBytes() {
 			leader = a
 		}

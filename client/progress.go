@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"sync/atomic"
 )
 
@@ -13,10 +15,18 @@ type trafficMeter struct {
 	// initialSentBytes are those of the connection's earlier requests.
 	initialSentBytes atomic.Int64
 	lastSample       atomic.Int64
+	hasHeartbeat     atomic.Bool
 }
 
 // attachTrace returns a context that makes a request report its connection to m.
 func (m *trafficMeter) attachTrace(ctx context.Context) context.Context {
+	// Without this hook, net/http also limits the total size of the interim responses.
+	recordInterim := func(status int, _ textproto.MIMEHeader) error {
+		if status == http.StatusProcessing {
+			m.hasHeartbeat.Store(true)
+		}
+		return nil
+	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		conn := info.Conn
 		for encrypted, ok := conn.(*tls.Conn); ok; encrypted, ok = conn.(*tls.Conn) { // A proxy may add a layer.
@@ -26,7 +36,7 @@ func (m *trafficMeter) attachTrace(ctx context.Context) context.Context {
 			m.initialSentBytes.Store(counted.sentBytes.Load())
 			m.conn.Store(counted)
 		}
-	}})
+	}, Got1xxResponse: recordInterim})
 }
 
 // sampleProgress reports whether bytes have moved since the last call.

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/wire"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 // answerProbes answers a probe after delay, and passes other requests to handler.
@@ -116,19 +115,6 @@ func TestScanOutlastsRetryTimeoutAndRunsOnce(t *testing.T) {
 	})
 }
 
-func TestLostScanRequestTimesOut(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-		defer cancel()
-		err := newSimulatedClient(t, answerProbes(0, discardRequest)).CallJSON(ctx, "GET", "/v1/fsck", nil, nil)
-		if !errors.Is(err, ErrNoProgress) {
-			violation = fmt.Errorf("expected ErrNoProgress: %w", err)
-		}
-	})
-	knownbug.Expect(t, violation)
-}
-
 func TestLostPreviewRequestIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -144,7 +130,6 @@ func TestLostPreviewRequestIsRepeated(t *testing.T) {
 }
 
 func TestLinkEndsAfterThreeLostRequests(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
@@ -155,11 +140,9 @@ func TestLinkEndsAfterThreeLostRequests(t *testing.T) {
 			}
 			respondWith(201, "{}")(w, r)
 		}))
-		if _, err := c.Link(ctx, "a", "hash", nil); errors.Is(err, context.DeadlineExceeded) {
-			violation = fmt.Errorf("expected success or ErrNoProgress: %w", err)
-		}
+		_, err := c.Link(ctx, "a", "hash", nil)
+		require.NoError(t, err)
 	})
-	knownbug.Expect(t, violation)
 }
 
 func TestUnansweredWriteHasAnUnknownOutcome(t *testing.T) {

@@ -25,7 +25,7 @@ func newHTTPServer(
 	ctx context.Context, tasks *errgroup.Group, config *Config, local *node.Node, tlsConfig *tls.Config,
 ) *http.Server {
 	logger := config.Node.Logger
-	handler := newHandler(ctx, tasks, config, local)
+	handler := gateway.SendHeartbeats(newHandler(ctx, tasks, config, local), local.CheckReady)
 	connections := newConnectionTable(ctx, config.MaxConnections)
 	newConnContext := func(ctx context.Context, conn net.Conn) context.Context {
 		return connections.addConnection(attachCallerProbe(ctx, conn), conn)

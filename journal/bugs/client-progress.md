@@ -18,12 +18,5 @@ batch that a ready node leaves unanswered for `RetryTimeout` now fails.
 
 **Tests:** `client/progress_test.go`.
 
-**Open:** A scan such as `fsck` is neither repeated nor timed out while its node is ready, so it still hangs if a proxy swallows
-it (`TestLostScanRequestTimesOut`). So does a save above 1 MiB of which three connections in a row are swallowed
-(`TestLinkEndsAfterThreeLostRequests`).
-
-**Regression:** A second test found that `backup restore` hung in the same way, since it now requests a retention preview. A silent
-preview is therefore repeated (`TestLostPreviewRequestIsRepeated`). One that takes over 20 s runs up to three times at once.
-
-**Rejected:** Interim responses as keepalives would close that gap, but a proxy that drops them would make every long scan fail.
-They were not tried.
+**Regression:** A second test found that `backup restore` hung, since it now requests a retention preview. A silent preview is
+therefore repeated (`TestLostPreviewRequestIsRepeated`). [Scans and waits](lost-scan-request-hung.md) needed heartbeats.
