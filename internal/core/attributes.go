@@ -18,13 +18,16 @@ const (
 	MaxAttributesMemory = MaxAttributesSize + metadataEntryCost*(MaxAttributesSize/12)
 )
 
-// The names of the user metadata in which `put -r` keeps a local file's permissions and modification time.
+// The names of the user metadata in which `put -r` keeps a local file's permissions and modification time, and
+// the directories that it has saved with the file.
 const (
-	FileModeName = "file-mode"
-	FileTimeName = "file-mtime"
+	FileModeName    = "file-mode"
+	FileTimeName    = "file-mtime"
+	FileParentsName = "file-parents"
 
-	fileModeKey = "x-amz-meta-" + FileModeName
-	fileTimeKey = "x-amz-meta-" + FileTimeName
+	fileModeKey    = "x-amz-meta-" + FileModeName
+	fileTimeKey    = "x-amz-meta-" + FileTimeName
+	fileParentsKey = "x-amz-meta-" + FileParentsName
 )
 
 // IsDigestKey reports whether key, of Attributes.Metadata, holds an S3 ETag or checksum. Those depend on how
@@ -52,23 +55,24 @@ func (a *Attributes) FindDifference(other *Attributes) string {
 }
 
 // FindConflict is FindDifference for a repeated save of an immutable file. The local time may differ, since a rebuild
-// or a checkout changes it, and the permissions count only if both saves have stated them.
+// or a checkout changes it, and so may the root of the save. The permissions count only if both saves have stated them.
 func (a *Attributes) FindConflict(other *Attributes) string {
-	ignored := []string{fileTimeKey}
+	ignored := []string{fileTimeKey, fileParentsKey}
 	if a.Metadata[fileModeKey] == "" || other.Metadata[fileModeKey] == "" {
 		ignored = append(ignored, fileModeKey)
 	}
 	return a.omitKeys(ignored...).FindDifference(other.omitKeys(ignored...))
 }
 
-// IsEquivalent reports whether a and other differ at most in the local modification time and Expires.
+// IsEquivalent reports whether a and other differ at most in the local modification time, FileParentsName and Expires.
 func (a *Attributes) IsEquivalent(other *Attributes) bool {
 	return a.ContentType == other.ContentType && a.includesMetadata(other) && other.includesMetadata(a)
 }
 
 func (a *Attributes) includesMetadata(other *Attributes) bool {
 	for key, expected := range other.Metadata {
-		if value, hasValue := a.Metadata[key]; (!hasValue || value != expected) && key != fileTimeKey {
+		value, hasValue := a.Metadata[key]
+		if (!hasValue || value != expected) && key != fileTimeKey && key != fileParentsKey {
 			return false
 		}
 	}

@@ -11,10 +11,14 @@ root of a `put -r` and its parents have no marker, whatever their modes.
 **Fix:** Without a marker, only the owner gains access. Other users lose the write access that the umask denies, unless the
 directory has the setgid or sticky bit.
 
+That left a directory private that an earlier tree had made so, because the stored data of the two cases was identical. Each entry
+of `put -r` now has the metadata `file-parents`, which names the directories that were saved with it. One without a marker gets the
+default mode if all entries below it name it.
+
+**Cost:** About 33 bytes of metadata for each file in a subdirectory. Immutability and the trash ignore it, as they do the time.
+Trees of earlier releases lack it, and so widen no directory.
+
 **Tests:** `TestCommandsChangeOnlyTheirTargets`.
 
-**Open:** A directory that an earlier tree made private stays so, although the new tree has the default mode there. The stored
-data of the two cases is identical. A subtest is expected to fail.
-
-**Rejected:** A marker for the root would cover neither its parents nor existing trees. The root's depth in each file's metadata
-would make a repeated save under an immutable prefix fail after an upgrade.
+**Rejected:** A marker for the root would not cover its parents. The root's depth alone would be wrong after a `cp` into
+another directory, so the record has a checksum of the names.

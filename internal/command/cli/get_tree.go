@@ -142,9 +142,13 @@ func (d *treeDownload) planFile(file client.File) (planned plannedFile, err erro
 		if planned.directory, err = d.target.createDirectory(name, false); err != nil {
 			return planned, err
 		}
+		if isTreeEntry(&file) { // cp -r leaves no attributes in an outdated marker.
+			planned.directory.recordSavedParents(countSavedParents(&file))
+		}
 		return planned, d.target.applyMarker(planned.directory, parseTreeAttributes(&file))
 	}
 	planned.baseName = filepath.Base(name)
+	planned.directory.recordSavedParents(countSavedParents(&file))
 	planned.directory.recordEntryTime(parseTreeAttributes(&file).modified)
 	return planned, nil
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
 )
 
@@ -90,11 +89,32 @@ func TestCommandsChangeOnlyTheirTargets(t *testing.T) {
 		}
 		require.NoError(t, os.MkdirAll("narrow/v1", 0o700))
 		requireSuccess(t, "get -r build narrow")
-		var violation error
-		if actual, expected := statEntry(t, "narrow/v1").Mode(), statEntry(t, "source/v1").Mode(); actual != expected {
-			violation = fmt.Errorf("mode is %v, expected %v", actual, expected)
+		require.Equal(t, statEntry(t, "source/v1").Mode(), statEntry(t, "narrow/v1").Mode())
+	})
+
+	t.Run("a directory stays private unless all its files were saved in it", func(t *testing.T) {
+		for _, line := range []string{
+			"cp -r build/v1 moved/renamed", "cp -r build moved/parent", "put -r source moved",
+			"put -r source/v1 moved/v1/nested", "put - moved/current/single",
+		} {
+			requireSuccess(t, line)
 		}
-		knownbug.Expect(t, violation)
+		names := []string{"closed/renamed", "closed/parent", "closed/v1", "closed/current"}
+		for _, name := range names {
+			require.NoError(t, os.MkdirAll(name, 0o700))
+		}
+		requireSuccess(t, "get -r moved closed")
+		for _, name := range names {
+			require.Equal(t, fs.FileMode(0o700), statEntry(t, name).Mode().Perm(), name)
+		}
+	})
+
+	t.Run("the root of a repeated save is no conflict", func(t *testing.T) {
+		for _, line := range []string{
+			"protect set frozen/ --immutable", "put -r source/v1 frozen/v1", "put -r source frozen", "cp -r build frozen",
+		} {
+			requireSuccess(t, line)
+		}
 	})
 
 	t.Run("the root of a saved tree and its parents stay private", func(t *testing.T) {

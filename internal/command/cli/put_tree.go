@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/command/paging"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // localFile is a regular file, a symbolic link or a directory.
@@ -34,6 +35,9 @@ func (f localFile) getSize() int64 {
 // buildOptions returns the options with which put -r saves f at path.
 func (f localFile) buildOptions(path string, options client.WriteOptions) client.WriteOptions {
 	options = addTreeAttributes(options, f.info)
+	if parents := formatSavedParents(f.relativePath); parents != "" {
+		options.Metadata[core.FileParentsName] = parents
+	}
 	if f.info.Mode().IsRegular() {
 		options.ContentType = chooseContentType(options, path, f.name)
 	}

@@ -30,6 +30,9 @@ type targetDirectory struct {
 	isNew bool
 	// isModeChecked means that resetModes has visited the directory.
 	isModeChecked bool
+	// hasSavedEntry means that put -r has saved the directory with an entry at some depth. hasOtherEntry means that
+	// another entry was saved without it.
+	hasSavedEntry, hasOtherEntry bool
 	// attributes come from the directory's marker, if it has one.
 	attributes localAttributes
 	// newestTime is the latest modification time of an entry.
@@ -158,10 +161,37 @@ func (d *targetDirectory) recordEntryTime(modified time.Time) {
 	}
 }
 
+// recordSavedParents takes the result of countSavedParents for an entry of d.
+func (d *targetDirectory) recordSavedParents(count int) {
+	for ; d != nil; d, count = d.parent, count-1 {
+		d.hasSavedEntry, d.hasOtherEntry = d.hasSavedEntry || count > 0, d.hasOtherEntry || count <= 0
+	}
+}
+
+// restoreDefaultMode widens the permissions of an existing directory that was saved with the default mode.
+func (t *targetTree) restoreDefaultMode(directory *targetDirectory) error {
+	if directory.isNew || directory.parent == nil || directory.attributes.hasMode ||
+		!directory.hasSavedEntry || directory.hasOtherEntry {
+		return nil
+	}
+	info, err := t.handles.root.Stat(directory.name)
+	if err == nil && info.Mode().Perm()&0o755 != 0o755 {
+		mode := info.Mode().Perm() | fs.ModePerm&^umask
+		err = t.updateDirectory(directory, localAttributes{hasMode: true, mode: mode})
+	}
+	if errors.Is(err, fs.ErrPermission) { // as in resetModes
+		return nil
+	}
+	return err
+}
+
 // finishDirectories gives a new directory without a marker the time of its newest entry, so that it does not look
 // changed to a build tool.
 func (t *targetTree) finishDirectories() error {
 	for _, directory := range slices.Backward(t.ordered) {
+		if err := t.restoreDefaultMode(directory); err != nil {
+			return err
+		}
 		attributes := directory.attributes
 		if attributes.modified.IsZero() && directory.isNew {
 			attributes.modified = directory.newestTime
