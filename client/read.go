@@ -32,6 +32,8 @@ type File struct {
 	Headers map[string]string `json:"headers,omitempty"`
 	// Created is the time of the first save of a path that was overwritten since. Only List returns it.
 	Created time.Time `json:"created,omitzero"`
+	// RankTime is the Modified that a file had before its restore from the trash. Only List returns it.
+	RankTime time.Time `json:"rank_time,omitzero"`
 	// Latin1Headers names the attributes, such as "x-amz-meta-author", that an S3 client has stored in ISO 8859-1, and
 	// that the other fields hold in UTF-8. Stat and Get omit it.
 	Latin1Headers []string `json:"latin1_headers,omitempty"`

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,7 +32,9 @@ type WriteOptions struct {
 	// Modified, Created and Headers, unless zero, restore those fields of a File. Created needs Modified, and Headers
 	// the admin grant.
 	Modified, Created time.Time
-	Headers           map[string]string
+	// RankTime restores that field of a File, and needs Modified.
+	RankTime time.Time
+	Headers  map[string]string
 	// IfMatch requires that the path has this SHA-256, or for "*" that it exists.
 	IfMatch string
 	// IfNoneMatch requires that the path lacks this SHA-256, or for "*" that it does not exist.
@@ -153,8 +156,11 @@ func formatRestoredAttributes(options *WriteOptions) (modified, headers string) 
 	if !options.Modified.IsZero() {
 		modified = options.Modified.Format(time.RFC3339Nano)
 	}
-	if !options.Created.IsZero() {
-		modified = options.Created.Format(time.RFC3339Nano) + "/" + modified
+	if created := cmp.Or(options.Created, options.RankTime); !created.IsZero() {
+		modified = created.Format(time.RFC3339Nano) + "/" + modified
+	}
+	if !options.RankTime.IsZero() {
+		modified += "/" + options.RankTime.Format(time.RFC3339Nano)
 	}
 	stored := url.Values{}
 	for name, value := range options.Headers {

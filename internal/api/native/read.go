@@ -24,6 +24,7 @@ type fileBody struct {
 	Metadata      map[string]string `json:"metadata,omitempty"`
 	Headers       map[string]string `json:"headers,omitempty"`
 	Created       time.Time         `json:"created,omitzero"`
+	RankTime      time.Time         `json:"rank_time,omitzero"`
 	Latin1Headers []string          `json:"latin1_headers,omitempty"`
 }
 
@@ -35,6 +36,9 @@ func newFileBody(file core.File) fileBody {
 	}
 	if file.Created != 0 {
 		body.Created = file.Created.Time()
+	}
+	if file.RankTime != 0 {
+		body.RankTime = file.RankTime.Time()
 	}
 	return body
 }

@@ -40,15 +40,20 @@ func (a restoredAttributes) amendTarget(target *volume.Target, token *auth.Token
 	return nil
 }
 
-// amendTimes accepts "MODIFIED" and "CREATED/MODIFIED". They need no grant, because the age starts at the restore.
+// amendTimes accepts "MODIFIED" and "CREATED/MODIFIED[/RANK]". They need no grant, because the age starts at the
+// restore.
 func (a restoredAttributes) amendTimes(target *volume.Target) error {
 	if a.modified == "" {
 		return nil
 	}
-	for _, text := range strings.SplitN(a.modified, "/", 2) {
+	texts := strings.SplitN(a.modified, "/", 3)
+	fields := []*core.Timestamp{&target.Created, &target.Modified, &target.RankTime}
+	if len(texts) == 1 {
+		fields = fields[1:]
+	}
+	for index, text := range texts {
 		parsed, err := time.Parse(time.RFC3339, text)
-		target.Created, target.Modified = target.Modified, core.NewTimestamp(parsed)
-		if err != nil || target.Modified <= 0 {
+		if *fields[index] = core.NewTimestamp(parsed); err != nil || *fields[index] <= 0 {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
 		}

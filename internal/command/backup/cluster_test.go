@@ -35,10 +35,9 @@ type testCluster struct {
 	remote  *client.Client
 }
 
-func startCluster(t *testing.T) testCluster {
-	cluster, logger := nodetest.Start(t, 3), slog.New(slog.DiscardHandler)
-	node := cluster.Nodes[0]
-	handler := gateway.New(gateway.Config{
+func newGateway(cluster *nodetest.Cluster) http.Handler {
+	node, logger := cluster.Nodes[0], slog.New(slog.DiscardHandler)
+	return gateway.New(gateway.Config{
 		Native: native.NewHandler(node.Volume, node.Mirror),
 		OCI: oci.NewHandler(oci.Config{
 			Volume: node.Volume, Tokens: node.Mirror, Policies: node.Mirror, Logger: logger,
@@ -50,6 +49,11 @@ func startCluster(t *testing.T) testCluster {
 		}),
 		CheckReady: node.CheckReady, Registry: prometheus.NewRegistry(), Logger: logger,
 	})
+}
+
+func startCluster(t *testing.T) testCluster {
+	cluster := nodetest.Start(t, 3)
+	handler := newGateway(cluster)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	remote, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: cluster.RootToken.FormatBearer()})

@@ -85,16 +85,16 @@ func (r *restorer) assignMissingTimes(ctx context.Context, records []record) err
 }
 
 // assignTimesBefore dates each tag of one repository 1 ms before its successor in records, whose time is known if
-// existing has it.
+// existing has that name. A restore from the trash may have given it another manifest.
 func assignTimesBefore(records []record, existing []schema.Image, latest time.Time) {
-	tagTime, tagTimes := latest, map[[2]string]time.Time{}
+	tagTime, tagTimes := latest, map[string]time.Time{}
 	for _, image := range existing {
 		for _, tag := range image.Tags {
-			tagTimes[[2]string{tag.Name, image.Digest}] = tag.Modified
+			tagTimes[tag.Name] = tag.Modified
 		}
 	}
 	for _, item := range slices.Backward(records) {
-		if known, isKnown := tagTimes[[2]string{item.Tag.Name, item.Tag.Digest}]; isKnown && known.Before(tagTime) {
+		if known, isKnown := tagTimes[item.Tag.Name]; isKnown && known.Before(tagTime) {
 			tagTime = known
 		}
 		item.Tag.Modified, tagTime = tagTime, tagTime.Add(-time.Millisecond)

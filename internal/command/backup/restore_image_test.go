@@ -2,7 +2,9 @@ package backup
 
 import (
 	"net/http"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +30,23 @@ func TestOldBackupRestoresNoUntaggedImageAsOlderThanItWas(t *testing.T) {
 	const route = "/v1/retention/preview?prefix=team/&max_age=1s&untagged=true&keep_last=1"
 	require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodGet, route, nil, &preview))
 	require.Equal(t, []string{testRepository + "@" + digests[0]}, preview.ImageExamples)
+}
+
+func TestOldBackupRestoresNoTagAboveASuccessorThatWasRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t)
+		cluster.setPolicies("protections?prefix=team/&trash_age=1h")
+		for index, tag := range []string{"older", "newer", "newer"} {
+			cluster.pushImage(strconv.Itoa(index), tag)
+			time.Sleep(time.Second)
+		}
+		options, _ := newOptions(directoryStore{t.TempDir()})
+		summary := removeImageTimes(t, options, cluster.createBackup(options))
+		cluster.deleteResources("/v2/team/app/manifests/older")
+		cluster.restoreTrashed("team/app:newer")
+		_, err := Restore(t.Context(), cluster.remote, summary, options, RestoreMode{})
+		require.ErrorContains(t, err, "left out 1 items")
+		names, _ := cluster.listImageTimes()
+		require.Equal(t, []string{"older", "newer"}, names)
+	})
 }

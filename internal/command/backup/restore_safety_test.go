@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -67,7 +68,8 @@ func removeImageTimes(t *testing.T, options Options, summary *Summary) *Summary 
 		for _, item := range records {
 			zeroTime := `{"image": {"modified": "0001-01-01T00:00:00Z", "referrer_mark": ""}}`
 			if item.File != nil {
-				item.File.Created = time.Time{}
+				item.File.Modified = cmp.Or(item.File.RankTime, item.File.Modified)
+				item.File.Created, item.File.RankTime = time.Time{}, time.Time{}
 				continue
 			} else if item.Tag != nil {
 				zeroTime = strings.Replace(zeroTime, "image", "tag", 1)

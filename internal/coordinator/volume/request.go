@@ -27,8 +27,8 @@ type Target struct {
 	Idempotency  Idempotency
 	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
 	Modified core.Timestamp
-	// Created restores core.File.Created.
-	Created core.Timestamp
+	// Created and RankTime restore those fields of core.File.
+	Created, RankTime core.Timestamp
 	// FallbackTrashAge is nonzero in a restore from the trash. The link that it overwrites goes to the trash for this
 	// age, unless a policy gives another.
 	FallbackTrashAge time.Duration

@@ -61,23 +61,26 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 	default:
 		w.retireLink(tx, current, cmp.Or(protection.TrashAge, request.FallbackTrashAge))
 	}
-	request.setTimes(current, tx.Time())
+	request.setTimes(core.Path(key), current, tx.Time())
 	w.insertLink(tx, key, request)
 	return newLinkResult(file, isOverwrite), nil
 }
 
-// setTimes completes the times of r.File. current is the link that it replaces, or nil.
-func (r *linkRequest) setTimes(current *core.File, now core.Timestamp) {
+// setTimes completes the times of r.File, whose Path is not set yet. current is the link that it replaces, or nil.
+func (r *linkRequest) setTimes(path core.Path, current *core.File, now core.Timestamp) {
 	file := &r.File
 	switch {
 	case file.Modified == 0 || file.Modified > now:
 		file.Modified = now
-	case file.IsFromTrash && !file.Path.IsHidden(): // A client may have cached a later version.
+	case file.IsFromTrash && !path.IsHidden(): // A client may have cached a later version.
 		file.RankTime, file.Modified = file.Modified, now
 	case r.RecordsTimes:
 		file.Restored = now
 	default:
 		file.LastRead = now
+	}
+	if file.RankTime >= file.Modified {
+		file.RankTime = 0
 	}
 	if r.RecordsTimes && current != nil && !current.Path.IsHidden() {
 		file.Created = min(file.GetFirstWrite(), current.GetFirstWrite())

@@ -1,0 +1,9 @@
+# Tags from an old backup displaced a tag that had been rolled back
+
+- **Found by:** The model test of restores.
+- **Symptom:** After `trash restore` of the newest tag and the restore of a backup from disk format 3, `--keep-last`
+  deleted that tag and kept older ones.
+- **Cause:** Such a backup has only the order of its tags. They are dated before their successors in the cluster, which
+  were matched by name and manifest.
+- **Fix:** They are matched by name. Test: `TestOldBackupRestoresNoTagAboveASuccessorThatWasRolledBack`.
+- **Limit:** Such a tag can still outrank one that the backup lacks and that is older than the backup. No record has their order.
