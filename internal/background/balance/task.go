@@ -30,6 +30,7 @@ type task struct {
 	unpublished chan control.DirectoryEntry
 
 	resizer             resizePlanner
+	retainedRows        retainedRowCounter
 	measuredAt, checkAt time.Time
 	// settledVersion is that of the last plan that had nothing to do.
 	settledVersion planVersion
@@ -237,8 +238,7 @@ func (t *task) resizeShard(ctx context.Context) error {
 		return nil
 	}
 	current.rowCount = t.resizer.correctRowCount(current.rowCount, t.leader.HasMoreRows)
-	planned := t.resizer.planResize(current)
-	var err error
+	planned, err := t.retainedRows.adjustResize(t.leader, &t.resizer, &current, t.resizer.planResize(current))
 	if planned.splitsAtMedian {
 		// The refs of one content can exceed SplitRows. The few keys beside it must not split off and merge back.
 		planned.splitKey, err = t.leader.FindMedianKey(t.resizer.getMergeRows())

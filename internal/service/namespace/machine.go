@@ -28,6 +28,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	}
 	machine := &shard.Machine{
 		Kind: shard.Namespace, PrimaryTable: linkTable, Tasks: tasks, MergeSetting: mergeProtections,
+		RetainedTables: []shard.Table{trashTable},
 		Measure: func(reader *shard.Reader, key shard.Key, value []byte) shard.Counters {
 			return measureLink(new(decodeLink(reader, key, value)))
 		},

@@ -8,36 +8,86 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
-func TestShardWithALargeTrashSplits(t *testing.T) {
-	const splitRows, trashedCount = 16, 64
-	var violation error
+const (
+	retainedSplitRows, retainedRowCount = 16, 64
+	// retainedRowLifetime exceeds one call of requireSettled.
+	retainedRowLifetime = 40 * time.Second
+)
+
+// retainedRowFixture is a cluster with a trash under the prefix "a".
+type retainedRowFixture struct {
+	*testing.T
+	member *node.Node
+	client namespace.Client
+}
+
+func runRetainedRowTest(t *testing.T, test func(retainedRowFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Balance.SplitRows = splitRows })
-		client := namespace.NewClient(cluster.Nodes[0].Router)
+		member := nodetest.Start(t, 3, func(config *node.Config) {
+			config.Balance.SplitRows, config.Balance.CheckInterval = retainedSplitRows, time.Second
+		}).Nodes[0]
+		f := retainedRowFixture{T: t, member: member, client: namespace.NewClient(member.Router)}
 		trash := func() (core.Policies, core.PolicyVersion) {
-			return core.Policies{{Prefix: "a", TrashAge: time.Hour}}, core.PolicyVersion{Sequence: 100}
+			return core.Policies{{Prefix: "a", TrashAge: retainedRowLifetime}}, core.PolicyVersion{Sequence: 100}
 		}
-		require.NoError(t, client.InstallProtections(t.Context(), trash, "a"))
-		for index := range trashedCount {
-			path := core.Path(fmt.Sprint("a", index))
-			require.NoError(t, client.LinkFiles(t.Context(), []core.File{{Path: path}}))
-			require.NoError(t, client.UnlinkPaths(t.Context(), []core.Path{path}))
-		}
-		time.Sleep(2 * time.Minute)
-		trashed, _, err := client.ListTrash(t.Context(), "a", namespace.TrashCursor{})
-		require.NoError(t, err)
-		require.NotEmpty(t, trashed)
-		if len(cluster.Nodes[0].Router.Map().List(shard.Namespace)) == 1 {
-			violation = fmt.Errorf("one shard has %d trashed links, and the limit is %d rows", len(trashed), splitRows)
-		}
+		require.NoError(t, f.client.InstallProtections(t.Context(), trash, "a"))
+		time.Sleep(2 * time.Second) // The leader's first scan finds no row.
+		test(f)
 	})
-	knownbug.Expect(t, violation)
+}
+
+func (f retainedRowFixture) trashVersion(path core.Path) {
+	require.NoError(f, f.client.LinkFiles(f.Context(), []core.File{{Path: path}}))
+	require.NoError(f, f.client.UnlinkPaths(f.Context(), []core.Path{path}))
+}
+
+// requireSettled returns the number of namespace shards, which must then neither split nor merge.
+func (f retainedRowFixture) requireSettled() int {
+	time.Sleep(15 * time.Second)
+	descriptors := f.member.Router.Map().List(shard.Namespace)
+	time.Sleep(15 * time.Second)
+	require.Equal(f, descriptors, f.member.Router.Map().List(shard.Namespace))
+	return len(descriptors)
+}
+
+func TestShardWithALargeTrashSplits(t *testing.T) {
+	runRetainedRowTest(t, func(f retainedRowFixture) {
+		for index := range retainedRowCount {
+			f.trashVersion(core.Path(fmt.Sprint("a", index)))
+		}
+		require.GreaterOrEqual(f, f.requireSettled(), retainedRowCount/retainedSplitRows)
+		time.Sleep(retainedRowLifetime)
+		require.Equal(f, 1, f.requireSettled(), "the shards merge once the trash is empty")
+	})
+}
+
+func TestShardWithManyKeyedResultsSplits(t *testing.T) {
+	runRetainedRowTest(t, func(f retainedRowFixture) {
+		for index := range retainedRowCount {
+			// The results are in several partitions, and so not in the order of their paths.
+			expires := core.NewTimestamp(time.Now().Add(time.Hour + time.Duration(index%5)*time.Minute))
+			require.ErrorIs(f, f.member.Volume.Delete(f.Context(), volume.DeleteRequest{
+				Path: core.Path(fmt.Sprint("b", index)), Idempotency: volume.Idempotency{Key: "key", Expires: expires},
+			}), core.ErrNotFound)
+		}
+		require.GreaterOrEqual(f, f.requireSettled(), retainedRowCount/retainedSplitRows)
+	})
+}
+
+func TestShardsSettleBesideAPathWithALargeTrash(t *testing.T) {
+	runRetainedRowTest(t, func(f retainedRowFixture) {
+		for range retainedRowCount {
+			f.trashVersion("a1")
+		}
+		f.trashVersion("a2")
+		require.Equal(f, 1, f.requireSettled())
+	})
 }

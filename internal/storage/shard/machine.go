@@ -19,6 +19,8 @@ type Machine struct {
 	// Counters. Measure is nil for a kind that never splits.
 	PrimaryTable Table
 	Measure      func(reader *Reader, key Key, value []byte) Counters
+	// RetainedTables lists further tables whose rows count toward the size of a shard (retained_rows.go).
+	RetainedTables []Table
 	// GetFloorLimit, if not nil, returns the highest floor to which the pruning of results may rise.
 	GetFloorLimit func(ctx context.Context) core.Epoch
 	// MergeSetting, if not nil, runs in a merge with the setting of the absorbed shard, if that has one.
