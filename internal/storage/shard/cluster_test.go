@@ -68,6 +68,7 @@ func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 		return codec.Empty{}, nil
 	})
 	enqueueCommand.WaitForOutbox(machine)
+	timeCommand.Handle(machine, applyTime)
 	counterQuery.Handle(machine,
 		func(_ context.Context, reader *Reader, key Key, _ *codec.Empty) (value counter, _ error) {
 			reader.Get(Row{Table: counterTable, Key: key}, &value)

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 )
 
@@ -117,8 +116,7 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 }
 
 func (r *replica) proposeBatch(batch []*submission) {
-	// A leader whose clock is behind would otherwise date new files so that retention deletes them.
-	proposed := proposal{Time: max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())}
+	proposed := proposal{Time: r.computeCommandTime()}
 	for _, submitted := range batch {
 		proposed.Operations = append(proposed.Operations, submitted.operations...)
 	}

@@ -29,8 +29,8 @@ type Transaction struct {
 // core.ErrContentMissing. It is empty if there was none.
 func (t *Transaction) GetMissedRequest() []byte { return t.missedRequest }
 
-// Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
-// of the voters if that was later.
+// Time returns the leader's wall-clock time when it proposed the command, corrected by the clocks of
+// the other voters (command_time.go).
 func (t *Transaction) Time() core.Timestamp { return t.time }
 
 // Counters returns the shard's counters, for the command to update.

@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+var timeCommand = NewCommand[codec.Empty, core.Timestamp](Namespace, 6)
+
+func applyTime(tx *Transaction, _ Key, _ *codec.Empty) (core.Timestamp, error) { return tx.Time(), nil }
+
+func TestOneWrongClockDatesNoCommand(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.moveLeader("a", 1)
+		for _, wrongNode := range []core.NodeID{1, 2} {
+			for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+				c.mu.Lock()
+				c.clockOffsets = map[core.NodeID]time.Duration{wrongNode: offset}
+				c.mu.Unlock()
+				time.Sleep(time.Minute)
+				actual, err := timeCommand.Call(c.Context(), c.router, Header{Key: "a"}, &codec.Empty{})
+				require.NoError(c, err)
+				require.WithinDuration(c, time.Now(), actual.Time(), 2*time.Second, "node %d, offset %s", wrongNode, offset)
+			}
+		}
+	})
+}
