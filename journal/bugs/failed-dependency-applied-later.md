@@ -12,3 +12,7 @@ overwrote a later save.
 **Cost:** One log write. The copy needs a new key afterwards.
 
 **Tests:** `TestOutcomesOfInterleavedWrites`.
+
+**Regression.** A model's independent test of histories lost a version with the Go client: a copy got a final error, the 424 of the
+write of its source could not be recorded, and the client repeated that write alone. The failed predecessors of an unfinished
+keyed write now get 503 too. `TestOutcomesOfInterleavedWrites` covers it.

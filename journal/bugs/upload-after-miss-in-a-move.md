@@ -16,3 +16,6 @@ more log write.
 **Tests:** `TestOutcomesOfInterleavedWrites`.
 
 **Rejected:** Answering 503 for the copy, as for an unfinished delete, would make a client repeat the same miss.
+
+**Another instance,** from a model's independent test of histories: after a failed copy, a link without its grant got 403 and no
+record, so the `put` that followed was unconditional. A keyed save now gets its 424 or 503 before such a refusal. The same test covers it.

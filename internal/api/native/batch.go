@@ -70,7 +70,7 @@ func (h handler) serveBatch(w http.ResponseWriter, r *http.Request, format *batc
 	for _, stage := range order.stages {
 		h.applyStage(r.Context(), &order, writes, stage)
 	}
-	order.withholdCopies(writes)
+	order.withholdPredecessors(writes)
 	for _, write := range writes {
 		recordItemError(w, write.Err)
 	}
@@ -157,7 +157,8 @@ func (h handler) applyStage(ctx context.Context, order *batchOrder, writes []*ba
 		if copied := order.findCopiedRef(writes, index); dependencyErr == nil && copied != (core.RefID{}) {
 			write.target.Precondition.CopiedRef, conditional = copied, append(conditional, write)
 		}
-		if write.Err != nil {
+		// A refusal that permits an upload with the same key must not hide a failed dependency.
+		if write.Err != nil && (dependencyErr == nil || !h.mayUploadAfter(write)) {
 			continue
 		}
 		if write.Err = dependencyErr; write.Err == nil {
@@ -176,12 +177,17 @@ func (h handler) applyStage(ctx context.Context, order *batchOrder, writes []*ba
 	h.recordCopiedRefs(ctx, conditional)
 }
 
+// mayUploadAfter reports whether a put with the idempotency key of write could follow its failure.
+func (h handler) mayUploadAfter(write *batchWrite) bool {
+	return write.kind != wire.Delete && write.target.Idempotency.Key != "" &&
+		h.token.HasGrantOn(auth.Write, write.target.Path)
+}
+
 // recordCopiedRefs records a miss for each keyed save whose failure permits an upload with the same key. The miss
 // keeps the save's CopiedRef for that upload.
 func (h handler) recordCopiedRefs(ctx context.Context, writes []*batchWrite) {
 	writes = slices.DeleteFunc(writes, func(write *batchWrite) bool {
-		return write.Err == nil || write.kind == wire.Delete || write.target.Idempotency.Key == "" ||
-			api.IsTransient(write.Err) || !h.token.HasGrantOn(auth.Write, write.target.Path)
+		return write.Err == nil || api.IsTransient(write.Err) || !h.mayUploadAfter(write)
 	})
 	if len(writes) == 0 {
 		return

@@ -85,20 +85,28 @@ func (o *batchOrder) findCopiedRef(writes []*batchWrite, index int) (copied core
 	return copied
 }
 
-// withholdCopies makes a client repeat a keyed copy together with an unfinished write of its source. Alone, that write
-// would not depend on the copied version.
-func (o *batchOrder) withholdCopies(writes []*batchWrite) {
+// withholdPredecessors makes a client repeat an unfinished keyed write together with its failed predecessors, and with
+// the copies of its path. Alone, it would depend neither on their success nor on the copied version.
+func (o *batchOrder) withholdPredecessors(writes []*batchWrite) {
 	for index, write := range slices.Backward(writes) {
-		isUnfinished := write.Err != nil && (api.IsTransient(write.Err) || errors.Is(write.Err, core.ErrKeyExpired))
-		if !isUnfinished || write.target.Idempotency.Key == "" {
+		if !write.isUnfinished() || write.target.Idempotency.Key == "" {
 			continue
 		}
 		for _, predecessor := range o.predecessors[index] {
-			if copied := writes[predecessor]; copied.Err == nil && copied.isCopyOf(write.target.Path) {
-				copied.Err = fmt.Errorf("%w: repeat the copy together with operation %d", core.ErrOutcomeUnknown, index+1)
+			switch earlier := writes[predecessor]; {
+			case earlier.Err == nil && earlier.isCopyOf(write.target.Path):
+				earlier.Err = fmt.Errorf("%w: repeat the copy together with operation %d", core.ErrOutcomeUnknown, index+1)
+			case earlier.Err != nil && !earlier.isUnfinished():
+				earlier.Err = fmt.Errorf("%w: repeat the operation together with operation %d (%s)",
+					core.ErrUnavailable, index+1, earlier.Err.Error())
 			}
 		}
 	}
+}
+
+// isUnfinished reports whether a client may send the write again.
+func (w *batchWrite) isUnfinished() bool {
+	return w.Err != nil && (api.IsTransient(w.Err) || errors.Is(w.Err, core.ErrKeyExpired))
 }
 
 func (w *batchWrite) isCopyOf(path core.Path) bool { return w.kind == wire.Copy && w.source == path }

@@ -17,6 +17,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/native"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
 )
 
@@ -25,7 +26,7 @@ type interceptedVolume struct {
 	api.Volume
 	// afterCopy runs once, after the copies of the next batch.
 	afterCopy atomic.Pointer[func(context.Context)]
-	// refusal fails the next Link, Put or DeleteAll.
+	// refusal fails the next Link, Put, DeleteAll or RecallAll.
 	refusal atomic.Pointer[error]
 }
 
@@ -55,6 +56,13 @@ func (v *interceptedVolume) DeleteAll(ctx context.Context, requests []volume.Del
 		return slices.Repeat([]error{*refusal}, len(requests))
 	}
 	return v.Volume.DeleteAll(ctx, requests)
+}
+
+func (v *interceptedVolume) RecallAll(ctx context.Context, refusals []volume.Refusal) []volume.SaveOutcome {
+	if refusal := v.refusal.Swap(nil); refusal != nil {
+		return slices.Repeat([]volume.SaveOutcome{{Err: *refusal}}, len(refusals))
+	}
+	return v.Volume.RecallAll(ctx, refusals)
 }
 
 func formatMove(source, target string) string {
@@ -112,6 +120,24 @@ func TestOutcomesOfInterleavedWrites(t *testing.T) {
 			})
 		}
 	}
+	runCase("an upload after a failed copy and a forbidden link gets 424", func(c caller, key []string) {
+		c.expectStatus(201, "PUT files/x", "old")
+		c.token = new(cluster.CreateToken(auth.Read|auth.Write, "x")).FormatBearer()
+		batch := `{"op":"copy","path":"x2","source":"x","size":9}` + "\n" +
+			`{"op":"link","path":"x","sha256":"` + hashText("new") + `"}`
+		require.Equal(c.t, []int{400, 424}, c.applyBatch(batch, key...))
+		require.Equal(c.t, []int{424}, c.applyBatch(`{"op":"put","path":"x","size":3}`+"\nnew", key...))
+	})
+	runCase("an unrecorded 424 is repeated with its predecessor", func(c caller, key []string) {
+		for _, batch := range []string{
+			`{"op":"copy","path":"y2","source":"y","size":-1}` + "\n" + `{"op":"put","path":"y","size":1}` + "\nx",
+			`{"op":"link","path":"z","sha256":"invalid"}` + "\n" + `{"op":"copy","path":"z2","source":"z"}`,
+		} {
+			intercepted.refusal.Store(&core.ErrUnavailable)
+			require.Equal(c.t, []int{503, 503}, c.applyBatch(batch, key...))
+			require.Equal(c.t, []int{400, 424}, c.applyBatch(batch, key...))
+		}
+	})
 	runCase("a failed dependency stays failed", func(c caller, key []string) {
 		batch := `{"op":"link","path":"v","sha256":"` + hashText("uploaded") + `"}` + "\n" +
 			`{"op":"copy","path":"w","source":"v"}`
