@@ -10,3 +10,7 @@
 repeat's checksums of parts or of another algorithm are not compared.
 
 **Tests:** `TestRepeatedCompletionVerifiesItsChecksum`.
+
+**Regression.** A model's independent test of the clients got `BadDigest` for a correct checksum: an identical immutable object keeps
+the checksum of its first save, which may be of another type. The commit now keeps the checksum of its own parts
+(`TestCompletionOverAnImmutableObjectVerifiesItsOwnChecksum`).

@@ -78,7 +78,9 @@ func (u upload) applyDecision(decided decision) upload {
 	u.Attributes = cloneAttributes(u.Attributes)
 	if decided.refusal != nil {
 		u.Attributes.Expires = u.getCreationTime().Add(uploadLifetime)
-		for _, key := range []string{uploadListHashKey, uploadCommitIDKey, uploadETagKey, uploadChecksumKey} {
+		for _, key := range []string{
+			uploadListHashKey, uploadCommitIDKey, uploadCombinedKey, uploadETagKey, uploadChecksumKey,
+		} {
 			delete(u.Attributes.Metadata, key)
 		}
 		return u

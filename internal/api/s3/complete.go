@@ -97,7 +97,8 @@ func (c *call) runCompletion(list partList) (upload, error) {
 // verifyCompletedChecksum compares the request's checksum with the result, which another request may have produced.
 func (c *call) verifyCompletedChecksum(completed upload) error {
 	algorithm, declared, err := findChecksumHeader(c.request.Header)
-	actual := completed.Attributes.Metadata[uploadChecksumKey]
+	state := completed.Attributes.Metadata
+	actual := cmp.Or(state[uploadCombinedKey], state[uploadChecksumKey]) // Disk format 3 has only the second.
 	if err != nil || actual == "" || algorithm != completed.getAlgorithm() {
 		return err
 	}
@@ -151,8 +152,12 @@ func (c *completion) advanceUpload(current upload) (upload, error) {
 }
 
 func (c *completion) commitUpload(open upload) (current upload, err error) {
-	commit, concatenationErr := open.buildCommit(c.getCommitID(), c.listHash), c.concatenateParts(open)
+	commit := open.buildCommit(c.getCommitID(), c.listHash)
+	whole, concatenationErr := c.concatenateParts(open)
 	if concatenationErr == nil {
+		if algorithm := open.getAlgorithm(); algorithm != nil {
+			setMetadata(&commit.Attributes, uploadCombinedKey, whole.Metadata[algorithm.metadataKey])
+		}
 		current, err = replaceMarker(c.ctx, c.Volume, commit)
 	} else { // A concurrent request may be the cause, by deleting the parts.
 		current, err = c.findUpload()
@@ -172,10 +177,11 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	return c.findUpload()
 }
 
-func (c *completion) concatenateParts(open upload) error {
+// concatenateParts returns the attributes of the concatenation.
+func (c *completion) concatenateParts(open upload) (core.Attributes, error) {
 	parts, err := c.resolveParts(open, c.list)
 	if err != nil {
-		return err
+		return core.Attributes{}, err
 	}
 	target := volume.Target{Path: open.getWholePath(c.listHash), Attributes: cloneAttributes(open.Attributes)}
 	maps.DeleteFunc(target.Attributes.Metadata, func(key, _ string) bool {
@@ -185,13 +191,13 @@ func (c *completion) concatenateParts(open upload) error {
 		setMetadata(&target.Attributes, core.ETagKey, etag)
 	}
 	if err := c.addObjectChecksum(&target.Attributes, open, c.list, parts); err != nil {
-		return err
+		return core.Attributes{}, err
 	}
 	_, err = uploads.Concatenate(c.ctx, c.Volume, target, parts)
 	if errors.Is(err, core.ErrContentMissing) {
 		err = invalidPart.errorf("a part was replaced during the completion: %v", err)
 	}
-	return err
+	return target.Attributes, err
 }
 
 // publishObject links the concatenation at the object's path. All attempts for one commit share an

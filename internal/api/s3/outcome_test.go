@@ -175,6 +175,35 @@ func TestCompletionReturnsTheETagOfAKeptImmutableObject(t *testing.T) {
 	})
 }
 
+func TestCompletionOverAnImmutableObjectVerifiesItsOwnChecksum(t *testing.T) {
+	runSimulation(t, func(s *simulation) {
+		require.NoError(s, s.abortUpload(s.upload))
+		require.NoError(s, s.completeUpload(s.appendParts(s.createUpload("key", "CRC32", "COMPOSITE"), uploadContent)))
+		s.setImmutability()
+		upload := s.appendParts(s.createUpload("key", "CRC32", "FULL_OBJECT"), uploadContent)
+		upload.ChecksumCRC32 = upload.MultipartUpload.Parts[0].ChecksumCRC32
+		for range 2 {
+			require.NoError(s, s.completeUpload(upload))
+		}
+		upload.ChecksumCRC32 = new("AAAAAA==")
+		s.requireCode("BadDigest", s.completeUpload(upload))
+	})
+}
+
+func TestUploadListingOmitsDirectoriesOfCompletedUploads(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"completed/key", "open/completed"} {
+		require.NoError(t, f.completeUpload(f.appendParts(f.createUpload(key, "", ""), uploadContent)))
+	}
+	f.createUpload("open/key", "", "")
+	listed, err := f.client.ListMultipartUploads(f.Context(), &sdk.ListMultipartUploadsInput{
+		Bucket: new(bucket), Delimiter: new("/"), MaxUploads: new(int32(1)),
+	})
+	require.NoError(t, err)
+	require.Len(t, listed.CommonPrefixes, 1)
+	require.Equal(t, "open/", *listed.CommonPrefixes[0].Prefix)
+}
+
 func TestRepeatedInvocationGetsTheFirstAnswer(t *testing.T) {
 	f := newFixture(t)
 	const object, source = "/" + bucket + "/key", "/" + bucket + "/source"

@@ -56,6 +56,8 @@ const (
 	// An open upload has neither the hash of a part list nor a commit ID.
 	uploadListHashKey = uploadStatePrefix + "list-hash"
 	uploadCommitIDKey = uploadStatePrefix + "commit-id"
+	// uploadCombinedKey is the checksum of a commit's parts. An immutable object may have kept another one.
+	uploadCombinedKey = uploadStatePrefix + "combined"
 	// A completed upload has the values for its response.
 	uploadCompletedKey = uploadStatePrefix + "completed"
 	uploadETagKey      = uploadStatePrefix + "etag"

@@ -103,10 +103,34 @@ func (c *call) listUploads() error {
 			return err
 		}
 		listing.Files = c.selectUnfinished(listing.Files)
+		if listing.Prefixes, err = c.selectUnfinishedPrefixes(listing.Prefixes); err != nil {
+			return err
+		}
 		result.addMarkers(listing, uploadMarkerPrefix+c.path)
 		request.After, request.Limit = listing.Next, result.MaxUploads-len(result.Uploads)-len(result.CommonPrefixes)
 	}
 	return c.writeResult("ListMultipartUploadsResult", result)
+}
+
+// selectUnfinishedPrefixes omits the prefixes under which selectUnfinished leaves no marker.
+func (c *call) selectUnfinishedPrefixes(prefixes []core.Path) (selected []core.Path, _ error) {
+	for _, prefix := range prefixes {
+		for request := (core.ListRequest{Prefix: prefix, Limit: 1}); ; {
+			listing, err := c.Volume.List(c.ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			hasUnfinished := len(c.selectUnfinished(listing.Files)) > 0
+			if hasUnfinished {
+				selected = append(selected, prefix)
+			}
+			request.Limit = min(4*request.Limit, core.MaxListLimit)
+			if request.After = listing.Next; hasUnfinished || listing.Next == "" {
+				break
+			}
+		}
+	}
+	return selected, nil
 }
 
 // selectUnfinished omits the markers of uploads whose objects are known to be linked. It decides no commit.
