@@ -49,6 +49,9 @@ func (s *save) prepareLink(evidence namespace.Evidence) {
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
 	s.link = namespace.LinkCall{Header: header, File: file, Evidence: evidence, Precondition: s.target.Precondition}
 	s.link.FallbackTrashAge = s.target.FallbackTrashAge
+	if file.Attributes.Expires != 0 {
+		s.link.SenderTime = core.NewTimestamp(s.config.Clock())
+	}
 }
 
 // buildAcquisition returns the argument of stepCommit.

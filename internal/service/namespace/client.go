@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -27,6 +28,8 @@ type LinkCall struct {
 	Refusal error
 	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
 	FallbackTrashAge time.Duration
+	// SenderTime, if nonzero, is the caller's time. If that is far behind the shard's, an expiring link expires later.
+	SenderTime core.Timestamp
 }
 
 // Linked is the result of a LinkCall. If that repeats an earlier command, File has the Ref and the content of that
@@ -66,6 +69,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 			request.File.Attributes = core.Attributes{}
 		}
 		request.RecordsTimes, request.FallbackTrashAge = true, link.FallbackTrashAge
+		request.SenderTime = link.SenderTime
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
 	results := make([]Linked, len(calls))
@@ -77,6 +81,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 			Ref: linked.Ref, Fingerprint: linked.Fingerprint, Size: linked.Size,
 			Modified: linked.Modified, MD5: linked.MD5,
 		}
+		file.Attributes.Expires = cmp.Or(linked.Expires, file.Attributes.Expires)
 		if linked.KeptAttributes != nil {
 			file.Attributes = *linked.KeptAttributes
 		}

@@ -251,8 +251,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -295,6 +295,11 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Origin.HasCopiedAttributes)
 	o = msgp.AppendBool(o, z.RecordsTimes)
 	o = msgp.AppendDuration(o, z.FallbackTrashAge)
+	o, err = z.SenderTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SenderTime")
+		return
+	}
 	return
 }
 
@@ -431,6 +436,14 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SenderTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SenderTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -453,15 +466,15 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
-	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.SenderTime.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -503,6 +516,11 @@ func (z *linkResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Origin.IsDeduplicated)
 	o = msgp.AppendBool(o, z.Origin.HasCopiedAttributes)
 	o = msgp.AppendBytes(o, z.CopiedAttributes)
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
 	return
 }
 
@@ -632,6 +650,14 @@ func (z *linkResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -652,7 +678,7 @@ func (z *linkResult) Msgsize() (s int) {
 	} else {
 		s += z.KeptAttributes.Msgsize()
 	}
-	s += 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.CopiedAttributes)
+	s += 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.CopiedAttributes) + z.Expires.Msgsize()
 	return
 }
 

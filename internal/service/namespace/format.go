@@ -70,6 +70,8 @@ type linkRequest struct {
 	RecordsTimes bool
 	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
 	FallbackTrashAge time.Duration
+	// SenderTime, if nonzero, is the time on the clock from which the coordinator computed File.Attributes.Expires.
+	SenderTime core.Timestamp
 }
 
 // Origin is what only the attempt that applies knows about its link. The result keeps it for the other attempts.
@@ -121,6 +123,8 @@ type linkResult struct {
 	Origin         Origin
 	// CopiedAttributes are the encoded attributes of a copy with an idempotency key.
 	CopiedAttributes []byte
+	// Expires, if nonzero, is the link's core.Attributes.Expires.
+	Expires core.Timestamp
 }
 
 // listRequest lists from the operation's key to the end of the prefix or of the shard.

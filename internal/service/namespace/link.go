@@ -10,6 +10,9 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
+// maxSenderLag exceeds the delay of a command. A coordinator whose time is further behind has a wrong clock.
+const maxSenderLag = 15 * time.Minute
+
 // linkWriter applies the commands that add and remove links.
 type linkWriter struct{ usage *usageIndexes }
 
@@ -69,6 +72,9 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 // setTimes completes the times of r.File, whose Path is not set yet. current is the link that it replaces, or nil.
 func (r *linkRequest) setTimes(path core.Path, current *core.File, now core.Timestamp) {
 	file := &r.File
+	if r.SenderTime != 0 && now > r.SenderTime.Add(maxSenderLag) {
+		file.Attributes.Expires += now - r.SenderTime
+	}
 	switch {
 	case file.Modified == 0 || file.Modified > now:
 		file.Modified = now
@@ -93,7 +99,7 @@ func (r *linkRequest) setTimes(path core.Path, current *core.File, now core.Time
 func newLinkResult(file *core.File, isOverwrite bool) linkResult {
 	return linkResult{
 		Ref: file.Ref, Fingerprint: file.Fingerprint, Size: file.Size, Modified: file.Modified, MD5: file.MD5,
-		IsOverwrite: isOverwrite,
+		IsOverwrite: isOverwrite, Expires: file.Attributes.Expires,
 	}
 }
 
