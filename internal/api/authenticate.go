@@ -33,7 +33,9 @@ func GetConnection(ctx context.Context) Connection {
 // Admit waits until the request in ctx may use the share of token, which the caller has verified. A
 // front end calls it once, before it does any work. The error is usually core.ErrOverloaded.
 func Admit(ctx context.Context, token *auth.Token) error {
-	tracing.GetTrace(ctx).SetToken(token.ID, token.Name)
+	trace := tracing.GetTrace(ctx)
+	trace.SetToken(token.ID, token.Name)
+	trace.SetReadCheck(func(prefix core.Path) bool { return token.HasGrantOn(auth.Read, prefix) })
 	if connection := GetConnection(ctx); connection != nil {
 		connection.MarkAuthenticated()
 	}

@@ -51,6 +51,19 @@ func TestUsageListsInheritedQuotas(t *testing.T) {
 	})
 }
 
+func TestRefusalHidesTheUsageOfAnInheritedQuota(t *testing.T) {
+	runPolicyTest(t, func(t *testing.T, f policyFixture) {
+		f.root.requireSuccess("PUT /v1/quotas?prefix=team&quota_bytes=10", "")
+		time.Sleep(time.Second)
+		f.root.requireSuccess("PUT /v1/files/teammate/file", "1234567")
+		time.Sleep(5 * time.Second)
+		f.root.requireRefusal(statusOverQuota, "holds 7 ", "PUT /v1/files/team/file", "12345")
+		response := f.team.sendRequest("PUT /v1/files/team/file", "12345")
+		require.Equal(t, statusOverQuota, response.Code)
+		require.NotContains(t, response.Body.String(), "holds 7 ")
+	})
+}
+
 func TestQuotaBoundsParts(t *testing.T) {
 	runPolicyTest(t, func(_ *testing.T, f policyFixture) {
 		f.setQuota(100)

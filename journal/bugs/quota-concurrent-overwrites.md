@@ -16,3 +16,13 @@ Unfinished uploads can hold as many bytes as all the objects that they replace.
 
 **Tests:** `TestOverlappingSavesOfOnePathMayDifferInSize`, `TestMeasurementOfAnotherVersionRefusesNoOverwrite`,
 `TestPartsMayReplaceSeveralObjectsAtOnce`.
+
+**Further finds,** by models' independent tests of the clients and of histories:
+
+- A save was credited with a concurrent save of its path twice, as a file and as a reservation, and so exceeded the quota. It now
+  gets the larger of the two credits (`TestLinkedSaveWithAReservationIsCreditedOnce`).
+- Overwrites reserve their full size while that fits, so those of one busy path got another save a 507. While a save waits for others,
+  they now read their paths and reserve only their growth. A 507 that no measurement supports needs 2 s and three polls in which
+  no save ended; otherwise the answer is 503 (`TestOverwritesOfOnePathRefuseNoOtherSave`).
+- A part within its object's size was exempt even beside the parts of deleted objects, so uploads had no bound. All uploads together
+  must now fit the quota, or the usage if that is higher (`TestPartsOfDeletedObjectsCountAgainstFurtherParts`).

@@ -60,6 +60,7 @@ type Trace struct {
 	mu      sync.Mutex
 	timers  []timer
 	summary Summary
+	mayRead func(prefix core.Path) bool
 }
 
 // Summary is what the front ends and the coordinator know of a request, and its HTTP exchange does not show.

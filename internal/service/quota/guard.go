@@ -10,6 +10,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -18,8 +19,10 @@ const (
 	pollInterval = time.Second
 	// pollTimeout covers the collector's current round and its next.
 	pollTimeout = 2*measureTimeout + 400*time.Millisecond
-	// maxPollCount bounds the polls for which one save waits while the file that it replaces is unchanged.
-	maxPollCount = 3
+	// A save that fits only without the node's other saves is refused after maxPollCount polls and minContentionWait,
+	// if neither they nor the file that it replaces have changed.
+	maxPollCount      = 3
+	minContentionWait = 2 * time.Second
 	// maxContendedPollCount bounds all of its polls.
 	maxContendedPollCount = 20
 )
@@ -51,6 +54,8 @@ func (c byteCounts) addBytes(path core.Path, byteCount int64) {
 type account struct {
 	wasPolled        bool
 	logical, uploads meter
+	// waiterCount counts the saves that wait for others. Meanwhile an overwrite reserves only its growth.
+	waiterCount int
 }
 
 // meter estimates a number of bytes. It counts a save twice if that overlapped the last poll.
@@ -60,6 +65,8 @@ type meter struct {
 	added int64
 	// reserved is the size of the saves in progress.
 	reserved int64
+	// finishedCount counts the reservations that have ended.
+	finishedCount int
 }
 
 func (m meter) estimateBytes() int64 { return m.measured + m.added + m.reserved }
@@ -110,7 +117,9 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 		return reservation, nil
 	}
 	var previousRef core.RefID
-	stablePollCount := 0
+	var awaited []*account
+	defer func() { g.addWaiter(-1, awaited...) }()
+	stablePollCount, previousFinishedCount, start := 0, 0, time.Now()
 	for pollCount := range maxContendedPollCount {
 		replaced, err := g.measureReplaced(ctx, charge)
 		if err != nil {
@@ -125,19 +134,34 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 		}
 		// If the path changed during the poll, the measurement may include another size than replaced.size.
 		if pollCount > 0 && (replaced.ref == previousRef || charge.Size > refused.policy.QuotaBytes) {
+			if refused.isMeasured || refused.finishedCount == previousFinishedCount {
+				stablePollCount++
+			}
+			isStable := stablePollCount >= maxPollCount && (refused.isMeasured || time.Since(start) >= minContentionWait)
 			// reserveWithinOwner may have counted a concurrent part twice.
-			isFinal := refused.isMeasured && charge.Size > replaced.ownerSize
-			if stablePollCount++; isFinal || stablePollCount == maxPollCount {
-				return Reservation{}, refused.buildError(charge.Size - replaced.size)
+			if isStable || refused.isMeasured && charge.Size > replaced.ownerSize {
+				return Reservation{}, refused.buildError(ctx, charge.Size-replaced.size)
 			}
 		}
-		previousRef = replaced.ref
+		if !refused.isMeasured {
+			awaited = append(awaited, refused.account)
+			g.addWaiter(1, refused.account)
+		}
+		previousRef, previousFinishedCount = replaced.ref, refused.finishedCount
 		if err := g.polls.awaitRound(ctx); err != nil {
 			return Reservation{}, err
 		}
 	}
-	return Reservation{}, fmt.Errorf("%w: path %q kept changing during %d measurements of its quota",
+	return Reservation{}, fmt.Errorf("%w: path %q or its prefix kept changing during %d measurements of its quota",
 		core.ErrUnavailable, charge.Path, maxContendedPollCount)
+}
+
+func (g *Guard) addWaiter(delta int, accounts ...*account) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, awaited := range accounts {
+		awaited.waiterCount += delta
+	}
 }
 
 // TryReserve is Reserve without a wait. It fails unless the save fits the node's present estimates.
@@ -150,13 +174,15 @@ func (g *Guard) TryReserve(charge Charge) (_ Reservation, isReserved bool) {
 type replacement struct {
 	ref             core.RefID
 	size, ownerSize int64
-	// isWithinOwner exempts a part from the quotas. It is still counted.
+	// isResolved is false if the path was not read.
+	isResolved bool
+	// isWithinOwner lets the uploads hold as many bytes as the objects could that they replace.
 	isWithinOwner bool
 }
 
 func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacement, error) {
 	file, err := g.findFile(ctx, charge.Path)
-	replaced := replacement{ref: file.Ref, size: file.GetLogicalSize()}
+	replaced := replacement{ref: file.Ref, size: file.GetLogicalSize(), isResolved: true}
 	if err != nil || charge.UploadOwner == "" {
 		return replaced, err
 	}
@@ -168,7 +194,7 @@ func (g *Guard) measureReplaced(ctx context.Context, charge Charge) (replacement
 	return replaced, err
 }
 
-// reserveWithinOwner admits a part, whatever other uploads hold, if all parts for its object fit that object's size.
+// reserveWithinOwner admits a part if all parts for its object fit that object's size.
 func (g *Guard) reserveWithinOwner(
 	ctx context.Context, charge Charge, replaced replacement,
 ) (_ Reservation, isReserved bool, _ error) {
@@ -177,7 +203,10 @@ func (g *Guard) reserveWithinOwner(
 	}
 	// The reservation precedes the measurement, so that a concurrent part is in at least one of the two sums.
 	replaced.isWithinOwner = true
-	reservation, _ := g.tryReserve(charge, replaced)
+	reservation, refused := g.tryReserve(charge, replaced)
+	if refused != nil {
+		return Reservation{}, false, nil
+	}
 	g.mu.Lock()
 	reservedBytes := g.reservedByOwner[charge.UploadOwner] - g.reservedByPath[charge.Path] + reservation.byteCount
 	g.mu.Unlock()
@@ -208,6 +237,7 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 	r.guard.addReservedBytes(r.charge, -r.byteCount)
 	for _, charged := range r.meters {
 		charged.reserved -= r.byteCount
+		charged.finishedCount++
 		if mayHaveLinked {
 			charged.added += r.byteCount
 		}
@@ -220,9 +250,16 @@ type refusal struct {
 	logicalBytes, uploadBytes int64
 	// isMeasured means that the save does not fit even without the node's recent saves.
 	isMeasured bool
+	account    *account
+	// finishedCount is that of the charged meter.
+	finishedCount int
 }
 
-func (r *refusal) buildError(growth int64) error {
+func (r *refusal) buildError(ctx context.Context, growth int64) error {
+	if !tracing.GetTrace(ctx).MayRead(r.policy.Prefix) {
+		return fmt.Errorf("%w: prefix %q may hold at most %d bytes, which the save would exceed",
+			core.ErrQuotaExceeded, r.policy.Prefix, r.policy.QuotaBytes)
+	}
 	uploads := ""
 	if r.uploadBytes > 0 {
 		uploads = fmt.Sprintf(" plus %d in unfinished uploads", r.uploadBytes)
@@ -250,6 +287,8 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement) (Reservation, *r
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	reservation := Reservation{ReplacedSize: replaced.size, charge: charge, guard: g, byteCount: growth}
+	// The replaced file may be that of a save which has linked and still has its reservation.
+	supersededBytes := max(g.reservedByPath[charge.Path]-replaced.size, 0)
 	for _, policy := range quotas {
 		usage := g.getAccount(policy.Prefix)
 		charged, uploads := &usage.logical, meter{}
@@ -257,16 +296,20 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement) (Reservation, *r
 			charged, uploads = &usage.uploads, usage.uploads
 		}
 		exceedsQuota := func(logicalBytes, otherBytes int64) bool {
+			if replaced.isWithinOwner {
+				return otherBytes > max(logicalBytes, policy.QuotaBytes)-growth
+			}
 			if charge.UploadOwner != "" {
 				logicalBytes = min(logicalBytes, policy.QuotaBytes)
 			}
 			return logicalBytes+otherBytes-replaced.ownerSize > policy.QuotaBytes-growth
 		}
-		if !replaced.isWithinOwner && (!usage.wasPolled ||
-			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-g.reservedByPath[charge.Path])) {
+		if !usage.wasPolled || usage.waiterCount > 0 && !replaced.isResolved ||
+			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-supersededBytes) {
 			return Reservation{}, &refusal{
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
 				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
+				account:    usage, finishedCount: charged.finishedCount,
 			}
 		}
 		reservation.meters = append(reservation.meters, charged)

@@ -1,0 +1,11 @@
+# A 507 revealed the usage of an inherited quota
+
+**Found by** a model's independent test of the clients.
+
+**Symptom.** The message of a refused save gave a job's token the exact usage of a parent prefix, which `du` hides from it.
+
+**Cause.** The quota guard did not know the request's token.
+
+**Fix.** The message has the usage only if the token can read the whole prefix. Whether a save fits is still visible, as it must be.
+
+**Test.** `TestRefusalHidesTheUsageOfAnInheritedQuota`.
