@@ -256,7 +256,7 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) 
 			described.Leader = node.ID
 			node.LeaderCount++
 		}
-		if replica.IsLearner {
+		if !descriptor.IsVoter(replica) {
 			described.Learners = append(described.Learners, replica.Node.String())
 			continue
 		}
@@ -271,7 +271,7 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) 
 		}
 	}
 	// An idle leader takes a while to notice that it has lost its quorum.
-	lacksQuorum := 2*len(silentVoters) >= len(described.Voters)
+	lacksQuorum := !descriptor.HasQuorumWithout(silentVoters)
 	isLeaderless := described.Leader == "" && !hasAnswered || lacksQuorum
 	isLeftNeighbor := func(other shard.Descriptor) bool {
 		return other.Kind == descriptor.Kind && other.End == descriptor.Start

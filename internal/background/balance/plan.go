@@ -27,6 +27,8 @@ const (
 	wait
 	addLearner
 	promoteLearner
+	// swapVoter replaces the voter on action.node by the learner.
+	swapVoter
 	removeReplica
 	transferLeadership
 )
@@ -83,6 +85,9 @@ func (p *planInput) planAction() action {
 		coverage.Mark("slow leader handed over")
 		return action{operation: transferLeadership, node: successor}
 	}
+	if p.descriptor.IsJoint() {
+		return p.planDeparture(voters, p.descriptor.GetOutgoingVoter().Node)
+	}
 	if len(learners) > 0 {
 		return p.planLearner(learners[0], voters)
 	}
@@ -116,15 +121,17 @@ func (p *planInput) planAction() action {
 func (p *planInput) planLearner(learner core.Member, voters []core.Member) action {
 	switch {
 	case p.isCurrent[learner.ID] && learner.Role == core.Active:
-		// A promotion may enlarge the quorum, so a voter that is gone leaves first. So does one on the learner's
-		// host, whose crash would otherwise take two votes. Any other dead voter may return, and stays.
+		// A promotion may enlarge the quorum, so a voter that is gone leaves first. A dead one may return, and stays.
 		next := action{operation: promoteLearner, node: learner.ID}
 		for _, voter := range voters {
-			if voter.Host != learner.Host && (voter.Role != core.Removed || voter.ID == p.leader) {
+			switch isGone := voter.Role == core.Removed && voter.ID != p.leader; {
+			case isGone:
+			case voter.Host != learner.Host:
 				continue
-			}
-			if len(voters) == 1 { // the host of one of the two has changed
+			case len(voters) == 1: // the host of one of the two has changed
 				return action{operation: removeReplica, node: learner.ID}
+			default: // The crash of the host would take two votes after a promotion.
+				return action{operation: swapVoter, node: voter.ID}
 			}
 			if next = p.planRemoval(voters, voter.ID); next.operation != wait {
 				break
@@ -148,6 +155,11 @@ func (p *planInput) planRemoval(voters []core.Member, removed core.NodeID) actio
 	if !p.hasQuorumWithout(voters, removed) {
 		return action{operation: wait}
 	}
+	return p.planDeparture(voters, removed)
+}
+
+// planDeparture removes a replica, after a handover to one of voters if it leads.
+func (p *planInput) planDeparture(voters []core.Member, removed core.NodeID) action {
 	if removed != p.leader {
 		return action{operation: removeReplica, node: removed}
 	}
@@ -194,7 +206,7 @@ func (p *planInput) getLoad(member core.Member) int {
 }
 
 // chooseCandidate returns the best node for a new replica, on a host that none of kept is on. It avoids the hosts of
-// the other voters that run, because a move within a host takes a vote away before it adds one.
+// the other voters that run, because a move within a host needs a joint configuration.
 func (p *planInput) chooseCandidate(kept, voters []core.Member) (core.Member, bool) {
 	running := slices.DeleteFunc(slices.Clone(voters), func(voter core.Member) bool { return !p.isAvailable(voter) })
 	var candidates []core.Member

@@ -26,7 +26,7 @@ func parsePlanInput(t *testing.T, text string) *planInput {
 			switch name, value, _ := strings.Cut(attribute, "="); name {
 			case "voter", "learner":
 				p.descriptor.Replicas = append(p.descriptor.Replicas,
-					shard.Replica{Node: id, IsLearner: name == "learner"})
+					shard.Replica{ID: shard.ReplicaID(id), Node: id, IsLearner: name == "learner"})
 			case "host":
 				member.Host = value
 			case "zone":
@@ -111,10 +111,10 @@ func TestPlanAction(t *testing.T) {
 		"voter, voter, voter, voter, voter, spare":  {},
 		"voter, voter, voter, spare, spare, spare":  {},
 
-		"voter, voter, voter dead, learner host=3":                             {removeReplica, 3, false},
-		"voter, voter, voter dead current, learner host=3":                     {removeReplica, 3, false},
-		"voter, voter dead, voter dead current, learner host=3":                {operation: wait},
-		"voter, voter dead current, voter removed, learner host=2":             {removeReplica, 3, false},
+		"voter, voter, voter dead, learner host=3":                             {swapVoter, 3, false},
+		"voter, voter, voter dead current, learner host=3":                     {swapVoter, 3, false},
+		"voter, voter dead, voter dead current, learner host=3":                {swapVoter, 3, false},
+		"voter, voter dead current, voter removed, learner host=2":             {swapVoter, 2, false},
 		"voter, voter, voter, spare, spare loaded, spare loaded, spare loaded": {addLearner, 4, false},
 	} {
 		require.Equal(t, expected, parsePlanInput(t, nodes).planAction(), nodes)
@@ -181,10 +181,17 @@ func (p *planInput) applyNextAction() bool {
 	switch next.operation {
 	case addLearner, promoteLearner:
 		p.descriptor.Replicas = slices.Concat(others, []shard.Replica{
-			{Node: next.node, IsLearner: next.operation == addLearner},
+			{ID: shard.ReplicaID(next.node), Node: next.node, IsLearner: next.operation == addLearner},
 		})
+	case swapVoter:
+		for index, replica := range p.descriptor.Replicas {
+			if replica.IsLearner {
+				p.descriptor.Outgoing, p.descriptor.Incoming = shard.ReplicaID(next.node), replica.ID
+			}
+			p.descriptor.Replicas[index].IsLearner = replica.Node == next.node
+		}
 	case removeReplica:
-		p.descriptor.Replicas = others
+		p.descriptor.Replicas, p.descriptor.Outgoing, p.descriptor.Incoming = others, 0, 0
 	case transferLeadership:
 		p.leader = next.node
 	}

@@ -1,22 +1,21 @@
 package balance
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/core/redundancy"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 func TestNoPromotionGivesAHostTwoVoters(t *testing.T) {
 	for nodes, expected := range map[string]action{
-		"voter, voter, voter draining, learner host=3":             {removeReplica, 3, false},
-		"voter, voter, voter, learner host=3":                      {removeReplica, 3, false},
-		"voter, voter draining, learner host=2":                    {removeReplica, 2, false},
-		"voter, voter lagging, voter draining, learner host=3":     {operation: wait},
-		"voter draining, voter leading, voter, learner host=1":     {transferLeadership, 3, false},
+		"voter, voter, voter draining, learner host=3":             {swapVoter, 3, false},
+		"voter, voter, voter, learner host=3":                      {swapVoter, 3, false},
+		"voter, voter draining, learner host=2":                    {swapVoter, 2, false},
+		"voter, voter lagging, voter draining, learner host=3":     {swapVoter, 3, false},
+		"voter draining, voter leading, voter, learner host=1":     {swapVoter, 1, false},
+		"voter, voter, voter removed, learner host=3":              {removeReplica, 3, false},
 		"voter, learner host=1":                                    {removeReplica, 2, false},
 		"voter, voter, voter draining, spare host=3, spare loaded": {addLearner, 5, false},
 	} {
@@ -25,17 +24,25 @@ func TestNoPromotionGivesAHostTwoVoters(t *testing.T) {
 }
 
 func TestMoveWithinAHostToleratesEveryCrash(t *testing.T) {
-	var violation error
-	for p := parsePlanInput(t, "voter, voter, voter draining, spare host=3"); p.applyNextAction(); {
-		var hosts []string
-		for _, replica := range p.descriptor.Replicas {
-			if !replica.IsLearner {
-				hosts = append(hosts, p.members[replica.Node].Host)
+	for nodes, drained := range map[string]core.NodeID{
+		"voter, voter, voter draining, spare host=3": 3,
+		"voter draining, voter, voter, spare host=1": 1,
+	} {
+		p := parsePlanInput(t, nodes)
+		for stepCount := 0; p.applyNextAction(); stepCount++ {
+			require.Less(t, stepCount, 10, nodes)
+			nodesByHost := map[string][]core.NodeID{}
+			for id, member := range p.members {
+				nodesByHost[member.Host] = append(nodesByHost[member.Host], id)
 			}
+			for host, crashed := range nodesByHost {
+				require.True(t, p.descriptor.HasQuorumWithout(crashed), "host %s of %+v", host, p.descriptor)
+			}
+			_, isLeaderMember := p.descriptor.FindReplica(p.leader)
+			require.True(t, isLeaderMember, nodes)
 		}
-		if redundancy.CountFatalFailures(hosts, len(hosts)/2+1) == 1 {
-			violation = fmt.Errorf("the crash of one host takes the quorum of the voters on the hosts %q", hosts)
-		}
+		_, isMember := p.descriptor.FindReplica(drained)
+		require.False(t, isMember, nodes)
+		require.Equal(t, 3, p.descriptor.CountVoters(), nodes)
 	}
-	knownbug.Expect(t, violation)
 }

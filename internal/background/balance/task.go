@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -192,6 +193,9 @@ func (t *task) executeAction(ctx context.Context, descriptor *shard.Descriptor, 
 		return t.leader.AddLearner(ctx, descriptor.Generation, next.node)
 	case promoteLearner:
 		return t.leader.PromoteLearner(ctx, descriptor.Generation, replica)
+	case swapVoter:
+		index := slices.IndexFunc(descriptor.Replicas, func(member shard.Replica) bool { return member.IsLearner })
+		return t.leader.SwapVoter(ctx, descriptor.Generation, replica, descriptor.Replicas[index])
 	case removeReplica:
 		return t.leader.RemoveReplica(ctx, descriptor.Generation, replica)
 	default:

@@ -55,8 +55,8 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	position := Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
 	var results []result
 	switch {
-	case raftEntry.GetType() == raftpb.EntryConfChange:
-		a.applyReplicaChange(position, data)
+	case isConfChange(raftEntry):
+		a.applyReplicaChange(position, raftEntry)
 	case len(data) > 0:
 		results = a.applyProposal(data)
 	}

@@ -73,8 +73,8 @@ func (z Counters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, string(z.Start))
@@ -92,6 +92,8 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Origin.Term)
 	o = msgp.AppendUint64(o, z.Origin.Index)
+	o = msgp.AppendUint64(o, uint64(z.Outgoing))
+	o = msgp.AppendUint64(o, uint64(z.Incoming))
 	return
 }
 
@@ -215,6 +217,30 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outgoing")
+				return
+			}
+			z.Outgoing = ReplicaID(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incoming")
+				return
+			}
+			z.Incoming = ReplicaID(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -233,7 +259,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2404,8 +2430,8 @@ func (z *remnant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Generation)
 	o, err = z.Replica.MarshalMsg(o)
 	if err != nil {
@@ -2413,6 +2439,7 @@ func (z *replicaChange) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsRemoval)
+	o = msgp.AppendUint64(o, uint64(z.Outgoing))
 	return
 }
 
@@ -2449,6 +2476,18 @@ func (z *replicaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outgoing")
+				return
+			}
+			z.Outgoing = ReplicaID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2463,7 +2502,7 @@ func (z *replicaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replicaChange) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Replica.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Replica.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -53,10 +53,14 @@ func (d *Descriptor) CountVoters() int {
 func (d *Descriptor) buildConfState() *raftpb.ConfState {
 	confState := &raftpb.ConfState{}
 	for _, replica := range d.Replicas {
-		if replica.IsLearner {
+		if !d.IsVoter(replica) {
 			confState.Learners = append(confState.Learners, uint64(replica.ID))
-		} else {
-			confState.Voters = append(confState.Voters, uint64(replica.ID))
+		}
+	}
+	voterLists := []*[]uint64{&confState.Voters, &confState.VotersOutgoing}
+	for index, voters := range d.listConfigurations() {
+		for _, voter := range voters {
+			*voterLists[index] = append(*voterLists[index], uint64(voter.ID))
 		}
 	}
 	return confState

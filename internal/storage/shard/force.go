@@ -104,10 +104,11 @@ func (d *Descriptor) listReplicasExcept(lost []core.NodeID) []Replica {
 	return slices.DeleteFunc(slices.Clone(d.Replicas), isLost)
 }
 
-// HasQuorumWithout reports whether a majority of the voters is on other nodes than lost.
+// HasQuorumWithout reports whether a majority of the voters of each configuration is on other nodes than lost.
 func (d *Descriptor) HasQuorumWithout(lost []core.NodeID) bool {
-	remaining := Descriptor{Replicas: d.listReplicasExcept(lost)}
-	return remaining.CountVoters() > d.CountVoters()/2
+	return !slices.ContainsFunc(d.listConfigurations(), func(voters []Replica) bool {
+		return len((&Descriptor{Replicas: voters}).listReplicasExcept(lost)) <= len(voters)/2
+	})
 }
 
 // rankSurvivors returns the remaining replicas, longest log first, or none if they form a quorum.
@@ -225,6 +226,9 @@ func (a *application) applyForce(force *forceRequest) (codec.Empty, error) {
 		return codec.Empty{}, err
 	}
 	generation := a.descriptor.Generation
+	if a.descriptor.IsJoint() {
+		a.replica.updateReplicas(&replicaChange{Replica: a.descriptor.GetOutgoingVoter(), IsRemoval: true})
+	}
 	for _, survivor := range force.Survivors {
 		a.replica.updateReplicas(&replicaChange{Replica: survivor})
 	}

@@ -52,6 +52,9 @@ type Descriptor struct {
 	Replicas   []Replica
 	// Origin is the entry of this shard's log that last changed Replicas, or zero.
 	Origin Position
+	// Outgoing and Incoming are zero unless the configuration is joint (joint.go).
+	Outgoing ReplicaID
+	Incoming ReplicaID
 }
 
 // Counters summarize a shard's contents. Their sum over all shards of a kind is exact; a split
@@ -275,6 +278,8 @@ type replicaChange struct {
 	Generation uint64
 	Replica    Replica
 	IsRemoval  bool
+	// Outgoing, if nonzero, is the voter that Replica replaces through a joint configuration.
+	Outgoing ReplicaID
 }
 
 type splitRequest struct {

@@ -93,14 +93,14 @@ func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, other
 
 func (s *survey) isLost(node core.NodeID) bool { return slices.Contains(s.lost, node) }
 
-// computeBounds needs answers from a majority of the voters, not counting self: every quorum that
-// self was ever part of then has another member among them.
+// computeBounds needs answers from a majority of the voters of each configuration, not counting self: every
+// quorum that self was ever part of then has another member among them.
 func (s *survey) computeBounds(self ReplicaID) bounds {
 	var computed bounds
 	var leaderTerm uint64
 	otherCount, reportCount := 0, 0
 	for _, member := range s.descriptor.Replicas {
-		if member.ID == self || member.IsLearner {
+		if member.ID == self || !s.descriptor.IsVoter(member) {
 			continue
 		}
 		otherCount++
@@ -121,8 +121,14 @@ func (s *survey) computeBounds(self ReplicaID) bounds {
 		}
 	}
 	own, isMember := s.descriptor.findReplicaByID(self)
-	computed.isProven = isMember && otherCount-len(computed.awaited) >= min(s.descriptor.CountVoters()/2+1, otherCount)
-	hasNeverVoted := own.IsLearner && leaderTerm == computed.abstainTerm
+	computed.isProven = isMember
+	for _, voters := range s.descriptor.listConfigurations() {
+		majority := len(voters)/2 + 1
+		others := slices.DeleteFunc(voters, func(member Replica) bool { return member.ID == self })
+		answerCount := len((&Descriptor{Replicas: others}).listReplicasExcept(computed.awaited))
+		computed.isProven = computed.isProven && answerCount >= min(majority, len(others))
+	}
+	hasNeverVoted := !s.descriptor.IsVoter(own) && leaderTerm == computed.abstainTerm
 	if reportCount < otherCount && !hasNeverVoted {
 		// A voter that did not report may hold this replica's vote for the next term.
 		computed.abstainTerm++

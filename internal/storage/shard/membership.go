@@ -8,10 +8,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/core/coverage"
 )
 
 // maxCurrentLag is the number of committed entries that a current replica may lack.
@@ -61,7 +61,7 @@ func (l *Leader) changeReplicas(ctx context.Context, change *replicaChange) erro
 	r.postFunction(func() {
 		r.markActive()
 		isProposed := r.isSettledLeader() && change.isValid(&r.state) &&
-			r.raft.ProposeConfChange(change.toRaft()) == nil
+			r.raft.ProposeConfChange(change.toRaft(&r.state.Descriptor)) == nil
 		if r.trackProposal([]*submission{submitted}, isProposed); isProposed {
 			r.leadership.changeIndex = r.leadership.lastIndex
 			r.descriptorIndex.Store(r.leadership.lastIndex)
@@ -90,13 +90,22 @@ func (c *replicaChange) isValid(current *state) bool {
 	if c.Generation != current.Descriptor.Generation || c.Replica.ID == current.Self {
 		return false
 	}
-	if c.Replica.IsLearner && !c.IsRemoval {
+	switch {
+	case current.Descriptor.IsJoint():
+		return c.IsRemoval && c.Replica.ID == current.Descriptor.Outgoing
+	case c.Outgoing != 0:
+		return existing.ID == c.Replica.ID && c.isValidSwap(&current.Descriptor)
+	case c.Replica.IsLearner && !c.IsRemoval:
 		return !exists
 	}
 	return existing.ID == c.Replica.ID
 }
 
-func (c *replicaChange) toRaft() *raftpb.ConfChange {
+// toRaft returns the change to the configuration of current.
+func (c *replicaChange) toRaft(current *Descriptor) raftpb.ConfChangeI {
+	if c.Outgoing != 0 || current.IsJoint() {
+		return c.toJointChange()
+	}
 	changeType := raftpb.ConfChangeAddNode
 	if c.IsRemoval {
 		changeType = raftpb.ConfChangeRemoveNode
@@ -107,11 +116,11 @@ func (c *replicaChange) toRaft() *raftpb.ConfChange {
 }
 
 // applyReplicaChange applies a configuration entry, unless a split or merge came before it.
-func (a *application) applyReplicaChange(position Position, data []byte) {
-	var confChange raftpb.ConfChange
+func (a *application) applyReplicaChange(position Position, raftEntry *raftpb.Entry) {
 	var change replicaChange
-	a.recordError(proto.Unmarshal(data, &confChange))
-	a.Decode(confChange.GetContext(), &change)
+	encoded, err := decodeChangeContext(raftEntry)
+	a.recordError(err)
+	a.Decode(encoded, &change)
 	if a.err == nil && change.Generation == a.descriptor.Generation {
 		a.replica.updateReplicas(&change)
 		a.descriptor.Origin = position
@@ -121,6 +130,7 @@ func (a *application) applyReplicaChange(position Position, data []byte) {
 // updateReplicas makes the same change to the descriptor and to Raft's configuration.
 func (r *replica) updateReplicas(change *replicaChange) {
 	descriptor := &r.state.Descriptor
+	confChange := change.toRaft(descriptor)
 	descriptor.Generation++
 	descriptor.Replicas = slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member Replica) bool {
 		return member.ID == change.Replica.ID
@@ -130,5 +140,11 @@ func (r *replica) updateReplicas(change *replicaChange) {
 	} else {
 		descriptor.Replicas = append(descriptor.Replicas, change.Replica)
 	}
-	r.raft.ApplyConfChange(change.toRaft())
+	descriptor.Outgoing, descriptor.Incoming = change.Outgoing, 0
+	if descriptor.IsJoint() {
+		coverage.Mark("voter moved within a host")
+		descriptor.Incoming = change.Replica.ID
+		descriptor.Replicas[slices.Index(descriptor.Replicas, descriptor.GetOutgoingVoter())].IsLearner = true
+	}
+	r.raft.ApplyConfChange(confChange)
 }

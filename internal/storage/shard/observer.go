@@ -84,7 +84,7 @@ func (r *replica) notifyObserver(appended []*raftpb.Entry) {
 }
 
 func classifyEntry(raftEntry *raftpb.Entry) EntryEffect {
-	if raftEntry.GetType() == raftpb.EntryConfChange {
+	if isConfChange(raftEntry) {
 		return ChangesMembers
 	}
 	var proposed proposal

@@ -112,10 +112,11 @@ func (r *Router) confirmTerm(round *witnessRound, leader *termReport) bool {
 	})
 }
 
-// reportTerm returns nil unless the replica is a voter at generation that remembers all its votes.
+// reportTerm returns nil unless the replica is a voter at generation that remembers all its votes. The witnesses of a
+// joint descriptor would be a majority only of its new configuration.
 func (r *replica) reportTerm(current *view, generation uint64) *termReport {
 	descriptor := &current.state.Descriptor
-	if descriptor.Generation != generation || current.isRecovering || r.ctx.Err() != nil {
+	if descriptor.Generation != generation || descriptor.IsJoint() || current.isRecovering || r.ctx.Err() != nil {
 		return nil
 	}
 	incarnations := r.store.endpoint.Incarnations()
