@@ -20,6 +20,6 @@ nodes. Hosts that stay cut off cannot know, and serve their own clients until th
 **Faults of the first version,** found by a model's independent test of it:
 
 - A member relayed a lost node's own, mistaken declaration, which evicted the real cluster. Each loss now names the node that declared it, and
-  is ignored where that node is lost (`TestLostNodeCannotEvictOthersThroughAMember`). The relaying member itself must be emptied.
+  is ignored where that node is lost (`TestLostNodeCannotEvictOthersThroughAMember`). The relaying member itself [must be emptied](conflicting-recovery-evicted-the-cluster.md).
 - Hosts that had joined the lost side kept its control shard running. Their leader now adopts the newer lineage of a member that it calls
   (`TestNodesThatJoinedTheLostSideRejoinTheSurvivors`).

@@ -137,7 +137,7 @@ func acceptRequest[H any](e *Endpoint, request []byte, header *requestHeader) (h
 	if err := e.checkHeader(header); err != nil {
 		return handler, nil, err
 	}
-	if err := e.checkLosses(header.From); err != nil {
+	if err := e.checkPeer(header.From); err != nil {
 		return handler, nil, fmt.Errorf("%w: %w", core.ErrUnavailable, err)
 	}
 	if !e.incarnations.Observe(header.getSender()) {
@@ -202,11 +202,11 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 	if err != nil {
 		return fmt.Errorf("decode response header: %w", err)
 	}
-	if !e.losses.Contains(header.From.Node) {
-		e.losses.AddDeclarations(header.LostNodes)
+	if len(header.LostNodes) > 0 {
+		e.losses.mergeFrom(header.From.Node, header.LostNodes)
 	}
 	// The request may have taken effect, so this error has no class, like that of a lost response.
-	if err := e.checkLosses(header.From.Node); err != nil {
+	if err := e.checkPeer(header.From.Node); err != nil {
 		return err
 	}
 	if header.Successor != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -13,6 +14,9 @@ import (
 var (
 	// ErrPeerLost marks the failure of an exchange with a node that was declared lost.
 	ErrPeerLost = errors.New("the peer was declared lost")
+	// ErrConflictingLosses marks the failure of an exchange with a node that follows a lost node's declaration.
+	ErrConflictingLosses = errors.New("the peer and this node took part in conflicting runs of `recover declare-lost`; " +
+		"keep the nodes of one, and start those of the other with empty data directories")
 	errSelfLost = errors.New("this node was declared lost")
 )
 
@@ -21,13 +25,15 @@ var (
 // the response has the receiver's set if that differs. The zero value is not usable. It is safe for concurrent use.
 type Losses struct{ current atomic.Pointer[lossSet] }
 
-// lossSet is an immutable version of Losses.
+// lossSet is a version of Losses. Only conflicting changes.
 type lossSet struct {
 	// declarations and their nodes are sorted.
 	declarations []Loss
 	nodes        []core.NodeID
 	digest       uint64
 	replaced     chan struct{}
+	// conflicting has a core.NodeID for each peer whose declarations conflict with this version.
+	conflicting sync.Map
 }
 
 func newLosses() *Losses {
@@ -78,6 +84,26 @@ func (l *Losses) AddDeclarations(declarations []Loss) {
 	}
 }
 
+// mergeFrom is AddDeclarations for the set of peer. It adds nothing, and refuses peer from then on, if that has a loss
+// which only lost nodes have declared. The shards of peer may have been forced without a node that runs here, and
+// their generations would supersede the current ones.
+func (l *Losses) mergeFrom(peer core.NodeID, declarations []Loss) {
+	current := l.current.Load()
+	isConflict := func(loss Loss) bool {
+		return l.Contains(loss.DeclaredBy) && !l.Contains(loss.Node) &&
+			!slices.ContainsFunc(declarations, func(other Loss) bool {
+				return other.Node == loss.Node && other.DeclaredBy != 0 && !l.Contains(other.DeclaredBy)
+			})
+	}
+	switch {
+	case l.Contains(peer):
+	case slices.ContainsFunc(declarations, isConflict):
+		current.conflicting.Store(peer, struct{}{})
+	default:
+		l.AddDeclarations(declarations)
+	}
+}
+
 // Contains reports whether node was declared lost.
 func (l *Losses) Contains(node core.NodeID) bool {
 	_, isFound := slices.BinarySearch(l.current.Load().nodes, node)
@@ -94,6 +120,15 @@ func (l *Losses) ListDeclarations() []Loss { return l.current.Load().declaration
 func (l *Losses) Changed() <-chan struct{} { return l.current.Load().replaced }
 
 func (l *Losses) getDigest() uint64 { return l.current.Load().digest }
+
+// checkPeer is checkLosses for a received message. It also refuses a peer with conflicting declarations, which is
+// still called, because its response may show that the conflict has ended.
+func (e *Endpoint) checkPeer(peer core.NodeID) error {
+	if _, isConflicting := e.losses.current.Load().conflicting.Load(peer); isConflicting {
+		return fmt.Errorf("node %s: %w", peer, ErrConflictingLosses)
+	}
+	return e.checkLosses(peer)
+}
 
 // checkLosses returns an error without a class if peer or the local node was declared lost.
 func (e *Endpoint) checkLosses(peer core.NodeID) error {

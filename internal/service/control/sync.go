@@ -80,6 +80,7 @@ func (s *Service) syncFromPeers(ctx context.Context, addresses []string) error {
 // callSilentMembers is the control leader's Task that gives its address to the members that are not
 // alive. A member that kept its own address while all others moved has no other way to find them.
 func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
+	warning := rate.Sometimes{Interval: warningInterval}
 	for core.Sleep(ctx, core.ComputeTickDelay(maxSuspectTimeout)) {
 		var addresses []string
 		for _, member := range s.listPresentMembers() {
@@ -88,7 +89,10 @@ func (s *Service) callSilentMembers(ctx context.Context, _ *shard.Leader) {
 			}
 		}
 		for _, address := range s.samplePeers(addresses) {
-			_ = s.callSilentMember(ctx, address) // most such members are down
+			// Most such members are down.
+			if err := s.callSilentMember(ctx, address); errors.Is(err, rpc.ErrConflictingLosses) {
+				warning.Do(func() { s.config.Logger.Warn("a member cannot rejoin", "address", address, "error", err) })
+			}
 		}
 	}
 }
