@@ -141,7 +141,7 @@ func TestFindsPlantedDamage(t *testing.T) {
 
 		"ref without link": {func(f *fixture) error {
 			f.ref.ID[0]++
-			return f.index.RestoreRefs(f.Context(), []index.Ref{f.ref})
+			return f.index.RestoreRefs(f.Context(), []index.Ref{f.ref}, nil)
 		}, []fsck.Problem{fsck.OrphanedRefs}},
 
 		"undelivered acquisition": {func(f *fixture) error {

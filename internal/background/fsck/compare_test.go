@@ -101,7 +101,7 @@ func TestAuditReleasesOnlyOrphansAndRecordsEachDamagedShard(t *testing.T) {
 		for position := range orphans {
 			orphans[position].ID = core.NewID[core.RefID]()
 		}
-		require.NoError(t, f.index.RestoreRefs(t.Context(), orphans))
+		require.NoError(t, f.index.RestoreRefs(t.Context(), orphans, nil))
 		lost := []index.Ref{refs[0], refs[1], refs[linkCount-1]}
 		require.NotContains(t, f.index.ReleaseRefs(t.Context(), lost), false)
 		time.Sleep(2 * auditInterval)

@@ -54,7 +54,11 @@ func (s *Service) restoreRefs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.index.RestoreRefs(ctx, missing); err != nil {
+		sizes := map[core.Fingerprint]int64{}
+		for _, link := range links {
+			sizes[link.Value.Fingerprint] = link.Value.Size
+		}
+		if err := s.index.RestoreRefs(ctx, missing, sizes); err != nil {
 			return err
 		}
 	}

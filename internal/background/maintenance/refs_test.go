@@ -21,7 +21,7 @@ func TestOrphanedRefDoesNotOutlastAResumptionAndRestart(t *testing.T) {
 		putFile(t, member, 0)
 		require.NoError(t, member.Control.RecordLoss(t.Context(), nil))
 		orphan := index.Ref{Fingerprint: sha256.Sum256(makeContent(0)), ID: core.NewID[core.RefID](), Path: "lost"}
-		require.NoError(t, index.NewClient(member.Router).RestoreRefs(t.Context(), []index.Ref{orphan}))
+		require.NoError(t, index.NewClient(member.Router).RestoreRefs(t.Context(), []index.Ref{orphan}, nil))
 		time.Sleep(time.Minute)
 
 		require.NoError(t, member.ResumeReclamation(t.Context()))

@@ -69,15 +69,16 @@ func (c *Client) requestEntries(
 	return answers
 }
 
-// RestoreRefs adds those of refs that their entries lack. No acquisition of one may be queued.
-func (c *Client) RestoreRefs(ctx context.Context, refs []Ref) error {
+// RestoreRefs adds those of refs that their entries lack. No acquisition of one may be queued. A content in
+// sizes that has no entry gets one without blobs.
+func (c *Client) RestoreRefs(ctx context.Context, refs []Ref, sizes map[core.Fingerprint]int64) error {
 	calls := make([]shard.Call[acquireRequest, codec.Empty], len(refs))
 	epoch := c.router.Endpoint().Epochs().Now()
 	for index, ref := range refs {
 		calls[index].Header = shard.Header{
 			Key: EncodeKey(ref.Fingerprint), ID: core.NewID[core.CommandID](), Epoch: epoch,
 		}
-		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path}
+		calls[index].Request = acquireRequest{Ref: ref.ID, Path: ref.Path, Commit: commitRequest{Size: sizes[ref.Fingerprint]}}
 	}
 	restoreRefCommand.CallBatch(ctx, c.router, calls)
 	for _, call := range calls {

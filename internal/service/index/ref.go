@@ -66,9 +66,17 @@ func findAcquireResult(reader *shard.Reader, header shard.Header, _ *acquireRequ
 	return nil
 }
 
-// applyRestoreRef is applyAcquire for a ref that the index may have already.
+// applyRestoreRef is applyAcquire for a ref that the index may have already. If request has a size, which it lacks
+// before format 4, a missing entry is created without blobs. The ref then keeps the blobs of a later save.
 func applyRestoreRef(tx *shard.Transaction, key shard.Key, request *acquireRequest) (codec.Empty, error) {
 	if tx.Has(shard.Row{Table: refTable, Key: key, ID: request.Ref}) {
+		return codec.Empty{}, nil
+	}
+	if _, exists := getEntry(&tx.Reader, key); !exists && request.Commit.Size > 0 {
+		entry := Entry{Size: request.Commit.Size, IsNew: true}
+		tx.Counters().Add(entry.measureCounters())
+		insertRef(tx, key, &entry, request.Ref, request.Path)
+		requestRepair(tx, key, core.BlobID(request.Ref)) // which reports the content as lost
 		return codec.Empty{}, nil
 	}
 	return applyAcquire(tx, key, request)
