@@ -12,3 +12,7 @@ peaks at 373 MiB after 122,400 saves, against 337 MiB with all hosts up.
 **Cost.** A host that returns needs snapshots sooner.
 
 **Test.** `TestLogsForADeadVoterShareOneLimit`.
+
+**Fault of the first version,** suspected by a model's reading of it. A share can be less than a busy shard writes during one snapshot, so the follower
+found the log truncated and needed the next. A shard is now exempt from its share during a transfer and for 5 s after it, and keeps its
+own limit of 32 MiB (`TestLogBeyondItsShareOutlastsASnapshot`). A node sends at most four snapshots at a time.

@@ -71,6 +71,8 @@ func TestJointShardNeedsBothMajorities(t *testing.T) {
 	runJointCluster(t, func(c *testCluster) {
 		time.Sleep(time.Second)
 		c.requireCounter("a", 1)
+		leader := c.findLeader("")
+		require.Nil(c, leader.replica.reportLeaderTerm(leader.GetStatus().Descriptor.Generation), "reads use witnesses")
 		c.crashNode(2)
 		c.crashNode(3)
 		_, err := c.readCounter("a")

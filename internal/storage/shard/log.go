@@ -209,7 +209,9 @@ func (r *replica) countLogBytes(byteCount int) int64 {
 // exceedsLogShare reports whether all logs together exceed Config.MaxTotalLogBytes, and this one its equal share.
 func (r *replica) exceedsLogShare() bool {
 	limit := r.store.config.MaxTotalLogBytes
-	return r.countLogBytes(r.appliedLogBytes) > limit && int64(r.appliedLogBytes*len(r.store.listReplicas())) > limit
+	// A share can be less than a busy shard writes during one snapshot, which would then be repeated without end.
+	return r.countLogBytes(r.appliedLogBytes) > limit && r.acceptedSnapshotCount.Load() == 0 &&
+		int64(r.appliedLogBytes*len(r.store.listReplicas())) > limit
 }
 
 // truncateLog removes the applied entries that every replica has, and further ones while the log exceeds

@@ -38,6 +38,8 @@ type replica struct {
 	term atomic.Uint64
 	// descriptorIndex is the index of the last change of the descriptor that the replica has proposed.
 	descriptorIndex atomic.Uint64
+	// acceptedSnapshotCount counts the outgoing snapshots whose receivers may need the log that follows them.
+	acceptedSnapshotCount atomic.Int32
 
 	mu       sync.Mutex
 	inbox    inbox

@@ -20,6 +20,8 @@ const (
 	// snapshotStallTimeout ends a transfer in which no batch moves.
 	snapshotStallTimeout = 10 * time.Second
 	snapshotRetryTicks   = 3
+	// snapshotCatchUpTicks is how long a follower gets to fetch the log that follows its snapshot.
+	snapshotCatchUpTicks = 50
 	maxOutgoingSnapshots = 4
 )
 
@@ -76,6 +78,10 @@ func (r *replica) sendSnapshot(to Replica) (err error) {
 	}
 	defer stream.Close()
 	if err = stream.ReceiveMessage(&codec.Empty{}); err == nil {
+		r.acceptedSnapshotCount.Add(1)
+		defer func() {
+			time.AfterFunc(snapshotCatchUpTicks*r.store.config.TickInterval, func() { r.acceptedSnapshotCount.Add(-1) })
+		}()
 		if err = sendRows(stream, newStoredReader(source, &header.State.Descriptor), watchdog); err == nil {
 			err = stream.ReceiveMessage(&codec.Empty{})
 		}
