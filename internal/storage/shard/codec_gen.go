@@ -294,8 +294,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -309,6 +309,14 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Owners[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Owners", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+	for za0003 := range z.Pending {
+		o, err = z.Pending[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0003)
 			return
 		}
 	}
@@ -366,6 +374,27 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+		if cap(z.Pending) >= int(zb0004) {
+			z.Pending = (z.Pending)[:zb0004]
+		} else {
+			z.Pending = make([]Descriptor, zb0004)
+		}
+		for za0003 := range z.Pending {
+			bts, err = z.Pending[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -387,6 +416,10 @@ func (z *Inventory) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Owners {
 		s += z.Owners[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Pending {
+		s += z.Pending[za0003].Msgsize()
 	}
 	return
 }

@@ -356,6 +356,8 @@ type Inventory struct {
 	Copies []rangeCopy
 	// Owners holds the newest descriptors that the node knows for the first keys of Copies.
 	Owners []Descriptor
+	// Pending holds the descriptors that the replicas will have if the membership changes in their logs commit.
+	Pending []Descriptor
 }
 
 // rangeAction is what a forced recovery does with a key range.

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -129,22 +130,47 @@ func (a *application) applyReplicaChange(position Position, raftEntry *raftpb.En
 
 // updateReplicas makes the same change to the descriptor and to Raft's configuration.
 func (r *replica) updateReplicas(change *replicaChange) {
-	descriptor := &r.state.Descriptor
-	confChange := change.toRaft(descriptor)
-	descriptor.Generation++
-	descriptor.Replicas = slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member Replica) bool {
-		return member.ID == change.Replica.ID
-	})
+	r.raft.ApplyConfChange(change.toRaft(&r.state.Descriptor))
+	r.state.Descriptor.applyChange(change)
 	if change.IsRemoval {
 		delete(r.peers, change.Replica.ID)
-	} else {
-		descriptor.Replicas = append(descriptor.Replicas, change.Replica)
 	}
-	descriptor.Outgoing, descriptor.Incoming = change.Outgoing, 0
-	if descriptor.IsJoint() {
+}
+
+func (d *Descriptor) applyChange(change *replicaChange) {
+	d.Generation++
+	d.Replicas = slices.DeleteFunc(slices.Clone(d.Replicas), func(member Replica) bool {
+		return member.ID == change.Replica.ID
+	})
+	if !change.IsRemoval {
+		d.Replicas = append(d.Replicas, change.Replica)
+	}
+	d.Outgoing, d.Incoming = 0, 0
+	index := slices.IndexFunc(d.Replicas, func(member Replica) bool { return member.ID == change.Outgoing })
+	if index >= 0 {
 		coverage.Mark("voter moved within a host")
-		descriptor.Incoming = change.Replica.ID
-		descriptor.Replicas[slices.Index(descriptor.Replicas, descriptor.GetOutgoingVoter())].IsLearner = true
+		d.Outgoing, d.Incoming, d.Replicas[index].IsLearner = change.Outgoing, change.Replica.ID, true
 	}
-	r.raft.ApplyConfChange(confChange)
+}
+
+// listPendingDescriptors returns the members after each change in the durable log that is not applied yet.
+func (r *replica) listPendingDescriptors() (pending []Descriptor) {
+	lastIndex, _ := r.storage.LastIndex()
+	if lastIndex <= r.state.Applied.Index {
+		return nil
+	}
+	descriptor := r.state.Descriptor
+	entries, _ := r.storage.Entries(r.state.Applied.Index+1, lastIndex+1, math.MaxUint64)
+	for _, raftEntry := range entries {
+		if !isConfChange(raftEntry) {
+			continue
+		}
+		var change replicaChange
+		if encoded, err := decodeChangeContext(raftEntry); err == nil && codec.Decode(encoded, &change) == nil {
+			descriptor.Generation = change.Generation
+			descriptor.applyChange(&change)
+			pending = append(pending, descriptor)
+		}
+	}
+	return pending
 }

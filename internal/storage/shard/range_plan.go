@@ -19,15 +19,17 @@ const forcedGenerationGap = generationGap << 8
 // TakeInventory describes the local replicas and remnants.
 func (s *Store) TakeInventory(ctx context.Context) (Inventory, error) {
 	// A replica does not answer while it waits for the range lock, so the ends of the logs are read first.
+	var taken Inventory
 	logEnds := map[*replica]Position{}
 	for _, r := range s.listReplicas() {
+		pending, _ := callReplica(ctx, r, r.listPendingDescriptors)
+		taken.Pending = append(taken.Pending, pending...)
 		logEnds[r], _ = callReplica(ctx, r, func() Position { return r.last })
 	}
 	if err := s.lockRanges(ctx); err != nil {
 		return Inventory{}, err
 	}
 	defer s.unlockRanges()
-	var taken Inventory
 	addCopy := func(descriptor Descriptor, last Position, isRemnant bool) {
 		taken.Copies = append(taken.Copies, rangeCopy{s.endpoint.Self(), descriptor, last, isRemnant})
 		if owner, isKnown := s.shards.Lookup(descriptor.Kind, descriptor.Start); isKnown {
@@ -78,6 +80,13 @@ func (s *Store) AssessRanges(inventories map[core.NodeID]Inventory, members, los
 	for _, planned := range plan.Ranges {
 		keys := &planned.Keys
 		assessment.IsComplete = assessment.IsComplete && planned.Action == keepShard
+		if planned.Action == keepShard && p.mayLoseQuorum(keys) {
+			// The shard must first commit or discard the change.
+			assessment.IsComplete = false
+			if silent := p.listSilentNodes(keys); !keys.HasQuorumWithout(silent) {
+				required = append(required, silent...)
+			}
+		}
 		switch {
 		case planned.createsShard():
 			required = append(required, members...) // Any of them might have a replica.
@@ -131,6 +140,18 @@ func (p *rangePlanner) collectCopies() (owners []Descriptor) {
 		})
 	})
 	return owners
+}
+
+// mayLoseQuorum reports whether a log has a change after owner that leaves its shard without a quorum.
+func (p *rangePlanner) mayLoseQuorum(owner *Descriptor) bool {
+	for _, inventory := range p.inventories {
+		if slices.ContainsFunc(inventory.Pending, func(pending Descriptor) bool {
+			return pending.ID == owner.ID && pending.Generation > owner.Generation && !pending.HasQuorumWithout(p.lost)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *rangePlanner) findMaxGeneration() (generation uint64) {
