@@ -49,6 +49,7 @@ func (n *Node) trackLosses(ctx context.Context) {
 		losses.AddNodes(n.Mirror.ListRecordedLosses())
 		lossesChanged := losses.Changed()
 		if count := len(losses.ListDeclarations()); count > savedCount {
+			n.Volume.ClearEntryCache()
 			if err := n.saveLosses(); err != nil {
 				n.config.OnFatal(fmt.Errorf("store the lost nodes: %w", err))
 			}

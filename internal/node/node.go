@@ -23,6 +23,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
 	"github.com/wutong-build/dedupvol/internal/service/watermark"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -145,6 +146,7 @@ func (n *Node) openServices() (err error) {
 	c.Content.Store, c.Content.Endpoint, c.Content.Members, c.Content.Logger = n.Blobs, n.Endpoint, n.Mirror, c.Logger
 	c.Content.Host = c.Host
 	contents := content.New(c.Content)
+	contents.GetIndexGeneration = n.getIndexGeneration
 	n.addCloser(contents.Close)
 
 	c.Volume.Router, c.Volume.Content, c.Volume.Members, c.Volume.Clock = n.Router, contents, n.Mirror, c.Clock
@@ -185,6 +187,11 @@ func (n *Node) openServices() (err error) {
 		}
 	})
 	return nil
+}
+
+func (n *Node) getIndexGeneration(fingerprint core.Fingerprint) uint64 {
+	descriptor, _ := n.Router.Map().Lookup(shard.Index, index.EncodeKey(fingerprint))
+	return descriptor.Generation
 }
 
 func (n *Node) addCloser(closeLayer func()) {

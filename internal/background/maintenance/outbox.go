@@ -67,9 +67,16 @@ func deliverToIndex[Item interface{ GetKey() shard.Key }](
 	return isDone
 }
 
+// runDeletions is the Task that delivers index.Deletions.
+func (s *Service) runDeletions(ctx context.Context, leader *shard.Leader) {
+	index.Deletions.NewTask(func(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
+		return s.deliverDeletions(ctx, rows, leader.GetStatus().Descriptor.Generation)
+	})(ctx, leader)
+}
+
 // deliverDeletions performs the index's outbox rows, by blob ID (safety rule 6). The rows for a node
 // that is down wait until it returns or is removed.
-func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
+func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core.NodeID], generation uint64) []bool {
 	if s.config.IsReclaimSuspended() {
 		return nil
 	}
@@ -85,7 +92,7 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 			for _, position := range positions {
 				keys = append(keys, blob.Key{Fingerprint: index.DecodeKey(rows[position].Key), ID: rows[position].ID})
 			}
-			isDeleted := s.deleteBlobs(ctx, node, keys)
+			isDeleted := s.deleteBlobs(ctx, node, keys, generation)
 			for _, position := range positions {
 				isDone[position] = isDeleted
 			}
@@ -96,7 +103,7 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 }
 
 // deleteBlobs reports whether the blobs are gone from node.
-func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob.Key) bool {
+func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob.Key, generation uint64) bool {
 	if s.isRemoved(node) {
 		// A node that was removed for the loss of its address can return. The audit at its start removes
 		// these blobs only if that start comes after they were unlisted.
@@ -107,7 +114,7 @@ func (s *Service) deleteBlobs(ctx context.Context, node core.NodeID, keys []blob
 	if s.failingNodes.isFailing(node) || !s.isAlive(node) {
 		return false
 	}
-	if s.config.Content.Delete(ctx, node, keys) == nil {
+	if s.config.Content.DeleteUnlisted(ctx, node, keys, generation) == nil {
 		return true
 	}
 	s.failingNodes.recordFailure(ctx, node, func() bool {

@@ -34,6 +34,6 @@ func TestDeletionsAreDroppedOnlyIfARefreshConfirmsTheRemoval(t *testing.T) {
 			members.role = test.refreshedRole
 			return test.refreshErr
 		}}}
-		require.Equal(t, test.isDropped, service.deleteBlobs(t.Context(), 1, nil), name)
+		require.Equal(t, test.isDropped, service.deleteBlobs(t.Context(), 1, nil, 1), name)
 	}
 }

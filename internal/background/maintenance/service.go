@@ -105,7 +105,7 @@ func New(config Config) *Service {
 // ListIndexTasks returns the tasks of an index leader.
 func (s *Service) ListIndexTasks() []shard.Task {
 	return []shard.Task{
-		index.Deletions.NewTask(s.deliverDeletions),
+		s.runDeletions,
 		index.NewPendingRefTask(s.ResolveRefs),
 		index.NewReclaimTask(s.config.Watermark, s.getReclaimEpoch),
 		s.measureReclaimableBytes,

@@ -71,6 +71,13 @@ func chooseReclaimOffset(router *shard.Router) time.Duration {
 	return rand.N(router.Endpoint().Epochs().Interval()) * time.Duration(shardCount) / shardsPerEpoch
 }
 
+// confirmLeader reports whether router knows a leader for key that has all refs below the watermark. A deposed one
+// lacks those that its successor has added, and a forced recovery would commit a Reclaim in its log.
+func confirmLeader(ctx context.Context, router *shard.Router, key shard.Key) bool {
+	_, err := router.Describe(ctx, shard.Index, key)
+	return err == nil
+}
+
 // NewReclaimTask returns a task that removes the entries whose last ref was released below getDueEpoch.
 func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) shard.Task {
 	type reclaimCall = shard.Call[codec.Empty, codec.Empty]
@@ -91,7 +98,8 @@ func NewReclaimTask(tracker *watermark.Tracker, getDueEpoch func() core.Epoch) s
 			Process: func(ctx context.Context, calls []reclaimCall) {
 				lastEpoch := calls[len(calls)-1].Epoch
 				// A forced recovery may suspend reclamation during the wait.
-				if tracker.WaitUntilAbove(ctx, lastEpoch) == nil && lastEpoch < getDueEpoch() {
+				if tracker.WaitUntilAbove(ctx, lastEpoch) == nil && confirmLeader(ctx, leader.Router(), calls[0].Key) &&
+					lastEpoch < getDueEpoch() {
 					reclaimCommand.CallBatch(ctx, leader.Router(), calls)
 				}
 			},

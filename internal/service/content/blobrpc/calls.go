@@ -11,19 +11,32 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-var deleteMethod = rpc.NewMethod[KeysRequest, codec.Empty]("content.Delete")
+var deleteMethod = rpc.NewMethod[deleteRequest, codec.Empty]("content.Delete")
 
 // Delete durably removes blobs from node. It is idempotent.
 func (h *Host) Delete(ctx context.Context, node core.NodeID, keys []blob.Key) error {
+	return h.DeleteUnlisted(ctx, node, keys, 0)
+}
+
+// DeleteUnlisted is Delete for the leader of an index shard at generation. It fails with core.ErrPrecondition if node
+// knows a newer one: a forced recovery may have replaced the shard by one that still lists the blobs.
+func (h *Host) DeleteUnlisted(ctx context.Context, node core.NodeID, keys []blob.Key, generation uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, ProgressTimeout)
 	defer cancel()
-	if _, err := deleteMethod.Call(ctx, h.Endpoint, node, &KeysRequest{Keys: keys}); err != nil {
+	if _, err := deleteMethod.Call(ctx, h.Endpoint, node, &deleteRequest{Keys: keys, Generation: generation}); err != nil {
 		return fmt.Errorf("delete %d blobs on node %s: %w", len(keys), node, err)
 	}
 	return nil
 }
 
-func (h *Host) serveDelete(_ context.Context, request *KeysRequest) (*codec.Empty, error) {
+func (h *Host) serveDelete(_ context.Context, request *deleteRequest) (*codec.Empty, error) {
+	for _, key := range request.Keys {
+		if request.Generation != 0 && h.GetIndexGeneration != nil &&
+			h.GetIndexGeneration(key.Fingerprint) > request.Generation {
+			return nil, fmt.Errorf("%w: generation %d of the index shard of %s is superseded",
+				core.ErrPrecondition, request.Generation, key.Fingerprint)
+		}
+	}
 	return &codec.Empty{}, h.Store.Delete(request.Keys)
 }
 
@@ -32,7 +45,7 @@ func (h *Host) syncNode(ctx context.Context, node core.NodeID) error {
 	if h.Peers.GetStatus(node).Health != peerhealth.Healthy {
 		return core.ErrUnavailable
 	}
-	_, err := deleteMethod.Call(ctx, h.Endpoint, node, &KeysRequest{})
+	_, err := deleteMethod.Call(ctx, h.Endpoint, node, &deleteRequest{})
 	return err
 }
 

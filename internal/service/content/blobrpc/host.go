@@ -38,6 +38,8 @@ type Host struct {
 	Placer   *placement.Placer
 	Pacers   pacing.Pacers
 	Logger   *slog.Logger
+	// GetIndexGeneration, if not nil, returns the newest known generation of the index shard of a content.
+	GetIndexGeneration func(core.Fingerprint) uint64
 }
 
 // NewHost returns a host and registers its handlers on endpoint.

@@ -3,10 +3,16 @@ package blobrpc
 import "github.com/wutong-build/dedupvol/internal/storage/blob"
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple KeysRequest storedSizeResponse PinResponse positionsResponse position
+//msgp:vartuple KeysRequest deleteRequest storedSizeResponse PinResponse positionsResponse position
 
 // KeysRequest names blobs of its receiver.
 type KeysRequest struct{ Keys []blob.Key }
+
+type deleteRequest struct {
+	Keys []blob.Key
+	// Generation is that of the index shard that has unlisted Keys, or zero.
+	Generation uint64
+}
 
 type storedSizeResponse struct{ StoredSize int64 }
 
