@@ -15,8 +15,7 @@ lookups in the shard map for each save.
 the reserve of 256 MiB. Memtables, and so those logs, are now smaller on file systems below 16 GiB.
 
 **Rejected.** A refusal for any one full voter would let a single full host stop all saves. Such a node instead moves blobs out of `--data`, until
-the others are full too. It can still fill its disk and exit if it has no blob that can move, while the majority serves.
-`TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata` shows that, and is expected to fail. A fix needs a follower that stops replicating.
+the others are full too. If it has no blob that can move, it [pauses its replicas](full-voter-received-metadata.md).
 
 **Limits.** The flag travels through the control shard, so it does not change without that quorum.
 

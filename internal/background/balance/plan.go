@@ -107,7 +107,9 @@ func (p *planInput) planAction() action {
 		return !voter.AcceptsReplicas()
 	}):
 		return action{}
-	case countFunc(voters, p.isAvailable) < len(voters):
+	case slices.ContainsFunc(voters, func(voter core.Member) bool {
+		return !p.isAvailable(voter) && !voter.Space.IsReserveLow // A full voter may have paused its replicas.
+	}):
 		return action{operation: wait}
 	case hasCandidate && p.isImprovement(voters, candidate):
 		return action{operation: addLearner, node: candidate.ID, isOptional: true}

@@ -74,6 +74,9 @@ type Store struct {
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
+	// isPaused and pauseHoldOffEnd belong to pause.go.
+	isPaused        atomic.Bool
+	pauseHoldOffEnd atomic.Pointer[time.Time]
 	// bufferedBytes is the size of all write-back tables.
 	bufferedBytes atomic.Int64
 	// logBytes is the size of the applied entries of all logs, as of each replica's last tick or checkpoint.
