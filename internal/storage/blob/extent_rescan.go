@@ -154,7 +154,7 @@ func (x *extentSet) reconcileRows(ctx context.Context, id extentID, scan extentS
 	}
 	for _, member := range members {
 		index, isFound := slices.BinarySearchFunc(scan.records, member, compareOffsets)
-		if !isFound || scan.records[index].key != member.key {
+		if (!isFound || scan.records[index].key != member.key) && !x.mount.hasIntactBlocks(ctx, member) {
 			cause := fmt.Errorf("%w: %s", errRecordErased, x.mount.getExtentPath(id.number))
 			if err := x.catalog.setCorrupt(member, cause); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -82,7 +83,11 @@ func (m *mount) checkCopy(b storedBlob) error {
 	case err != nil, isComplete && length.isExpected:
 		return err
 	case isComplete:
-		return m.extents.checkHeaders(b)
+		err := m.extents.checkHeaders(b)
+		if errors.Is(err, errRecordErased) && m.hasIntactBlocks(context.Background(), b) {
+			return nil
+		}
+		return err
 	case b.Extent != 0:
 		return io.EOF
 	}

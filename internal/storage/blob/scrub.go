@@ -136,6 +136,12 @@ func (m *mount) verifyCopy(ctx context.Context, b storedBlob) error {
 	return m.checkRead(b, err)
 }
 
+// hasIntactBlocks overrules the headers of a record. No read or verification uses them, so their damage may be old,
+// and b has counted as a copy since.
+func (m *mount) hasIntactBlocks(ctx context.Context, b storedBlob) bool {
+	return m.verifyBlocks(ctx, b, disk.Background, func(int) error { return ctx.Err() }) == nil
+}
+
 // verifyBlocks expects, in the background, that the blobs after b are read next.
 func (m *mount) verifyBlocks(
 	ctx context.Context, b storedBlob, priority disk.Priority, afterRead func(size int) error,
