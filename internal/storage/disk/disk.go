@@ -65,9 +65,10 @@ type Disk struct {
 	fs          vfs.FS
 	directory   string
 	hangTimeout time.Duration
-	// label and device do not change once the disk is attached.
-	label  label
-	device vfs.DeviceID
+	// These do not change once the disk is attached.
+	label         label
+	labelIdentity fileIdentity
+	device        vfs.DeviceID
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc

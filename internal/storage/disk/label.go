@@ -31,6 +31,12 @@ type label struct {
 	cluster core.ClusterID
 }
 
+// fileIdentity tells a file from its copies.
+type fileIdentity struct {
+	device vfs.DeviceID
+	inode  uint64
+}
+
 func (l label) encode() string {
 	return fmt.Sprintf(labelFormat, l.version, uint64(l.disk), uint64(l.node), uint64(l.cluster))
 }
@@ -38,7 +44,7 @@ func (l label) encode() string {
 // The methods in this file access the file system directly, so they must run within a request.
 
 func (d *Disk) readLabel() (found label, err error) {
-	text, err := readTextFile(d.fs, d.fs.PathJoin(d.directory, labelFile))
+	text, err := readTextFile(d.fs, d.getLabelPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return label{}, nil
 	}
@@ -64,13 +70,31 @@ func readTextFile(files vfs.FS, path string) (string, error) {
 	return string(text), err
 }
 
-// checkLabel fails unless the directory still holds this disk.
+// checkLabel fails unless the directory still holds this disk. A copy has the same label but may be older, and only
+// its attachment compares its files with the catalog.
 func (d *Disk) checkLabel() error {
 	found, err := d.readLabel()
-	if err == nil && found != d.label {
+	if err != nil {
+		return err
+	}
+	if found != d.label {
 		return newOfflineError(Missing, "%s no longer holds disk %s", d.directory, d.ID())
 	}
+	identity, err := d.identifyLabel()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && identity != d.labelIdentity {
+		return newOfflineError(Missing, "disk %s was replaced in %s", d.ID(), d.directory)
+	}
 	return err
+}
+
+func (d *Disk) getLabelPath() string { return d.fs.PathJoin(d.directory, labelFile) }
+
+func (d *Disk) identifyLabel() (fileIdentity, error) {
+	info, err := d.fs.Stat(d.getLabelPath())
+	if err != nil {
+		return fileIdentity{}, err
+	}
+	return identifyFile(info), nil
 }
 
 // probeWrite fails unless the disk is mounted and completes a write. Reads prove nothing, because the
@@ -104,7 +128,7 @@ func (d *Disk) replaceLabel() error {
 	if err := errors.Join(d.writeTemporaryLabel(), d.Err()); err != nil {
 		return err
 	}
-	return d.fs.Rename(d.fs.PathJoin(d.directory, temporaryLabelFile), d.fs.PathJoin(d.directory, labelFile))
+	return d.fs.Rename(d.fs.PathJoin(d.directory, temporaryLabelFile), d.getLabelPath())
 }
 
 // claimDirectory locks the directory, and durably changes its label from previous to d.label. The lock

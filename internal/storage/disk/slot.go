@@ -137,6 +137,10 @@ func (s *slot) useDisk(d *Disk) error {
 		return err
 	}
 	defer lock.Close()
+	d.PinFile(d.getLabelPath()) // keeps the number of its inode from being reused or changed
+	if d.labelIdentity, err = runRequest(d, d.identifyLabel); err != nil {
+		return err
+	}
 	if s.failureCount == MaxFailureCount-1 { // Only this goroutine changes it.
 		watch, _ := runRequest(d, func() (*unmountWatch, error) { return watchUnmount(lock), nil })
 		s.replaceUnmountWatch(watch)

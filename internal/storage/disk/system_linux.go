@@ -33,6 +33,14 @@ func HasOtherOwner(info vfs.FileInfo) bool {
 	return isOnDisk && int(status.Uid) != effectiveUserID
 }
 
+// identifyFile returns the zero value for a file in memory.
+func identifyFile(info vfs.FileInfo) fileIdentity {
+	if status, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk {
+		return fileIdentity{device: info.DeviceID(), inode: status.Ino}
+	}
+	return fileIdentity{}
+}
+
 // unmountWatch notices the unmount of a file system, however short. Unlike an open file, it does not prevent that.
 type unmountWatch struct {
 	descriptor int

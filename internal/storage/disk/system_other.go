@@ -12,6 +12,8 @@ func getDescriptorLimit() int64 { return 0 }
 // HasOtherOwner returns false, because a node runs only on Linux.
 func HasOtherOwner(vfs.FileInfo) bool { return false }
 
+func identifyFile(vfs.FileInfo) fileIdentity { return fileIdentity{} }
+
 type unmountWatch struct{}
 
 func watchUnmount(vfs.File) *unmountWatch { return nil }
