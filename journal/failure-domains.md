@@ -32,8 +32,8 @@ it back. Rebalancing now leaves such a replica in place.
 | Members record their host name and boot ID, and each mirror derives the host | Kept. Nothing derived is stored, and a machine with one host name keeps it. |
 
 A new boot ID does not delay readiness, because a rebooted node must serve while control has no quorum.
-Two containers can therefore count as two hosts between the registration of the first and of the second.
-The second then sees its host change, and checks its blobs.
+Two containers therefore look like two hosts between the registration of the first and of the second.
+Saves [do not count the second](bugs/rebooted-containers-counted-twice.md) meanwhile.
 
 ## A finding that was dropped
 

@@ -144,7 +144,7 @@ func (n *Node) openServices() (err error) {
 	n.closers = append(n.closers, n.Blobs.Close)
 
 	c.Content.Store, c.Content.Endpoint, c.Content.Members, c.Content.Logger = n.Blobs, n.Endpoint, n.Mirror, c.Logger
-	c.Content.Host = c.Host
+	c.Content.Host, c.Content.BootID = c.Host, c.BootID
 	contents := content.New(c.Content)
 	contents.GetIndexGeneration = n.getIndexGeneration
 	n.addCloser(contents.Close)

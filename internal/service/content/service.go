@@ -37,7 +37,9 @@ type (
 // Config holds the dependencies of a Service.
 type Config struct {
 	// Host is the host that this process was started with, which Members may not show yet.
-	Host     string
+	Host string
+	// BootID is that of core.Member, which Members may not show yet either.
+	BootID   string
 	Store    *blob.Store
 	Endpoint *rpc.Endpoint
 	Members  core.Membership
@@ -63,6 +65,7 @@ type Service struct {
 // New returns a Service and registers its handlers on config.Endpoint.
 func New(config Config) *Service {
 	local := blobrpc.NewHost(config.Host, config.Store, config.Endpoint, config.Members, config.Logger)
+	local.BootID = config.BootID
 	fragments := fragment.NewClient(local)
 	downloads := download.New(local, fragments, config.CacheBytes)
 	uploads := upload.New(local, downloads, config.DefersCompression)

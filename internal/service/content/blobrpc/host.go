@@ -28,8 +28,10 @@ const (
 type Host struct {
 	Self core.NodeID
 	// Name is the host that this process was started with, which members may not show yet.
-	Name  string
-	Store *blob.Store
+	Name string
+	// BootID is that of the running kernel, which members may not show yet either.
+	BootID string
+	Store  *blob.Store
 	// Group has a member for each use of store.
 	Group    *core.Group
 	Endpoint *rpc.Endpoint

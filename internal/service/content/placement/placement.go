@@ -3,6 +3,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,6 +47,24 @@ func (p *Placer) GetMember(node core.NodeID) core.Member {
 func (p *Placer) GetRegisteredHost(node core.NodeID) string {
 	member := p.GetMember(node)
 	return cmp.Or(member.DefaultHost, member.Host)
+}
+
+// CheckBootID refuses the answer of a node that runs on the kernel bootID, if the membership shows that only for
+// another member. After a reboot, the containers of a machine register one at a time, and meanwhile count as two hosts.
+func (p *Placer) CheckBootID(node core.NodeID, bootID string) error {
+	member := p.GetMember(node)
+	if bootID == "" || bootID == member.BootID {
+		return nil
+	}
+	members, _ := p.members.ListMembers()
+	for _, other := range members {
+		hasDefaultHost := member.DefaultHost != "" || other.DefaultHost != ""
+		if other.BootID == bootID && other.Role != core.Removed && hasDefaultHost {
+			return fmt.Errorf("%w: node %s has not registered that it shares boot ID %s with node %s",
+				core.ErrUnavailable, node, bootID, other.ID)
+		}
+	}
+	return nil
 }
 
 // NewWriteSelector returns preferred in order, and then nodes for a blob of size. Those never

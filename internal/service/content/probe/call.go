@@ -100,7 +100,8 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 	if err == nil {
 		p.expiredNodes.Delete(queue.node)
 	}
-	registeredHost := p.Placer.GetRegisteredHost(queue.node)
+	isRegistered := err == nil && response.Host == p.Placer.GetRegisteredHost(queue.node) &&
+		p.Placer.CheckBootID(queue.node, response.BootID) == nil
 	for _, waiter := range batch {
 		answer := probeAnswer{position: waiter.position, index: waiter.index}
 		if err == nil && len(response.Presence) == len(keys) {
@@ -109,7 +110,7 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 			_, answer.isUnverified = slices.BinarySearch(response.Unverified, rank)
 		}
 		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
-		if answer.presence == core.Present && response.Host != registeredHost {
+		if answer.presence == core.Present && !isRegistered {
 			answer.presence, answer.isUnverified = core.Unknown, false
 		}
 		select {
@@ -120,7 +121,7 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 }
 
 func (p *Prober) serveProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
-	response := &probeResponse{Presence: make([]core.Presence, len(request.Keys)), Host: p.Name}
+	response := &probeResponse{Presence: make([]core.Presence, len(request.Keys)), Host: p.Name, BootID: p.BootID}
 	for index, err := range p.Store.CheckPresences(request.Keys, diskTimeout) {
 		response.Presence[index] = classifyError(err)
 	}

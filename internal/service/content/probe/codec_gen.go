@@ -97,8 +97,8 @@ func (z *probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
 	for za0001 := range z.Presence {
 		o, err = z.Presence[za0001].MarshalMsg(o)
@@ -112,6 +112,7 @@ func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Unverified {
 		o = msgp.AppendInt(o, z.Unverified[za0002])
 	}
+	o = msgp.AppendString(o, z.BootID)
 	return
 }
 
@@ -174,6 +175,14 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BootID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BootID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -192,6 +201,6 @@ func (z *probeResponse) Msgsize() (s int) {
 	for za0001 := range z.Presence {
 		s += z.Presence[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Host) + msgp.ArrayHeaderSize + (len(z.Unverified) * (msgp.IntSize))
+	s += msgp.StringPrefixSize + len(z.Host) + msgp.ArrayHeaderSize + (len(z.Unverified) * (msgp.IntSize)) + msgp.StringPrefixSize + len(z.BootID)
 	return
 }

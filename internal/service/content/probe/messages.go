@@ -21,4 +21,6 @@ type probeResponse struct {
 	Host string
 	// Unverified has, in ascending order, the indexes of the blobs that are present and still being read.
 	Unverified []int
+	// BootID is the blobrpc.Host.BootID of the node that answers.
+	BootID string
 }

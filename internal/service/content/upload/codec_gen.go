@@ -296,8 +296,8 @@ func (z *putRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
 		o, err = z.IDs[za0001].MarshalMsg(o)
@@ -311,6 +311,7 @@ func (z *putResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	o = msgp.AppendString(o, z.BootID)
 	return
 }
 
@@ -352,6 +353,14 @@ func (z *putResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BootID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BootID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -370,7 +379,7 @@ func (z *putResponse) Msgsize() (s int) {
 	for za0001 := range z.IDs {
 		s += z.IDs[za0001].Msgsize()
 	}
-	s += z.Epoch.Msgsize()
+	s += z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.BootID)
 	return
 }
 
@@ -693,14 +702,15 @@ func (z *uploadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *uploadResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsPartial)
+	o = msgp.AppendString(o, z.BootID)
 	return
 }
 
@@ -729,6 +739,14 @@ func (z *uploadResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BootID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BootID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -743,6 +761,6 @@ func (z *uploadResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadResponse) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.BootID)
 	return
 }

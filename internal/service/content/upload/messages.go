@@ -42,12 +42,16 @@ type copyRequest struct {
 type putResponse struct {
 	IDs   []core.BlobID
 	Epoch core.Epoch
+	// BootID is the blobrpc.Host.BootID of the receiver.
+	BootID string
 }
 
 type uploadResponse struct {
 	Epoch core.Epoch
 	// IsPartial marks a progress report, which another response follows.
 	IsPartial bool
+	// BootID is that of putResponse. A progress report has none.
+	BootID string
 }
 
 // uploadRequest opens a stream of uploadCommands for one unsealed large blob.

@@ -122,6 +122,11 @@ func (r *receiver) runLocalSession(local *session, request *uploadRequest) error
 	}
 	defer r.closeUnsealed(writer)
 	return local.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
+		if op.command.Kind != commandAppend {
+			if err := r.Placer.CheckBootID(r.Self, r.BootID); err != nil {
+				return 0, err
+			}
+		}
 		return r.executeOperation(local.ctx, writer, op, reportProgress)
 	})
 }

@@ -79,5 +79,5 @@ func (r *receiver) serveOperation(
 	if err != nil || op.command.Kind == commandAppend {
 		return err
 	}
-	return stream.SendMessage(&uploadResponse{Epoch: epoch})
+	return stream.SendMessage(&uploadResponse{Epoch: epoch, BootID: r.BootID})
 }

@@ -180,21 +180,22 @@ func (u *Uploader) runRemoteSession(remote *session, request *uploadRequest) err
 		return err
 	}
 	return remote.runOperations(func(op *operation, reportProgress func() error) (core.Epoch, error) {
-		return forwardOperation(stream, op, reportProgress)
+		response, err := forwardOperation(stream, op, reportProgress)
+		return response.Epoch, cmp.Or(err, u.Placer.CheckBootID(remote.node, response.BootID))
 	})
 }
 
-func forwardOperation(stream *rpc.Stream, op *operation, reportProgress func() error) (core.Epoch, error) {
+func forwardOperation(stream *rpc.Stream, op *operation, reportProgress func() error) (uploadResponse, error) {
 	var response uploadResponse
 	err := stream.SendMessage(&op.command)
 	if err == nil && op.command.Kind == commandAppend {
 		if err = stream.SendData(op.block.Data); err == nil {
-			return 0, nil
+			return response, nil
 		}
 	}
 	if err != nil {
 		// A host that refuses an upload sends its reason before it closes the stream.
-		return 0, cmp.Or(stream.ReceiveMessage(&response), err)
+		return uploadResponse{}, cmp.Or(stream.ReceiveMessage(&response), err)
 	}
 	for err == nil {
 		if err = stream.ReceiveMessage(&response); err != nil || !response.IsPartial {
@@ -202,5 +203,5 @@ func forwardOperation(stream *rpc.Stream, op *operation, reportProgress func() e
 		}
 		err = reportProgress()
 	}
-	return response.Epoch, err
+	return response, err
 }

@@ -89,7 +89,7 @@ func (u *Uploader) sealPack(ctx context.Context, uploads []*Upload) ([][]sealedB
 			if err != nil {
 				return nil, blobrpc.ClassifyWriteError(err)
 			}
-			return response.listBlobs(node, request.ExpectedHost, len(blobs))
+			return u.listBlobs(response, node, request.ExpectedHost, len(blobs))
 		},
 	}.RunAttempts(ctx, u.Peers)
 }
@@ -111,7 +111,12 @@ func compressPack(uploads []*Upload) (*buffer.Buffer, []smallBlob) {
 }
 
 // listBlobs returns the expectedCount blobs that node has created.
-func (r *putResponse) listBlobs(node core.NodeID, hostName string, expectedCount int) ([]sealedBlob, error) {
+func (u *Uploader) listBlobs(
+	r *putResponse, node core.NodeID, hostName string, expectedCount int,
+) ([]sealedBlob, error) {
+	if err := u.Placer.CheckBootID(node, r.BootID); err != nil {
+		return nil, err
+	}
 	if len(r.IDs) != expectedCount {
 		return nil, fmt.Errorf("%w: node %s stored %d of %d blobs",
 			core.ErrUnavailable, node, len(r.IDs), expectedCount)
@@ -137,7 +142,7 @@ func (r *receiver) storeBlobs(blobs []smallBlob) (*putResponse, error) {
 			Block: blob.StoredBlock{Data: received.Data, RawSize: received.RawSize, IsFinal: true},
 		}
 	})
-	response := &putResponse{IDs: make([]core.BlobID, len(blobs))}
+	response := &putResponse{IDs: make([]core.BlobID, len(blobs)), BootID: r.BootID}
 	for position, result := range r.Store.PutBlocks(stored) {
 		epoch, err := r.vetoSeal(result.Epoch, result.Err)
 		if err != nil {

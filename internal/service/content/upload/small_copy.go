@@ -85,7 +85,7 @@ func (u *Uploader) requestCopies(ctx context.Context, node core.NodeID, request 
 	if err != nil {
 		return nil, blobrpc.ClassifyWriteError(err)
 	}
-	return response.listBlobs(node, request.ExpectedHost, len(request.Contents))
+	return u.listBlobs(response, node, request.ExpectedHost, len(request.Contents))
 }
 
 // serveCopy pulls the contents with one call for each source, and any that this misses singly, with failover.

@@ -1,0 +1,14 @@
+# Two containers counted as two hosts just after a reboot
+
+**Found by** a model's review of [the design of default hosts](../failure-domains.md#the-default-host).
+
+**Symptom.** After one container of a machine had registered the new boot ID and before the other had, a save could put both replicas on that machine.
+
+**Cause.** Hosts are derived from the registered boot IDs, and a node serves before it has registered.
+
+**Fix.** The answers to seals and probes carry the node's boot ID. The caller refuses one that its membership shows only for another node. A node
+that rebooted alone still serves without a control quorum.
+
+**Not covered.** The voters of a shard are placed by the same membership, so one may move to such a node in that interval. It moves again after the registration.
+
+**Test.** `TestRebootedContainersDoNotCountAsTwoHosts`.
