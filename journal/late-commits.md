@@ -23,4 +23,4 @@ it arrives. `TestCommitDelayedPastTheSecondAuditIsFenced` fails without the fenc
 One assumption remains, about epochs and not about delays. The rollback also loses the node's own epoch,
 so the fence covers the blob only if that epoch was at most about 16 ahead of the cluster's at the
 restart. Every message carries the epoch, so a larger lead needs the rest of the cluster to be stopped for
-minutes while the node runs and seals. The daily audit covers that case.
+minutes while the node runs and seals. [The other host of the save](bugs/late-commit-left-one-copy.md) covers that case.

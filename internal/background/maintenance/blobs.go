@@ -53,7 +53,7 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 	inspected, misplaced := s.inspectBlobs(ctx, infos)
 	var confirmed, removed []blob.Key
 	listed := fence.Select(infos, inspected, fence.Present)
-	if err := s.reportOfflineBlobs(ctx, listed); err != nil {
+	if err := errors.Join(s.reportOfflineBlobs(ctx, listed), s.reportLateListings(ctx, listed)); err != nil {
 		return err
 	}
 	for _, info := range listed {
@@ -110,7 +110,11 @@ func (s *Service) selectBelowWatermark(ctx context.Context, unlisted []blob.Info
 func (s *Service) watchBlobs(ctx context.Context) {
 	var resolvedEpoch core.Epoch
 	var reportedCount, garbageBytes int64
-	for core.Sleep(ctx, core.ComputeTickDelay(min(s.epochs.Interval(), time.Second))) {
+	for lastTick := time.Now(); core.Sleep(ctx, core.ComputeTickDelay(min(s.epochs.Interval(), time.Second))); {
+		if time.Since(lastTick) > minPauseEpochs*s.epochs.Interval() {
+			s.resumedEpoch.Store(uint64(s.epochs.Now()))
+		}
+		lastTick = time.Now()
 		usage, dueEpoch := s.config.Blobs.GetUsage(), s.getResolveEpoch()
 		isNewEpoch := dueEpoch != resolvedEpoch
 		if usage.CorruptCount > 0 && (isNewEpoch || usage.CorruptCount > reportedCount) {

@@ -18,6 +18,8 @@ const (
 	// fenceDelayEpochs lets the cluster pass the epochs of the blobs that this node sealed before its
 	// start, even if its clock was ahead then. See journal/late-commits.md.
 	fenceDelayEpochs = 18
+	// A node that is out of contact for fenceDelayEpochs either counts lateListingEpochs, or pauses for minPauseEpochs.
+	lateListingEpochs, minPauseEpochs = 6, 2
 	// maxRepeatDelay bounds the pause between two audits that find missing blobs. It is otherwise as long as one.
 	maxRepeatDelay = 30 * time.Second
 )
@@ -67,6 +69,17 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// reportLateListings requests a check of the entries that may have listed a pending blob long after its seal. The
+// other host of that save may have been restored meanwhile, and its fence misses an epoch that was far ahead.
+func (s *Service) reportLateListings(ctx context.Context, listed []blob.Info) error {
+	lastLateEpoch := max(s.getEpochBefore(lateListingEpochs), core.Epoch(s.resumedEpoch.Load()))
+	isTimely := func(info blob.Info) bool { return !info.Pending || info.Epoch > lastLateEpoch }
+	if late := slices.DeleteFunc(slices.Clone(listed), isTimely); len(late) > 0 {
+		return s.index.RequestRepairs(ctx, listFingerprints(late))
+	}
+	return nil
 }
 
 // fenceLateCommits chooses the epoch before a random delay. Of the nodes that have started together, the

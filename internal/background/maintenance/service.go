@@ -69,6 +69,8 @@ type Service struct {
 	index  *index.Client
 	// failureCount counts the failed attempts to resolve, audit or move blobs.
 	failureCount atomic.Int64
+	// resumedEpoch is the core.Epoch at the start of this node, or at the end of its last pause.
+	resumedEpoch atomic.Uint64
 	// auditedRowCount counts the rows that the comparisons of the catalog with the index have read.
 	auditedRowCount atomic.Int64
 	// These hold the receivers of outbox rows whose last delivery failed.
@@ -93,6 +95,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: endpoint.Self(), epochs: endpoint.Epochs(), index: index.NewClient(config.Router),
 	}
+	s.resumedEpoch.Store(uint64(s.epochs.Now()))
 	s.foundMissingBlobs = make(chan struct{}, 1)
 	s.placement.confinements = make(chan struct{}, 1)
 	s.placement.markerLock, s.placement.initialMarker = make(chan struct{}, 1), readPlacementMarker(config.DB)

@@ -1,0 +1,12 @@
+# A late commit could leave one copy until the daily audit
+
+**Found by** a model's review of [the design for restored disks](../late-commits.md).
+
+**Symptom.** An entry listed a blob that a restore had removed, and nothing reported it.
+
+**Cause.** A restored node fences late commits only up to about 16 epochs ahead of the cluster. Two hosts that seal while the rest is stopped get further ahead.
+
+**Fix.** The other host of that save must then have been out of contact for 16 epochs, or it would have spread its epoch. So a host requests a check
+of the entry before it confirms a blob that was pending for 6 epochs, or across its start or a pause. That costs one repair request for each such blob.
+
+**Test.** `TestSurvivorOfALateCommitRequestsARepair`.
