@@ -10,4 +10,6 @@ and no problem was reported.
 **Fix.** A disk's drain may exceed the limit of a zone, as a node's drain does. The blob returns when its zone has space. Blobs that no other host
 has taken after one pass move to `--data`.
 
-**Test.** `TestDiskDrainLeavesAZoneWithoutAnotherHost` and `TestDiskDrainUsesTheDataDirectoryIfNoHostCanTakeABlob`.
+That permission outlasted a `--cancel`, so the next drain filled `--data` at once. It now ends with its drain.
+
+**Test.** `TestCanceledDrainDoesNotSendTheNextToTheDataDirectory`, `TestDiskDrainLeavesAZoneWithoutAnotherHost` and `TestDiskDrainUsesTheDataDirectoryIfNoHostCanTakeABlob`.

@@ -168,6 +168,9 @@ func (t *mountTable) ListDisks() []disk.Status {
 
 // SetDiskDraining durably sets whether disk id takes no new blobs, and has its blobs moved to the others.
 func (t *mountTable) SetDiskDraining(id disk.ID, isDraining bool) error {
+	if m := t.findMount(id); m != nil && !m.isDraining() { // A new drain offers the blobs to other hosts first.
+		m.mayDrainToData.Store(false)
+	}
 	return t.disks.SetDraining(id, isDraining)
 }
 
