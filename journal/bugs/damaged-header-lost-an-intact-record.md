@@ -13,4 +13,4 @@ length is unexpected, a presence check and the rescan trusted the headers alone.
 **Wrong guesses.** The seed's truncated extents and its restart were unrelated. The error said "file does not exist", which suggested a missing
 sync of the directory; it says that for an erased record too.
 
-**Test.** `TestDamagedHeaderLosesNoIntactRecordInACrash`.
+**Test.** `TestDamagedHeaderLosesNoIntactRecordInACrash`. The seed passes with the fix, but takes another course before the save, so it proves nothing.

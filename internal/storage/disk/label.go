@@ -81,7 +81,7 @@ func (d *Disk) checkLabel() error {
 		return newOfflineError(Missing, "%s no longer holds disk %s", d.directory, d.ID())
 	}
 	identity, err := d.identifyLabel()
-	if errors.Is(err, fs.ErrNotExist) || err == nil && identity != d.labelIdentity {
+	if err == nil && identity != d.labelIdentity {
 		return newOfflineError(Missing, "disk %s was replaced in %s", d.ID(), d.directory)
 	}
 	return err
@@ -89,8 +89,12 @@ func (d *Disk) checkLabel() error {
 
 func (d *Disk) getLabelPath() string { return d.fs.PathJoin(d.directory, labelFile) }
 
+// identifyLabel returns the zero value for an absent label.
 func (d *Disk) identifyLabel() (fileIdentity, error) {
 	info, err := d.fs.Stat(d.getLabelPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return fileIdentity{}, nil
+	}
 	if err != nil {
 		return fileIdentity{}, err
 	}
