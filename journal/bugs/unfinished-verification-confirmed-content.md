@@ -21,4 +21,4 @@ their pushes check each blob.
 end, because the hosts finish in different rounds.
 
 **Tests.** `TestUnfinishedVerificationConfirmsNothing`, `TestSaveByHashWaitsForALongVerification`, `TestWriterHeadConfirmsNoLargeCorruptImage`,
-`TestAwaitedVerificationStaysQueued`.
+`TestOneVerifiedReplicaConfirmsContentBesideASlowOne`, `TestAwaitedVerificationStaysQueued`.

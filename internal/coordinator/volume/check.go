@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,12 +26,10 @@ func (v *Volume) CheckContent(ctx context.Context, fingerprint core.Fingerprint)
 // mark the damaged ones for repair. The timeout for that grows with the size, and gives core.ErrUnavailable.
 func (v *Volume) VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error {
 	return v.checkContent(ctx, fingerprint, func(ctx context.Context, stored core.Content) core.Presence {
-		timeout := verificationTimeout + probe.EstimateMaxReadDuration(stored.Size)
-		verified := v.config.Content.Verify(ctx, stored, redundancy.MinReplicaCount, timeout)
-		if verified.IsUnverified {
-			return core.Unknown
-		}
-		return verified.CombinePresence()
+		ctx, cancel := context.WithTimeout(ctx, verificationTimeout+probe.EstimateMaxReadDuration(stored.Size))
+		defer cancel()
+		// Only ctx ends the wait, which leaves the blobs that are still being read core.Unknown.
+		return v.config.Content.Verify(ctx, stored, 1, math.MaxInt64).CombinePresence()
 	})
 }
 

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,17 +16,20 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 )
 
+func delayBlobReads(config *node.Config, delay time.Duration, isSlow func() bool) {
+	config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSlow() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/blobs/") {
+			time.Sleep(delay)
+		}
+		return nil
+	}))
+}
+
 // runWithSlowReplicas stores data, and calls test while each read of a blob takes readDelay. coordinator has no replica.
 func runWithSlowReplicas(
 	t *testing.T, data []byte, isCorrupt bool, readDelay time.Duration, test func(c testCluster, coordinator int),
 ) {
 	var isSlow atomic.Bool
-	delayBlobReads := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isSlow.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/blobs/") {
-			time.Sleep(readDelay)
-		}
-		return nil
-	})
 	runCluster(t, func(c testCluster) {
 		c.putFile(0, "old", data)
 		holders, others := c.splitByReplica(data)
@@ -35,7 +39,7 @@ func runWithSlowReplicas(
 		isSlow.Store(true)
 		defer isSlow.Store(false)
 		test(c, others[0])
-	}, disableScrubber, func(config *node.Config) { config.FS = errorfs.Wrap(config.FS, delayBlobReads) })
+	}, disableScrubber, func(config *node.Config) { delayBlobReads(config, readDelay, isSlow.Load) })
 }
 
 func TestUnfinishedVerificationConfirmsNothing(t *testing.T) {
@@ -59,6 +63,20 @@ func TestUnfinishedVerificationConfirmsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { runWithSlowReplicas(t, data, true, 8*time.Second, check) })
 	}
+}
+
+func TestOneVerifiedReplicaConfirmsContentBesideASlowOne(t *testing.T) {
+	var slowHost atomic.Value
+	runCluster(t, func(c testCluster) {
+		data := generateData(4<<20 + 1000)
+		c.putFile(0, "old", data)
+		holders, others := c.splitByReplica(data)
+		slowHost.Store(fmt.Sprint("host-", holders[0]))
+		defer slowHost.Store("")
+		require.NoError(c, c.getVolume(others[0]).VerifyContent(c.Context(), sha256.Sum256(data)))
+	}, disableScrubber, func(config *node.Config) {
+		delayBlobReads(config, 8*time.Second, func() bool { return slowHost.Load() == config.Host })
+	})
 }
 
 func TestSaveByHashWaitsForALongVerification(t *testing.T) {
