@@ -3,10 +3,12 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -71,15 +73,34 @@ func (s *Service) auditLateCommits(ctx context.Context) {
 	}
 }
 
-// reportLateListings requests a check of the entries that may have listed a pending blob long after its seal. The
-// other host of that save may have been restored meanwhile, and its fence misses an epoch that was far ahead.
+// reportLateListings probes the entries that may have listed a pending blob long after its seal, and requests the repair
+// of those that lack one. The other host of that save may have been restored, and its fence misses an epoch far ahead.
 func (s *Service) reportLateListings(ctx context.Context, listed []blob.Info) error {
 	lastLateEpoch := max(s.getEpochBefore(lateListingEpochs), core.Epoch(s.resumedEpoch.Load()))
 	isTimely := func(info blob.Info) bool { return !info.Pending || info.Epoch > lastLateEpoch }
-	if late := slices.DeleteFunc(slices.Clone(listed), isTimely); len(late) > 0 {
-		return s.index.RequestRepairs(ctx, listFingerprints(late))
+	late := listFingerprints(slices.DeleteFunc(slices.Clone(listed), isTimely))
+	if len(late) == 0 {
+		return nil
 	}
-	return nil
+	var contents []core.Content
+	var incomplete []core.Fingerprint
+	for position, entry := range s.index.LookupAll(ctx, late) {
+		if entry == nil {
+			incomplete = append(incomplete, late[position])
+		} else {
+			contents = append(contents, entry.ToContent(late[position]))
+		}
+	}
+	probeCtx, cancel := context.WithTimeout(ctx, repair.ProbeTimeout)
+	defer cancel()
+	for _, results := range s.config.Content.ProbeAll(probeCtx, contents, math.MaxInt) {
+		for _, probed := range results {
+			if len(probed.SelectLocations(core.Present)) < len(probed.Presence) {
+				incomplete = append(incomplete, probed.Fingerprint)
+			}
+		}
+	}
+	return s.index.RequestRepairs(ctx, incomplete)
 }
 
 // fenceLateCommits chooses the epoch before a random delay. Of the nodes that have started together, the
