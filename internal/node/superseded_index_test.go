@@ -119,3 +119,57 @@ func TestLostSideDeletesNoBlobOfASurvivor(t *testing.T) {
 		require.EqualValues(t, filesPerPrefix, survivor.Blobs.GetUsage().BlobCount)
 	})
 }
+
+// The test sends the release that a delete on the other side would queue, as a task of its namespace leader.
+func TestLostSideReleasesNoRefOfTheSurvivors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks := make(chan shard.Task)
+		cluster := nodetest.Start(t, 3)
+		saved, err := cluster.Nodes[0].Volume.Put(t.Context(),
+			volume.PutRequest{Target: volume.Target{Path: "a"}, Body: strings.NewReader("a"), Size: 1})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		for range 4 {
+			cluster.AddDisk(vfs.NewCrashableMem())
+		}
+		for _, inside := range []string{cluster.Addresses[0], cluster.Addresses[6]} {
+			for _, outside := range cluster.Addresses[1:6] {
+				cluster.Network.SetBlocked(inside, outside, true)
+				cluster.Network.SetBlocked(outside, inside, true)
+			}
+		}
+		for position := 3; position < 6; position++ {
+			require.NoError(t, cluster.StartNode(position, func(config *node.Config) {
+				config.Shard.Tasks = []shard.Task{func(ctx context.Context, leader *shard.Leader) {
+					if leader.GetStatus().Descriptor.Kind == shard.Namespace {
+						select {
+						case run := <-tasks:
+							run(ctx, leader)
+						case <-ctx.Done():
+						}
+					}
+				}}
+			}))
+		}
+		time.Sleep(5 * time.Minute)
+		for _, member := range cluster.Nodes[1:3] {
+			require.NoError(t, member.DrainMember(t.Context(), member.ID()))
+		}
+		time.Sleep(2 * time.Minute)
+		survivor := cluster.Nodes[0]
+		_, err = survivor.ForceRecovery(t.Context(), stopNodes(cluster, 1, 2))
+		require.NoError(t, err)
+		require.NoError(t, cluster.StartNode(6))
+		time.Sleep(time.Minute)
+
+		ref := index.Ref{Fingerprint: saved.File.Fingerprint, ID: saved.File.Ref}
+		// The survivor's router stands for one that has learned of the new index shard, and of nothing else.
+		tasks <- func(ctx context.Context, _ *shard.Leader) {
+			index.NewClient(survivor.Router).ReleaseRefs(ctx, []index.Ref{ref})
+		}
+		time.Sleep(time.Minute)
+		entry, err := index.NewClient(survivor.Router).Lookup(t.Context(), ref.Fingerprint)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, entry.RefCount)
+	})
+}

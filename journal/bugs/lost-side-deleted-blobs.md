@@ -9,4 +9,10 @@ queue before they found their shards superseded.
 
 **Fix.** A deletion carries the generation of its index shard, and a node that knows a newer one refuses it.
 
-**Test.** `TestLostSideDeletesNoBlobOfASurvivor`.
+**The same cause lost files permanently.** That side's namespace leaders delivered the releases of its deletes to the real index, which reclaimed
+content that still had links. Every request of a leader's task now names its shard and generation. A node that knows a forced replacement
+answers only with that descriptor. This covers releases, acquisitions, audits, repairs and the watermark alike.
+
+**Cost.** Such requests carry the first key of their shard.
+
+**Test.** `TestLostSideDeletesNoBlobOfASurvivor` and `TestLostSideReleasesNoRefOfTheSurvivors`.

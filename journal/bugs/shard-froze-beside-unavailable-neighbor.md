@@ -12,3 +12,9 @@
 shard. `status` now counts both as unavailable. [Thawing](../shard-merges.md) is not safe, because the merge may have committed.
 
 **Test.** `TestShardDoesNotFreezeBesideANeighborWithoutAQuorum` and `TestFrozenShardIsUnavailableWithItsLeftNeighbor`.
+
+**Why no fix is possible.** A merge moves keys to the hosts of the left shard, so the right one must stop serving before the left one starts. Take the last
+message that the right shard sends before it stops. If no answer comes, it cannot tell two cases apart: the left shard lost its quorum before that message,
+or it committed the merge, acknowledged writes to those keys, and was then cut off. Serving in the first case means serving in the second, which forks
+the keys. A further round only moves that message. The outcome equals that of a merge that completed just before the neighbor failed: the keys are
+unavailable exactly as long as the shard that takes them. `TestFrozenShardServesAfterItsNeighborLosesItsQuorum` is expected to fail.

@@ -2739,8 +2739,8 @@ func (z reportRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Operations)))
@@ -2763,6 +2763,15 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.CallerTime.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "CallerTime")
+			return
+		}
+	}
+	if z.Origin == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Origin.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
 			return
 		}
 	}
@@ -2858,6 +2867,25 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Origin = nil
+		} else {
+			if z.Origin == nil {
+				z.Origin = new(taskOrigin)
+			}
+			bts, err = z.Origin.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2881,6 +2909,11 @@ func (z *request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CallerTime.Msgsize()
+	}
+	if z.Origin == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Origin.Msgsize()
 	}
 	return
 }
@@ -3997,6 +4030,76 @@ func (z *sumReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z sumReport) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(string(z.Start)) + msgp.StringPrefixSize + len(string(z.End)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z taskOrigin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendString(o, string(z.Start))
+	o = msgp.AppendUint64(o, z.Generation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *taskOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = Kind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = Key(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z taskOrigin) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Start)) + msgp.Uint64Size
 	return
 }
 

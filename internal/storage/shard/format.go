@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Replica Descriptor Counters Position state hardState entry proposal operation result
 //msgp:vartuple message request response reportRequest report snapshotHeader rawRow rowBatch scanRequest scanResponse
 //msgp:vartuple remnant rangeCopy Inventory plannedRange RecoveryPlan rangeBoundary neighborRequest
-//msgp:vartuple termReport datedSum sumReport writeTime expiryGap
+//msgp:vartuple termReport taskOrigin datedSum sumReport writeTime expiryGap
 //msgp:vartuple replicaChange splitRequest freezeRequest absorbRequest pruneRequest forceRequest outboxAcknowledgement
 
 // Kind names a key space and the state machine that runs on it.
@@ -211,6 +211,15 @@ type request struct {
 	Suspect core.NodeID
 	// CallerTime, if not nil, precedes the last check that the clients of Operations still wait (abandoned.go).
 	CallerTime *writeTime
+	// Origin is nil unless a Task sends the request (task_origin.go).
+	Origin *taskOrigin
+}
+
+// taskOrigin identifies the shard whose leader runs a Task.
+type taskOrigin struct {
+	Kind       Kind
+	Start      Key
+	Generation uint64
 }
 
 type response struct {

@@ -16,7 +16,7 @@ func (r *replica) startTasks() {
 	if r.leadership.cancelTasks != nil || r.state.Applied.Term != r.leadership.term {
 		return
 	}
-	ctx, cancel := context.WithCancel(r.ctx)
+	ctx, cancel := context.WithCancel(withTaskOrigin(r.ctx, r))
 	r.leadership.cancelTasks = cancel
 	tasks := slices.Concat([]Task{pruneResults, completeMerge}, r.machine.Tasks, r.store.config.Tasks)
 	for _, task := range tasks {

@@ -156,7 +156,7 @@ func (r *Router) sendAttempt(
 	}
 	sent := &request{
 		Kind: target.descriptor.Kind, Shard: target.descriptor.ID, Operations: make([]operation, len(calls)),
-		CallerTime: callerTime,
+		CallerTime: callerTime, Origin: getTaskOrigin(ctx),
 	}
 	for index, call := range calls {
 		sent.Operations[index] = call.operation

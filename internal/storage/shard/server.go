@@ -14,6 +14,9 @@ var executeMethod = rpc.NewMethod[request, response]("shard.execute")
 
 // serveRequest runs operations on a local replica, and redirects those that it does not serve.
 func (s *Store) serveRequest(ctx context.Context, received *request) (*response, error) {
+	if replacement, isReplaced := s.findReplacement(received.Origin); isReplaced {
+		return &response{Descriptors: []Descriptor{replacement}}, nil // The sender's replica then removes itself.
+	}
 	reply := &response{}
 	if r := s.findReplica(received.Shard); r != nil {
 		if received.Suspect != 0 {
