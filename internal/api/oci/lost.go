@@ -11,6 +11,7 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/api"
+	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 )
@@ -94,6 +95,15 @@ func (r repository) checkManifestFiles(
 		return nil, newLostError(manifestDigest)
 	}
 	return g.manifest.children, runParallel(g.manifest.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
+		if len(g.manifest.Manifests) == 0 && !descriptor.IsForeign(blob) {
+			pin, err := r.volume.Stat(ctx, g.getPinPath(blob.Digest))
+			if errors.Is(err, core.ErrNotFound) || isPlaceholder(pin) { // A forced recovery has lost it.
+				return fmt.Errorf("%w: manifest %s has no pin of %s", core.ErrContentMissing, manifestDigest, blob.Digest)
+			} else if err != nil {
+				return err
+			}
+			return checkFile(pin)
+		}
 		link, err := r.findBlob(ctx, blob.Digest)
 		if err != nil {
 			return api.IgnoreNotFound(err) // an omitted foreign layer, or an item that is only a child

@@ -10,7 +10,6 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"github.com/wutong-build/dedupvol/internal/api"
-	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -79,12 +78,8 @@ func (g generation) checkLive(file core.File, readErr error) error {
 
 // findMissingPaths returns the part of mapOwnedPaths that the earlier pushes of a live generation did not write,
 // because the repository lacked a foreign layer, or had an item of unknown media type only as a blob or as a manifest.
+// A forced recovery may have lost any part.
 func (g generation) findMissingPaths(ctx context.Context) (map[core.Path][]imagespec.Descriptor, error) {
-	hasUnknownType := func(item imagespec.Descriptor) bool { return !descriptor.HasManifestType(item) }
-	if !slices.ContainsFunc(g.manifest.listBlobs(), descriptor.IsForeign) &&
-		!slices.ContainsFunc(g.manifest.Manifests, hasUnknownType) {
-		return nil, nil
-	}
 	missing := g.mapOwnedPaths()
 	paths := slices.Collect(maps.Keys(missing))
 	for index, outcome := range g.volume.StatAll(ctx, paths) {
