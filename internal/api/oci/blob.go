@@ -90,7 +90,8 @@ func (r repository) renewLease(
 	ctx context.Context, blobDigest digest.Digest, link, lease core.File, rule *core.Policy,
 ) error {
 	hasShortRule := rule != nil && rule.MaxAge < leaseLifetime
-	if !hasShortRule && link.Attributes.Expires > computeExpiry(leaseLifetime-maxRuleRenewalSpacing) {
+	isRecent := link.Path == lease.Path && time.Since(lease.Modified.Time()).Abs() < maxRuleRenewalSpacing
+	if !hasShortRule && isRecent {
 		return nil
 	}
 	// A lease that another request has renewed meanwhile is as good as an own one.

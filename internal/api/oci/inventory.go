@@ -51,6 +51,8 @@ type manifestNode struct {
 	role         manifestRole
 	// hasUnknownChildren marks an index of disk format 1 whose bytes are lost.
 	hasUnknownChildren bool
+	// isNeededByTrash is set by markTrashDependencies.
+	isNeededByTrash bool
 	// isRemoved marks the record that retention has left of a deleted manifest. Its file is zero.
 	isRemoved bool
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/opencontainers/go-digest"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
@@ -28,7 +29,9 @@ type retentionPass struct {
 	repository
 	rule *core.Policy
 	now  core.Timestamp
-	// confirmRule fails if rule no longer applies to the repository.
+	// trashAge is that of the repository, or zero.
+	trashAge time.Duration
+	// confirmRule fails if rule or trashAge no longer applies to the repository.
 	confirmRule func(context.Context) error
 	logger      *slog.Logger
 
@@ -51,7 +54,7 @@ func (p *retentionPass) applyRule(ctx context.Context) (err error) {
 	if p.graph, err = p.loadInventory(ctx, &admission.Reservation{}); err != nil {
 		return err
 	}
-	if p.plan, err = p.buildPlan(ctx, p.graph, p.rule, p.now); err != nil {
+	if p.plan, err = p.buildPlan(ctx, p.graph, p.rule, p.now, p.trashAge); err != nil {
 		return err
 	}
 	p.isDeleted = map[core.Path]bool{}
@@ -82,11 +85,18 @@ func (p *retentionPass) applyRule(ctx context.Context) (err error) {
 	}
 }
 
-// buildPlan is planRetention that deletes no manifest before each of the newest untagged ones has a role.
+// buildPlan is planRetention that deletes no manifest before each of the newest untagged ones has a role, and none
+// that an entry of the trash needs for longer than trashAge.
 func (r repository) buildPlan(
-	ctx context.Context, graph inventory, rule *core.Policy, now core.Timestamp,
+	ctx context.Context, graph inventory, rule *core.Policy, now core.Timestamp, trashAge time.Duration,
 ) (retentionPlan, error) {
 	plan := planRetention(graph, rule, now)
+	if len(plan.manifests) > 0 {
+		if err := r.markTrashDependencies(ctx, graph, now.Add(trashAge)); err != nil {
+			return retentionPlan{}, err
+		}
+		plan = planRetention(graph, rule, now)
+	}
 	if len(plan.manifests) == 0 || len(plan.unclassified) == 0 {
 		return plan, nil
 	}

@@ -38,7 +38,7 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 		}
 	}
 	for _, node := range nodes {
-		if rule.ComputeExpiry(&node.file) > now {
+		if rule.ComputeExpiry(&node.file) > now || node.isNeededByTrash {
 			kept.addManifest(node)
 		}
 	}

@@ -39,6 +39,10 @@ func (r repository) findRule(policies core.Policies) *core.Policy {
 	return rule
 }
 
+func (r repository) findTrashAge(policies core.Policies) time.Duration {
+	return policies.FindProtection(r.joinPath()).TrashAge
+}
+
 func (r repository) isGovernedBy(rule *core.Policy, policies core.Policies) bool {
 	found := r.findRule(policies)
 	return found != nil && *found == *rule
@@ -103,7 +107,10 @@ func (t *retentionTask) applyRule(ctx context.Context, rule *core.Policy) (lastE
 			continue
 		}
 		confirmRule := func(ctx context.Context) error { return t.confirmRule(ctx, r, rule) }
-		pass := retentionPass{repository: r, rule: rule, now: now, confirmRule: confirmRule, logger: t.logger}
+		pass := retentionPass{
+			repository: r, rule: rule, now: now, trashAge: r.findTrashAge(t.policies),
+			confirmRule: confirmRule, logger: t.logger,
+		}
 		if err := pass.applyRule(ctx); err != nil && !errors.Is(err, errRuleChanged) {
 			lastErr = err
 		}
@@ -116,7 +123,8 @@ func (t *retentionTask) confirmRule(ctx context.Context, r repository, rule *cor
 	if err := t.source.Refresh(ctx); err != nil {
 		return err
 	}
-	if !r.isGovernedBy(rule, t.source.ListPolicies()) {
+	current := t.source.ListPolicies()
+	if !r.isGovernedBy(rule, current) || r.findTrashAge(current) != r.findTrashAge(t.policies) {
 		return errRuleChanged
 	}
 	return nil
@@ -136,7 +144,7 @@ func PreviewRetention(
 		for r, err := range walkRepositories(ctx, volume, []core.Path{rule.Prefix}, "") {
 			var references []string
 			if err == nil && isGoverned(r) {
-				references, err = r.listExpiredReferences(ctx, rule)
+				references, err = r.listExpiredReferences(ctx, rule, r.findTrashAge(policies))
 			}
 			if err != nil {
 				yield("", err)
@@ -151,14 +159,16 @@ func PreviewRetention(
 	}
 }
 
-func (r repository) listExpiredReferences(ctx context.Context, rule *core.Policy) (references []string, _ error) {
+func (r repository) listExpiredReferences(
+	ctx context.Context, rule *core.Policy, trashAge time.Duration,
+) (references []string, _ error) {
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	graph, err := r.loadInventory(ctx, &memory)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := r.buildPlan(ctx, graph, rule, core.NewTimestamp(time.Now()))
+	plan, err := r.buildPlan(ctx, graph, rule, core.NewTimestamp(time.Now()), trashAge)
 	for _, tag := range plan.tags {
 		references = append(references, tag.file.Path.GetImageReference())
 	}

@@ -1,0 +1,36 @@
+package oci
+
+import (
+	"testing"
+	"time"
+
+	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+func TestRetentionKeepsWhatTheTrashOfARemovedPolicyNeeds(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		const trashAge = 20 * time.Second
+		image.setProtection(core.Policy{TrashAge: trashAge})
+		image.pushUntagged()
+		index := image.newIndex(describeItem(imagespec.MediaTypeImageManifest, image.manifest))
+		index.pushTag("index")
+		require.Equal(t, 202, index.deleteManifest())
+		untagged, abandoned := image.withLabel("untagged", nil), image.withLabel("abandoned", nil)
+		untagged.pushAndUntag()
+		abandoned.pushTag("abandoned")
+		image.requireStatus(202, "DELETE", "/v2/app/manifests/abandoned", nil)
+		image.setProtection(core.Policy{})
+		time.Sleep(expiredAge)
+
+		image.applyRuleNow(core.Policy{IsUntaggedOnly: true}, nil)
+		require.NoError(t, index.restoreTag("index", core.Precondition{}))
+		require.NoError(t, untagged.restoreTag("latest", core.Precondition{}))
+		require.True(t, abandoned.isStored())
+		time.Sleep(trashAge)
+		image.applyRuleNow(core.Policy{IsUntaggedOnly: true}, nil)
+		require.False(t, abandoned.isStored())
+	})
+}
