@@ -9,10 +9,16 @@ be skipped. A restore that got 409 or 507 left manifests stored.
 
 **Fix:** It first checks the tag's absence and immutability and, for an index, the quota and the presence of all children.
 
-**Cost:** The restore of an index reads its manifests twice. A concurrent save that takes the quota after the check can still
-leave some children restored. That is open: `TestIndexRestoreThatLosesItsQuotaToAPushStoresNoChild` is an expected failure.
+If a concurrent save takes the quota after that check, the restore deletes the children that it has stored and that no other request has
+written since. Their trashed versions stay until the whole restore has succeeded.
+
+**Cost:** The restore of an index reads its manifests twice. Concurrent restores of one manifest each rewrite it.
 
 **Tests:** `TestRefusedTagRestoreStoresNoManifest`, `TestRestoreOfImmutableTagStoresNoManifest`,
-`TestRestoreOfAnIndexBeyondTheQuotaStoresNoChild`
+`TestRestoreOfAnIndexBeyondTheQuotaStoresNoChild`, `trash_index_test.go`
 
-**Notes:** A rollback was rejected, because an immutable repository cannot delete what it has stored.
+**Open:** A repository that has become immutable since the delete cannot roll back (`TestIndexRestoreIntoAnImmutableRepositoryStoresNoChild`,
+an expected failure). Nothing is lost, and a repeated restore completes it.
+
+**Rejected:** A reservation of the whole size would count twice the children that `trash restore -r` restores at the same time, and
+so refuse restores that fit. An exemption of the later writes would let one node exceed a quota.

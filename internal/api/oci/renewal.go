@@ -50,11 +50,11 @@ func (n renewal) newTarget(file core.File) volume.Target {
 	return target
 }
 
-// isAppliedIn reports whether the write that replaced previous with current had the effect of n.
+// isAppliedIn reports whether the write that replaced previous with current had the effect of n. One that keeps
+// the rank may be that of a restore, whose rollback spares only the manifests that other requests have written.
 func (n renewal) isAppliedIn(previous, current core.File) bool {
 	expectedMark := n.newTarget(current).Attributes.Metadata[keyIsReferrer]
-	return current.Attributes.Metadata[keyIsReferrer] == expectedMark &&
-		(n.keepsRank || current.Modified > previous.Modified)
+	return current.Attributes.Metadata[keyIsReferrer] == expectedMark && current.Modified > previous.Modified
 }
 
 // fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,

@@ -54,6 +54,21 @@ func RestoreImage(
 
 // restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
 func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
+	restore := r.newRestoration()
+	file, err := restore.ensureStored(ctx, manifestDigest)
+	if errors.Is(err, core.ErrQuotaExceeded) { // A concurrent save has taken the quota since checkIndexRestore.
+		restore.deleteCreated(context.WithoutCancel(ctx))
+	}
+	for _, purge := range restore.purges {
+		if err == nil {
+			err = purge()
+		}
+	}
+	return file, err
+}
+
+// ensureStored is restoreManifest that only adds the purge to r.purges.
+func (r *restoration) ensureStored(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	for range maxPushAttempts {
 		// A concurrent restore stores the manifest and then purges it, so the reads need this order.
 		versions, err := r.listTrashedVersions(ctx, manifestDigest)
@@ -63,7 +78,8 @@ func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.D
 		file, err := r.fenceDeletes(ctx, manifestDigest, renewal{keepsRank: true})
 		switch {
 		case err == nil:
-			return file, r.purgeVersions(ctx, file, versions)
+			r.purges = append(r.purges, func() error { return r.purgeVersions(ctx, file, versions) })
+			return file, nil
 		case !errors.Is(err, errManifestUnknown):
 			return file, err
 		case len(versions) == 0:
@@ -158,7 +174,7 @@ func (r repository) loadTrashed(
 }
 
 // pushTrashed leaves it to storeManifest to report a blob or a child that is neither stored nor trashed.
-func (r repository) pushTrashed(ctx context.Context, trashed core.File) error {
+func (r *restoration) pushTrashed(ctx context.Context, trashed core.File) error {
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	m, err := r.loadTrashed(ctx, trashed, &memory)
@@ -169,7 +185,7 @@ func (r repository) pushTrashed(ctx context.Context, trashed core.File) error {
 		return err
 	}
 	for _, child := range m.children {
-		if _, err := r.restoreManifest(ctx, child.Digest); api.IgnoreNotFound(err) != nil {
+		if _, err := r.ensureStored(ctx, child.Digest); api.IgnoreNotFound(err) != nil {
 			return err
 		}
 	}
