@@ -13,5 +13,14 @@ the manifest's own bytes.
 
 **Test:** `TestOrasDeletesADamagedImageByTag`
 
-**Open:** A delete by digest starts with the same request as a push (`TestOrasDeletesADamagedImageByDigest`, an expected failure).
-It still gets 404, because a push that reports success over a lost layer is worse.
+**Open:** A delete by digest still gets 404 (`TestOrasDeletesADamagedImageByDigest`, an expected failure). A capture of oras 1.2.3
+showed that `push` and `manifest delete` send the same requests up to that answer, header for header. Each answer fails one of them:
+
+| Answer | Delete | Push |
+|---|---|---|
+| 404 | Prints "Missing", and exits with 0 | Restores the layer |
+| 200 | Works | Sends no layer: it fails with a tag, and reports success over the loss without one |
+| Another error | Fails | Fails, so oras cannot restore the layer |
+
+**Rejected:** A `Bearer` challenge would make oras name the scope `delete`. It must precede authentication, and so apply to every `HEAD`
+of oras, and it needs the registry's external URL, which a node behind a proxy does not know.
