@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	// maxSilenceFactor, times Config.RetryTimeout, is how long the silence of a request without heartbeats is progress.
 	maxSilenceFactor = 60
 )
+
+// errRewrittenHeartbeat ends a probe whose heartbeat has headers, and closes its connection. They come from a proxy that
+// has taken the heartbeat for the final response.
+var errRewrittenHeartbeat = errors.New("a proxy has rewritten the interim response")
 
 // heartbeatSupport is the result of probeHeartbeats.
 type heartbeatSupport struct {
@@ -55,7 +60,7 @@ func (c *Client) probeHeartbeats(target *endpoint) bool {
 	requestHeartbeats(call.header, 0)
 	for range maxPendingAttempts {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-		probe := &attempt{endpoint: target}
+		probe := &attempt{endpoint: target, traffic: trafficMeter{isHeartbeatProbe: true}}
 		err := c.runAttempt(ctx, call, probe)
 		hasTimedOut, hasHeartbeat := ctx.Err() != nil, probe.traffic.hasHeartbeat.Load()
 		if cancel(); hasHeartbeat || !hasTimedOut {

@@ -67,6 +67,22 @@ func TestLostRequestTimesOutBehindAnHTTPProxy(t *testing.T) {
 	}
 }
 
+// nginx can forward "Connection". It then adds its headers to the interim response, which it takes for the final one.
+func TestProxyThatRewritesHeartbeatsGetsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := serveBehindProxy(0, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header[wire.HeartbeatHeader] != nil {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+		})
+		c := newSimulatedClient(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Server", "nginx")
+			node(w, r)
+		})
+		require.NoError(t, unboundedRequests["recovery"](t.Context(), c))
+	})
+}
+
 func TestLostScanRequestIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

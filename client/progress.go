@@ -16,14 +16,18 @@ type trafficMeter struct {
 	initialSentBytes atomic.Int64
 	lastSample       atomic.Int64
 	hasHeartbeat     atomic.Bool
+	isHeartbeatProbe bool
 }
 
 // attachTrace returns a context that makes a request report its connection to m.
 func (m *trafficMeter) attachTrace(ctx context.Context) context.Context {
 	// Without this hook, net/http also limits the total size of the interim responses.
-	recordInterim := func(status int, _ textproto.MIMEHeader) error {
-		if status == http.StatusProcessing {
-			m.hasHeartbeat.Store(true)
+	recordInterim := func(status int, header textproto.MIMEHeader) error {
+		if status != http.StatusProcessing {
+			return nil
+		}
+		if m.hasHeartbeat.Store(true); m.isHeartbeatProbe && len(header) > 0 {
+			return errRewrittenHeartbeat
 		}
 		return nil
 	}

@@ -11,3 +11,6 @@
 **Cost:** At most about one write a second for each such blob, instead of one in 12 hours.
 
 **Test:** `TestRetentionKeepsBlobThatPushFoundBeforeTheRule`
+
+**Regression:** A model's test found that such a renewal during a manifest's push left the layer counted as an unfinished upload. The
+push now clears that mark again after a conflict (`TestHeadDuringAPushLeavesNoUploadMark`).

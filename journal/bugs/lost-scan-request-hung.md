@@ -17,3 +17,5 @@ heartbeats: with its earlier mock, it differed in nothing from the long scan tha
 
 **Failed attempt:** At first, any proxy that forwarded the 102 of a probe got heartbeats. nginx 1.25.3 and 1.31.1 passed that probe
 with `proxy_http_version 1.1`, but held back the heartbeats of a long request, which then timed out. The header is therefore hop-by-hop.
+A model's test then found that nginx can be configured to forward `Connection`, which stalled requests for 20 s. The probe now also
+fails if its 102 has gained headers.

@@ -41,13 +41,18 @@ func inheritUploadMark(lease volume.Target, source core.File) volume.Target {
 // clearUploadMarks follows the push of m, whose pins now count its blobs. The leases keep their times.
 func (r repository) clearUploadMarks(ctx context.Context, m *manifest) error {
 	return runParallel(m.listBlobs(), func(_ int, blob imagespec.Descriptor) error {
-		lease, err := r.volume.Stat(ctx, r.getLeasePath(blob.Digest))
-		if err != nil || !namespace.HasUploadMark(&lease) {
-			return api.IgnoreNotFound(err)
+		for range maxPushAttempts { // A HEAD renews a lease with its mark.
+			lease, err := r.volume.Stat(ctx, r.getLeasePath(blob.Digest))
+			if err != nil || !namespace.HasUploadMark(&lease) {
+				return api.IgnoreNotFound(err)
+			}
+			target := r.newLeaseTarget(blob.Digest, core.Precondition{Ref: lease.Ref})
+			target.Modified, target.Attributes.Expires = lease.Modified, lease.Attributes.Expires
+			if err := r.linkContent(ctx, target, lease); !isConflict(err) {
+				return err
+			}
 		}
-		target := r.newLeaseTarget(blob.Digest, core.Precondition{Ref: lease.Ref})
-		target.Modified, target.Attributes.Expires = lease.Modified, lease.Attributes.Expires
-		return ignoreConflict(r.linkContent(ctx, target, lease))
+		return nil
 	})
 }
 

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
 func TestRetentionKeepsBlobThatPushFoundBeforeTheRule(t *testing.T) {
@@ -17,4 +20,23 @@ func TestRetentionKeepsBlobThatPushFoundBeforeTheRule(t *testing.T) {
 		image.requireStatus(404, "GET", formatBlobURL("app", image.config), nil)
 		image.requireContent(formatBlobURL("app", image.layer), image.layer)
 	})
+}
+
+func TestHeadDuringAPushLeavesNoUploadMark(t *testing.T) {
+	for writeIndex, isInterrupted := 0, true; isInterrupted; writeIndex++ {
+		runWithImage(t, func(t *testing.T, image testImage) {
+			image = image.withLargeLayer(1)
+			time.Sleep(expiredAge)
+			paused, interrupted := image.withInterruption(writeIndex, func() error {
+				image.sendRequest("HEAD", formatBlobURL("app", image.layer), nil)
+				return nil
+			})
+			paused.pushUntagged()
+			isInterrupted = interrupted.writeCount > writeIndex
+			r := repository{image.getVolume(), "app"}
+			lease, err := r.volume.Stat(t.Context(), r.getLeasePath(describeContent(image.layer).Digest))
+			require.NoError(t, err)
+			require.False(t, namespace.HasUploadMark(&lease), "HEAD at write %d", writeIndex)
+		})
+	}
 }

@@ -143,12 +143,12 @@ func (d *treeDownload) planFile(file client.File) (planned plannedFile, err erro
 			return planned, err
 		}
 		if isTreeEntry(&file) { // cp -r leaves no attributes in an outdated marker.
-			planned.directory.recordSavedParents(countSavedParents(&file))
+			planned.directory.recordSavedParents(parseModeFlags(&file))
 		}
 		return planned, d.target.applyMarker(planned.directory, parseTreeAttributes(&file))
 	}
 	planned.baseName = filepath.Base(name)
-	planned.directory.recordSavedParents(countSavedParents(&file))
+	planned.directory.recordSavedParents(parseModeFlags(&file))
 	planned.directory.recordEntryTime(parseTreeAttributes(&file).modified)
 	return planned, nil
 }

@@ -109,6 +109,22 @@ func TestCommandsChangeOnlyTheirTargets(t *testing.T) {
 		}
 	})
 
+	t.Run("a directory that was saved as private stays so without its marker", func(t *testing.T) {
+		require.NoError(t, os.MkdirAll("keys/open/secret", 0o777))
+		require.NoError(t, os.Chmod("keys/open/secret", 0o700))
+		require.NoError(t, os.WriteFile("keys/open/secret/key", []byte("private"), 0o600))
+		require.NoError(t, os.MkdirAll("unmarked/open/secret", 0o700))
+		for _, line := range []string{
+			"put -r keys keys", "cp keys/open/secret/key unmarked/open/secret/key", "get -r unmarked unmarked",
+		} {
+			requireSuccess(t, line)
+		}
+		require.Equal(t, fs.FileMode(0o700), statEntry(t, "unmarked/open/secret").Mode().Perm())
+		if saved := statEntry(t, "keys/open"); hasDefaultMode(saved) {
+			require.Equal(t, saved.Mode(), statEntry(t, "unmarked/open").Mode())
+		}
+	})
+
 	t.Run("the root of a repeated save is no conflict", func(t *testing.T) {
 		for _, line := range []string{
 			"protect set frozen/ --immutable", "put -r source/v1 frozen/v1", "put -r source frozen", "cp -r build frozen",

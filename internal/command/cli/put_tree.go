@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -21,6 +22,8 @@ type localFile struct {
 	// relativePath is slash-separated. That of a directory ends in a slash, or is empty for the root.
 	relativePath string
 	info         fs.FileInfo
+	// modeFlags has the result of chooseModeFlag for each directory in relativePath.
+	modeFlags string
 	// isImplied marks a directory that its files would recreate, and that needs no marker.
 	isImplied bool
 }
@@ -35,8 +38,8 @@ func (f localFile) getSize() int64 {
 // buildOptions returns the options with which put -r saves f at path.
 func (f localFile) buildOptions(path string, options client.WriteOptions) client.WriteOptions {
 	options = addTreeAttributes(options, f.info)
-	if parents := formatSavedParents(f.relativePath); parents != "" {
-		options.Metadata[core.FileParentsName] = parents
+	if strings.Contains(f.modeFlags, defaultModeFlag) {
+		options.Metadata[core.FileParentsName] = formatSavedParents(f.relativePath, f.modeFlags)
 	}
 	if f.info.Mode().IsRegular() {
 		options.ContentType = chooseContentType(options, path, f.name)
@@ -80,6 +83,7 @@ func (t localTree) walkDirectory(directory localFile, yield func(localFile, erro
 		file := localFile{
 			name:         formatDirectoryPrefix(directory.name) + entry.Name(),
 			relativePath: directory.relativePath + entry.Name(),
+			modeFlags:    directory.modeFlags,
 		}
 		if t.exclusions.matchEntry(file.relativePath, entry.IsDir()) {
 			continue
@@ -91,6 +95,7 @@ func (t localTree) walkDirectory(directory localFile, yield func(localFile, erro
 		switch file.info.Mode().Type() {
 		case fs.ModeDir:
 			file.relativePath += "/"
+			file.modeFlags += chooseModeFlag(file.info)
 			if isEmpty = false; !t.walkDirectory(file, yield) {
 				return false
 			}

@@ -3,8 +3,8 @@ package cli
 import (
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"runtime"
-	"strconv"
 	"strings"
 
 	"github.com/wutong-build/dedupvol/client"
@@ -12,27 +12,35 @@ import (
 )
 
 // A directory has no marker if put -r found it with the default mode, but also if it was the root of that command or
-// above it. Each entry therefore records the directories between that root and itself, as their count and a checksum
-// of their names. The checksum invalidates the record of a copy in other directories.
+// above it, or if its marker was not saved or copied. Each entry therefore records a flag for each directory between
+// that root and itself, and a checksum of their names. The checksum invalidates the record of a copy in other directories.
 
-// formatSavedParents takes a path that is relative to the root of a put -r. It returns "" if that saves no mode above it.
-func formatSavedParents(relativePath string) string {
-	directories := relativePath[:strings.LastIndex(relativePath, "/")+1]
-	if directories == "" || runtime.GOOS == "windows" {
-		return ""
+const (
+	defaultModeFlag = "d"
+	otherModeFlag   = "m"
+)
+
+func chooseModeFlag(directory fs.FileInfo) string {
+	if hasDefaultMode(directory) && runtime.GOOS != "windows" { // Windows saves no modes.
+		return defaultModeFlag
 	}
-	return fmt.Sprintf("%d-%08x", strings.Count(directories, "/"), crc32.ChecksumIEEE([]byte(directories)))
+	return otherModeFlag
 }
 
-// countSavedParents returns how many of the last directories in the path of file put -r has saved with it.
-func countSavedParents(file *client.File) int {
+// formatSavedParents takes a path that is relative to the root of a put -r, and the flag of each directory in it.
+func formatSavedParents(relativePath, modeFlags string) string {
+	directories := relativePath[:strings.LastIndex(relativePath, "/")+1]
+	return fmt.Sprintf("%s-%08x", modeFlags, crc32.ChecksumIEEE([]byte(directories)))
+}
+
+// parseModeFlags returns the flags of the last directories in the path of file, or "" if it has no valid record.
+func parseModeFlags(file *client.File) string {
 	record := file.Metadata[core.FileParentsName]
-	countText, _, _ := strings.Cut(record, "-")
-	count, _ := strconv.Atoi(countText)
+	flags, _, _ := strings.Cut(record, "-")
 	elements := strings.Split(file.Path, "/")
-	if count <= 0 || count >= len(elements) ||
-		formatSavedParents(strings.Join(elements[len(elements)-1-count:], "/")) != record {
-		return 0
+	if len(flags) >= len(elements) ||
+		formatSavedParents(strings.Join(elements[len(elements)-1-len(flags):], "/"), flags) != record {
+		return ""
 	}
-	return count
+	return flags
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -30,8 +31,8 @@ type targetDirectory struct {
 	isNew bool
 	// isModeChecked means that resetModes has visited the directory.
 	isModeChecked bool
-	// hasSavedEntry means that put -r has saved the directory with an entry at some depth. hasOtherEntry means that
-	// another entry was saved without it.
+	// hasSavedEntry means that put -r found the directory with the default mode when it saved an entry at some depth.
+	// hasOtherEntry means that another entry does not say so.
 	hasSavedEntry, hasOtherEntry bool
 	// attributes come from the directory's marker, if it has one.
 	attributes localAttributes
@@ -161,10 +162,11 @@ func (d *targetDirectory) recordEntryTime(modified time.Time) {
 	}
 }
 
-// recordSavedParents takes the result of countSavedParents for an entry of d.
-func (d *targetDirectory) recordSavedParents(count int) {
-	for ; d != nil; d, count = d.parent, count-1 {
-		d.hasSavedEntry, d.hasOtherEntry = d.hasSavedEntry || count > 0, d.hasOtherEntry || count <= 0
+// recordSavedParents takes the result of parseModeFlags for an entry of d.
+func (d *targetDirectory) recordSavedParents(modeFlags string) {
+	for ; d != nil; d, modeFlags = d.parent, modeFlags[:max(len(modeFlags)-1, 0)] {
+		isDefault := strings.HasSuffix(modeFlags, defaultModeFlag)
+		d.hasSavedEntry, d.hasOtherEntry = d.hasSavedEntry || isDefault, d.hasOtherEntry || !isDefault
 	}
 }
 
