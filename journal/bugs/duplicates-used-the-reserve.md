@@ -19,8 +19,7 @@ the others are full too. If it has no blob that can move, it [pauses its replica
 
 **Limits.** The flag travels through the control shard, so it does not change without that quorum.
 
-**Recorded refusals.** An independent test then filled the reserve with the results of 1.27 million refused, keyed saves. Under a low reserve, a node
-now records 8,192 refusals, and then one in 10 s. The others get 503, because an unrecorded 507 could be contradicted by a delayed attempt
-(`TestRecordedRefusalsLeaveTheReserveToDeletes`).
+**Recorded refusals.** An independent test then filled the reserve with the results of 1.27 million refused, keyed saves.
+[A budget](refusals-under-a-low-reserve.md) now bounds them.
 
 **Test.** `TestSavesLeaveTheReserveToDeletes`, `TestNodeWithALowReserveMovesBlobsAway` and `TestWriteAheadLogsFitTheReserveOfASmallDisk`.

@@ -92,7 +92,7 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx := r.Context()
+	ctx := volume.MarkTrashRestore(r.Context())
 	target := volume.Target{
 		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
 		Created: file.GetFirstWrite(), FallbackTrashAge: fallbackTrashAge,

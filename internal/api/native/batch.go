@@ -196,7 +196,7 @@ func (h handler) recordCopiedRefs(ctx context.Context, writes []*batchWrite) {
 		return volume.Refusal{Target: write.target, CanUpload: true, Err: core.ErrContentMissing}
 	})
 	for index, outcome := range h.volume.RecallAll(ctx, misses) {
-		if outcome.Err != nil && api.IsTransient(outcome.Err) {
+		if outcome.Err != nil && (api.IsTransient(outcome.Err) || errors.Is(outcome.Err, volume.ErrUnrecorded)) {
 			writes[index].Err = outcome.Err
 		}
 	}

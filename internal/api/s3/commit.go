@@ -39,8 +39,9 @@ func isRevoked(refusal error) bool { return errors.Is(refusal, core.ErrForbidden
 func (u upload) buildObjectTarget() volume.Target {
 	key := cmp.Or(u.getCommitID(), u.Ref.String()) // Disk format 3 has no commit IDs.
 	return volume.Target{
-		Path:        u.Path[len(uploadMarkerPrefix) : len(u.Path)-uploadIDLength-len(uploadIDSeparator)],
-		Idempotency: volume.Idempotency{Key: key, Expires: u.Attributes.Expires},
+		Path: u.Path[len(uploadMarkerPrefix) : len(u.Path)-uploadIDLength-len(uploadIDSeparator)],
+		// Only a recorded refusal decides a commit.
+		Idempotency: volume.Idempotency{Key: key, Expires: u.Attributes.Expires, Attempt: volume.RepeatedAttempt},
 	}
 }
 
@@ -117,7 +118,7 @@ func readMarker(ctx context.Context, files api.Volume, path core.Path) (upload, 
 
 // revokeCommit reopens committed, or completes it if the object was linked. It returns a later version.
 func revokeCommit(ctx context.Context, files api.Volume, committed upload) (upload, error) {
-	decided, err := decideCommit(ctx, files, committed, errRevoked)
+	decided, err := decideCommit(volume.MarkAuxiliary(ctx), files, committed, errRevoked)
 	if err != nil {
 		return upload{}, err
 	}

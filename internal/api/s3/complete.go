@@ -171,7 +171,10 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	if !api.UploadNeedsRecall(concatenationErr) && !isPartListError(concatenationErr) {
 		return upload{}, concatenationErr
 	}
-	if _, err := c.recordRefusal(commit, concatenationErr); err != nil {
+	switch _, err := c.recordRefusal(commit, concatenationErr); {
+	case errors.Is(err, volume.ErrUnrecorded) && c.parseAttempt() != volume.RepeatedAttempt:
+		return upload{}, concatenationErr
+	case err != nil:
 		return upload{}, err
 	}
 	return c.findUpload()

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"math/bits"
+	"strings"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
@@ -11,6 +12,8 @@ import (
 const (
 	// invocationHeader has the same random value in all attempts of one call of an AWS SDK.
 	invocationHeader = "Amz-Sdk-Invocation-Id"
+	// attemptHeader has fields such as "attempt=2; max=3".
+	attemptHeader = "Amz-Sdk-Request"
 
 	// minRetrySpan is the time within which the attempts of a write are one operation. It doubles for a body of
 	// retrySpanSize bytes, and with each further doubling, so that it covers an upload at 5 kB/s.
@@ -37,9 +40,23 @@ func (c *call) getIdempotency(path core.Path, bodySize int64) volume.Idempotency
 		Key:              c.token.ID + "\x00s3\x00" + string(path) + "\x00" + invocation,
 		Expires:          computeExpiry(c.signedAt),
 		AlternateExpires: computeExpiry(c.signedAt.Add(span)),
+		Attempt:          c.parseAttempt(),
 	}
 	if idempotency.AlternateExpires == idempotency.Expires {
 		idempotency.AlternateExpires = computeExpiry(c.signedAt.Add(-span))
 	}
 	return idempotency
+}
+
+func (c *call) parseAttempt() volume.Attempt {
+	for field := range strings.SplitSeq(c.request.Header.Get(attemptHeader), ";") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); {
+		case name != "attempt":
+		case value == "1":
+			return volume.FirstAttempt
+		default:
+			return volume.RepeatedAttempt
+		}
+	}
+	return volume.UnknownAttempt
 }

@@ -275,8 +275,14 @@ func TestRecordedRefusalsLeaveTheReserveToDeletes(t *testing.T) {
 			}
 			files.RecallAll(t.Context(), refusals)
 		}
-		for key, expected := range map[string]error{"saved": nil, "0 0": core.ErrNoSpace, "new": core.ErrUnavailable} {
+		for key, expected := range map[string]error{"saved": nil, "0 0": core.ErrNoSpace, "new": core.ErrNoSpace} {
 			_, err = files.RecallSave(t.Context(), buildTarget(key), core.ErrNoSpace)
+			require.ErrorIs(t, err, expected, key)
+			repeat := buildTarget(key)
+			repeat.Idempotency.Attempt = volume.RepeatedAttempt
+			if _, err = files.RecallSave(t.Context(), repeat, core.ErrNoSpace); key == "new" {
+				expected = core.ErrUnavailable // An earlier attempt may still apply.
+			}
 			require.ErrorIs(t, err, expected, key)
 		}
 		c.setFreeBytes(capacityBytes/2, 0, 1, 2)

@@ -46,6 +46,7 @@ func (v *Volume) DeleteAll(ctx context.Context, requests []DeleteRequest) []erro
 }
 
 func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
+	calls = v.screenUnlinks(ctx, calls)
 	epoch := v.epochs.Now() // A delete names no ref or blob, so each attempt may take the current epoch.
 	commands := batching.Map(calls, func(call *pathCall[unlink]) namespace.UnlinkCall {
 		header := call.state.Idempotency.buildHeader("delete", call.path, epoch)
@@ -55,6 +56,7 @@ func (v *Volume) sendUnlinks(ctx context.Context, calls []*pathCall[unlink]) {
 	for rank, err := range v.namespace.UnlinkAll(ctx, commands) {
 		call := calls[rank]
 		*call.state.err = err
+		v.chargeFailedUnlink(call.state.DeleteRequest, err)
 		v.logDelete(call.ctx, call.state.DeleteRequest, err)
 	}
 }

@@ -37,7 +37,7 @@ func (v *Volume) RecallAll(ctx context.Context, refusals []Refusal) []SaveOutcom
 		if refusal.Idempotency.Key == "" {
 			outcome.Err = refusal.Err
 		} else if outcome.Err = v.validateTarget(&refusal.Target); outcome.Err == nil {
-			v.limitRefusal(refusal)
+			v.limitRefusal(ctx, refusal)
 			calls, positions = append(calls, refusal.buildCall(v.epochs.Now())), append(positions, position)
 		}
 	}
@@ -78,5 +78,5 @@ func (r *Refusal) interpretResult(recorded *namespace.Linked) error {
 }
 
 func (r *Refusal) isRecorded() bool {
-	return core.IsClassified(r.Err) && !errors.Is(r.Err, errUnrecorded)
+	return core.IsClassified(r.Err) && !errors.Is(r.Err, ErrUnrecorded)
 }

@@ -17,7 +17,19 @@ type Idempotency struct {
 	Key string
 	// Expires must be the same in every attempt, or be the AlternateExpires of the other attempts.
 	Expires, AlternateExpires core.Timestamp
+	// Attempt decides the answer if a refusal cannot be recorded (refusal_budget.go).
+	Attempt Attempt
 }
+
+// Attempt says whether the client has sent a write before.
+type Attempt uint8
+
+// The values of Attempt.
+const (
+	UnknownAttempt Attempt = iota
+	FirstAttempt
+	RepeatedAttempt
+)
 
 // Target describes the link that a save creates.
 type Target struct {

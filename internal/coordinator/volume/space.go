@@ -2,23 +2,12 @@ package volume
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
-
-// Under a low reserve, a node records maxRecordedRefusals refusals, and then one in each refusalInterval. That bounds
-// their rows, which last for up to MaxKeyLifetime.
-const (
-	maxRecordedRefusals = 8192
-	refusalInterval     = 10 * time.Second
-)
-
-var errUnrecorded = errors.New("the refusal cannot be recorded for its idempotency key")
 
 type auxiliaryKey struct{}
 
@@ -30,10 +19,18 @@ func MarkAuxiliary(ctx context.Context) context.Context {
 
 func isAuxiliary(ctx context.Context) bool { return ctx.Value(auxiliaryKey{}) != nil }
 
+type trashRestoreKey struct{}
+
+// MarkTrashRestore returns a context for saves whose links replace rows of the trash. They may use a low reserve, so
+// that a mistaken delete can be undone on a full cluster.
+func MarkTrashRestore(ctx context.Context) context.Context {
+	return context.WithValue(ctx, trashRestoreKey{}, true)
+}
+
 // checkReserve returns core.ErrNoSpace if the link of target, or its ref to fingerprint, would use space that deletes
 // need. A link that must replace a certain other one adds no row, and may be a step of a delete.
 func (v *Volume) checkReserve(ctx context.Context, target *Target, fingerprint core.Fingerprint) error {
-	if target.Precondition.Ref != (core.RefID{}) || isAuxiliary(ctx) {
+	if target.Precondition.Ref != (core.RefID{}) || isAuxiliary(ctx) || ctx.Value(trashRestoreKey{}) != nil {
 		return nil
 	}
 	err := v.checkShardReserve(shard.Namespace, shard.Key(target.Path))
@@ -41,14 +38,6 @@ func (v *Volume) checkReserve(ctx context.Context, target *Target, fingerprint c
 		return err
 	}
 	return v.checkShardReserve(shard.Index, index.EncodeKey(fingerprint))
-}
-
-// limitRefusal replaces a refusal that must not be recorded with an answer that is not final.
-func (v *Volume) limitRefusal(refusal *Refusal) {
-	err := v.checkShardReserve(shard.Namespace, shard.Key(refusal.Path))
-	if err != nil && !v.refusalLimiter.Allow() {
-		refusal.Err = fmt.Errorf("%w: %w (%s)", core.ErrUnavailable, errUnrecorded, err.Error())
-	}
 }
 
 // checkShardReserve fails if the quorum of the shard of key depends on a voter whose reserve is low. A minority of such

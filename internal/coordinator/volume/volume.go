@@ -8,7 +8,6 @@ import (
 	"log/slog"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
@@ -55,8 +54,8 @@ type Volume struct {
 	queuedReads chan core.Path
 	// readFlushes receives the requests of FlushReads. The answer is whether queuedReads is empty.
 	readFlushes chan chan bool
-	// refusalLimiter belongs to limitRefusal.
-	refusalLimiter *rate.Limiter
+	// The refusals of saves and of deletes have separate budgets, so that a flood of saves fails no delete.
+	saveRefusals, deleteRefusals refusalBudget
 	// These queues hold the operations that wait for their next call.
 	saves       *batching.Queue[lane, *save]
 	resolutions pathQueue[resolution]
@@ -72,7 +71,6 @@ func New(config Config) *Volume {
 		queuedReads: make(chan core.Path, maxQueuedReads),
 		readFlushes: make(chan chan bool),
 	}
-	v.refusalLimiter = rate.NewLimiter(rate.Every(refusalInterval), maxRecordedRefusals)
 	v.saves = newJobQueue(v.performStep)
 	v.resolutions = newPathQueue(config.Router.Map(), "resolve", v.sendResolutions)
 	v.unlinks = newPathQueue(config.Router.Map(), "unlink", v.sendUnlinks)

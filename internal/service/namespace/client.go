@@ -102,6 +102,12 @@ func (c Client) UnlinkAll(ctx context.Context, calls []UnlinkCall) []error {
 	return shard.ListErrors(calls)
 }
 
+// CheckUnlinks returns the errors that UnlinkAll would, and writes nothing.
+func (c Client) CheckUnlinks(ctx context.Context, calls []UnlinkCall) []error {
+	checkUnlinkQuery.CallBatch(ctx, c.router, calls)
+	return shard.ListErrors(calls)
+}
+
 // Resolve returns the link at path, or core.ErrNotFound.
 func (c Client) Resolve(ctx context.Context, path core.Path) (Resolution, error) {
 	return statQuery.Call(ctx, c.router, shard.Header{Key: shard.Key(path)}, &codec.Empty{})

@@ -44,6 +44,8 @@ var (
 
 	// boundedStatQuery is statQuery with a limit on the attributes.
 	boundedStatQuery = shard.NewQuery[statRequest, Resolution](shard.Namespace, 10)
+	// checkUnlinkQuery returns the error that unlinkCommand would.
+	checkUnlinkQuery = shard.NewQuery[core.Precondition, codec.Empty](shard.Namespace, 11)
 
 	markTemporaryCommand = shard.NewCommand[codec.Empty, codec.Empty](shard.Namespace, 30)
 

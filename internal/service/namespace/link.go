@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -106,20 +107,37 @@ func newLinkResult(file *core.File, isOverwrite bool) linkResult {
 func (w linkWriter) applyUnlink(
 	tx *shard.Transaction, key shard.Key, precondition *core.Precondition,
 ) (codec.Empty, error) {
-	current := getLink(&tx.Reader, key)
+	current, trashAge, err := checkUnlink(&tx.Reader, key, precondition)
+	if err == nil {
+		tx.Delete(shard.Row{Table: linkTable, Key: key})
+		w.retireLink(tx, current, trashAge)
+	}
+	return codec.Empty{}, err
+}
+
+// checkUnlink returns the link that a delete would remove, and its trash age.
+func checkUnlink(
+	reader *shard.Reader, key shard.Key, precondition *core.Precondition,
+) (*core.File, time.Duration, error) {
+	current := getLink(reader, key)
 	if err := precondition.Check(current); err != nil {
-		return codec.Empty{}, err
+		return nil, 0, err
 	}
 	if current == nil {
-		return codec.Empty{}, newNotFoundError(key)
+		return nil, 0, newNotFoundError(key)
 	}
-	protection := findProtection(&tx.Reader, current)
+	protection := findProtection(reader, current)
 	if protection.ImmutablePolicy != nil {
-		return codec.Empty{}, newImmutableError(current.Path, protection.ImmutablePolicy)
+		return nil, 0, newImmutableError(current.Path, protection.ImmutablePolicy)
 	}
-	tx.Delete(shard.Row{Table: linkTable, Key: key})
-	w.retireLink(tx, current, protection.TrashAge)
-	return codec.Empty{}, nil
+	return current, protection.TrashAge, nil
+}
+
+func serveCheckUnlink(
+	_ context.Context, reader *shard.Reader, key shard.Key, precondition *core.Precondition,
+) (codec.Empty, error) {
+	_, _, err := checkUnlink(reader, key, precondition)
+	return codec.Empty{}, err
 }
 
 func (w linkWriter) insertLink(tx *shard.Transaction, key shard.Key, request *linkRequest) {

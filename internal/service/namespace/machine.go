@@ -45,6 +45,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	watermarkQuery.Handle(machine, collector.serveWatermark)
 	statQuery.Handle(machine, serveStat)
 	boundedStatQuery.Handle(machine, serveBoundedStat)
+	checkUnlinkQuery.Handle(machine, serveCheckUnlink)
 	listQuery.Handle(machine, serveList)
 	RefResolver.Handle(machine, hasRef)
 	RefScanner.Handle(machine, scanRefs)

@@ -38,6 +38,9 @@ func TestOverwritesOfOnePathRefuseNoOtherSave(t *testing.T) {
 		require.NoError(t, saveBytes(t, first, "team/hot", 10))
 		time.Sleep(15 * time.Second) // The collector's node learns of the quota.
 		guard := quota.NewGuard(first.Router, listTeamQuota)
+		firstPoll, err := guard.Reserve(t.Context(), quota.Charge{Path: "team/other", Size: 1})
+		require.NoError(t, err)
+		firstPoll.Finish(false)
 		ctx, cancel := context.WithCancel(t.Context())
 		var writers sync.WaitGroup
 		defer writers.Wait()
@@ -52,7 +55,7 @@ func TestOverwritesOfOnePathRefuseNoOtherSave(t *testing.T) {
 				}
 			})
 		}
-		time.Sleep(700 * time.Millisecond) // Their second saves are reserved in full.
+		synctest.Wait()
 		reservation, err := guard.Reserve(t.Context(), quota.Charge{Path: "team/other", Size: 85})
 		require.NoError(t, err)
 		reservation.Finish(false)

@@ -1,0 +1,29 @@
+# A low reserve gave 503 for 507, refused restores, and was filled by failed deletes
+
+**Found by** a model's reading of [the fix for duplicates](duplicates-used-the-reserve.md), and reproduced only in process.
+
+**Symptoms.** After 8,192 refusals, keyed saves got 503. `trash restore` got 507. Each failed delete added a result to the reserve.
+
+**Causes.** A refusal that was not recorded was never final. A restore counted as a new link. Only saves had a limit.
+
+**Fix.** A restore may use the reserve, since its links replace rows of the trash. Each node counts its unexpired refusals, with separate
+budgets for saves and deletes. Beyond them it writes no row, and returns the result of an earlier attempt if there is one. Otherwise:
+
+| Write | Answer |
+|---|---|
+| A keyed save | 507. The Go client reports that as an unknown outcome if another attempt is unanswered. |
+| One that `amz-sdk-request` marks as a retry | 503 |
+| A delete that a query shows would succeed | It applies. |
+| Another delete, without a key or marked as a first attempt | Its error |
+| Any other delete | 503, because clients take its 404 or 412 as final, and an earlier attempt could delete a later file |
+
+**Limit.** A finite disk cannot remember an unlimited number of refused keys. Beyond the budget, a save cannot both get 507 and keep that
+result: its repeat, or an attempt whose connection stayed open, can succeed after space has returned. It still applies at most once.
+In e20d869 that was true of every 507.
+
+**Rejected.** A refusal of all keys with the same expiry would refuse new saves after space has returned.
+
+**Cost.** Beyond the budget, one query for each delete. Refusals with keys of 7 days hold the budget for that long.
+
+**Tests.** `TestRecordedRefusalsLeaveTheReserveToDeletes`, `TestFailedDeletesLeaveTheReserveToOtherDeletes`,
+`TestTrashIsRestoredUnderALowReserve`.
