@@ -37,3 +37,9 @@ clocks set back by 5 minutes at each restart.
 
 The last takes `-first-seed` and `-seed-count`. It found [two](bugs/trash-rank-was-lost.md) [bugs](bugs/old-backup-outranked-rolled-back-tag.md).
 Its format 3 backups are today's without the newer fields.
+
+| Run | Result |
+|---|---|
+| 480 histories of files | All passed. |
+| 100 of images | Two kept one image more than the model, which lacks the documented case of an index that lists only referrers. |
+| 600 of restores | Four failed by the model's own timing: it started an age at the end of a slow restore, or overlapped that with a pass. They pass since its correction. |

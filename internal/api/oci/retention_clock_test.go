@@ -12,7 +12,8 @@ import (
 func TestTagFromAClockThatRanAheadDisplacesNoLaterOne(t *testing.T) {
 	now := core.NewTimestamp(time.Now())
 	node := &manifestNode{file: core.File{Path: "manifest", Modified: now.Add(-time.Hour)}}
-	for name, age := range map[string]time.Duration{"future": -24 * time.Hour, "newer": time.Hour, "older": 2 * time.Hour} {
+	ages := map[string]time.Duration{"future": -24 * time.Hour, "newer": time.Hour, "older": 2 * time.Hour}
+	for name, age := range ages {
 		file := core.File{Path: core.Path(name), Modified: now.Add(-age)}
 		node.tags = append(node.tags, &tagNode{name: name, file: file, manifest: node})
 	}

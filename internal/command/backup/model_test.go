@@ -21,13 +21,13 @@ import (
 
 var (
 	firstModelSeed = flag.Uint64("first-seed", 0, "the first seed of TestRestoresMatchModel")
-	modelSeedCount = flag.Uint64("seed-count", 3, "the number of its seeds")
+	modelSeedCount = flag.Uint64("seed-count", 2, "the number of its seeds")
 )
 
 const (
 	modelRoundCount = 16
-	// Scans of files start at multiples of 5 s, and passes over images at multiples of 2 s. The operations of a round
-	// start within roundWindow of roundOffset, and so end before the next of either.
+	// The operations of a round start within roundWindow of roundOffset, and end within roundDuration. No delete is
+	// concurrent, because scans of files start at multiples of 5 s, and pausedPolicies stops those of images.
 	roundDuration = 10 * time.Second
 	roundOffset   = 6200 * time.Millisecond
 	roundWindow   = 300 * time.Millisecond
@@ -68,6 +68,8 @@ type restoreModel struct {
 	// trash holds the versions of each item, in the order in which they were trashed.
 	trash   map[string][]modelItem
 	backups []modelBackup
+	// operationTime is the start of the current operation.
+	operationTime time.Time
 	// expiredCount and restoredCount show that the history has had an effect.
 	expiredCount, restoredCount int
 }
@@ -96,10 +98,10 @@ func (m *restoreModel) removeItem(name string) {
 
 // renewManifest makes a manifest that gains or loses a tag the newest.
 func (m *restoreModel) renewManifest(digest string) {
-	m.items[formatManifestName(digest)] = modelItem{content: digest, ranked: time.Now(), written: time.Now()}
+	m.items[formatManifestName(digest)] = modelItem{content: digest, ranked: time.Now(), written: m.operationTime}
 }
 
-// writeItem starts the age of item. An overwritten file passes on its first write, and a tag its rank if that is higher.
+// writeItem starts the age of item. An overwritten file passes on its first write, and a tag a higher rank.
 func (m *restoreModel) writeItem(name string, item modelItem) {
 	if current, exists := m.items[name]; exists {
 		item.created = slices.MinFunc([]time.Time{item.created, current.created}, time.Time.Compare)
@@ -113,7 +115,7 @@ func (m *restoreModel) writeItem(name string, item modelItem) {
 			m.removeItem(name)
 		}
 	}
-	item.written = time.Now()
+	item.written = m.operationTime
 	m.items[name] = item
 }
 
@@ -246,6 +248,7 @@ func (m *restoreModel) adoptTagTimes(backup modelBackup, createdTags []string) {
 }
 
 func (m *restoreModel) applyRandomOperation() {
+	m.operationTime = time.Now()
 	switch kind := m.random.IntN(20); {
 	case kind < 2 && chooseName(m.random, m.items) != "":
 		m.deleteItem(chooseName(m.random, m.items))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/oci"
+	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
@@ -32,11 +33,21 @@ func (l *pipeListener) Accept() (conn net.Conn, err error) {
 func (*pipeListener) Close() error   { return nil }
 func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
+// pausedPolicies has no policies from roundOffset until the end of each roundDuration.
+type pausedPolicies struct{ oci.PolicySource }
+
+func (p pausedPolicies) ListPolicies() core.Policies {
+	if time.Since(time.Now().Truncate(roundDuration)) >= roundOffset {
+		return nil
+	}
+	return p.PolicySource.ListPolicies()
+}
+
 // startSimulatedCluster is startCluster for a synctest bubble. Its retention rules delete images too.
 func startSimulatedCluster(t *testing.T) testCluster {
 	cluster := nodetest.Start(t, 3, func(config *node.Config) {
 		config.NewFrontEndTask = func(local *node.Node) shard.Task {
-			return oci.NewRetentionTask(local.Volume, local.Mirror, slog.New(slog.DiscardHandler))
+			return oci.NewRetentionTask(local.Volume, pausedPolicies{local.Mirror}, slog.New(slog.DiscardHandler))
 		}
 	})
 	return testCluster{Cluster: cluster, t: t, handler: newGateway(cluster)}.connectInMemory(cluster.RootToken)
