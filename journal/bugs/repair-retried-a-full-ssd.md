@@ -15,5 +15,8 @@ names the target that failed, and the index leader replaces it. A rebuild withou
 replicas, although its fragments fitted. If three replicas lack that margin too, the code is now tried first
 (`TestEncodingNeedsOnlyTheSpaceOfItsFragments`).
 
+**Second attempt.** The first code that might fit was then retried without end, although a later one fitted. After a refusal, the next code that fits the
+exact size is now tried before three replicas (`TestEncodingFallsBackToACodeThatFitsTheExactSize`). A model's independent test with random sizes found that.
+
 **Test.** `TestEncodingAvoidsFullDataDirectories`, `TestSmallSavesFindTheLastFreeDataDirectories`, `TestRebuildReplacesATargetThatRefuses`,
 `TestRebuildFallsBackToANarrowerCode` and the property test `TestRepairAndRebalancingEndForAnySizesAndZones`.

@@ -32,32 +32,37 @@ type placementAudit struct {
 	// destination. hasNewDestinations means that an earlier one, since the last audit began, differed.
 	confinedUnder      atomic.Pointer[redundancy.Topology]
 	hasNewDestinations atomic.Bool
+	// awaitedBytes is the size of the largest blob that was confined for lack of space, since the last audit began.
+	awaitedBytes atomic.Int64
 	// isReassessing holds during the audit that follows such a change.
 	isReassessing atomic.Bool
 
-	// markerLock is held to write confinedUnder, hasNewDestinations or markedDomain, which is zero during an audit.
+	// markerLock is held to write confinedUnder, hasNewDestinations, awaitedBytes or markedDomain. That is zero during
+	// an audit.
 	markerLock    chan struct{}
 	markedDomain  failureDomain
 	initialMarker core.Fingerprint
 }
 
-func (s *Service) recordConfinement(topology *redundancy.Topology) {
+// recordConfinement takes the result of ComputeAwaitedBytes, or zero.
+func (s *Service) recordConfinement(topology *redundancy.Topology, awaitedBytes int64) {
 	s.updatePlacement(func(p *placementAudit) bool {
-		previous := p.confinedUnder.Swap(topology)
-		if previous != nil && topology.HasSeveralZones() && !topology.HasSameDestinations(previous) {
+		if p.mayMoveConfined(topology) {
 			p.hasNewDestinations.Store(true)
 		}
-		if previous != topology {
+		hasChanged := p.confinedUnder.Swap(topology) != topology || awaitedBytes > p.awaitedBytes.Load()
+		if p.awaitedBytes.Store(max(awaitedBytes, p.awaitedBytes.Load())); hasChanged {
 			core.Notify(p.confinements)
 		}
-		return previous != topology
+		return hasChanged
 	})
 }
 
 // mayMoveConfined reports whether content that was confined to its zones may have a destination in current.
 func (p *placementAudit) mayMoveConfined(current *redundancy.Topology) bool {
 	previous := p.confinedUnder.Load()
-	hasChanged := previous != nil && current.HasSeveralZones() && !current.HasSameDestinations(previous)
+	hasChanged := previous != nil && previous != current && current.HasSeveralZones() &&
+		(!current.HasSameDestinations(previous) || current.HasGainedSpace(previous, p.awaitedBytes.Load()))
 	return hasChanged || p.hasNewDestinations.Load()
 }
 
@@ -91,7 +96,7 @@ func (s *Service) watchPlacement(ctx context.Context) {
 		topology := s.config.Repairer.GetTopology()
 		if !topology.HasSeveralZones() {
 			// A trim can now leave confirmed replicas in one zone, and no new blob would show that.
-			s.recordConfinement(topology)
+			s.recordConfinement(topology, 0)
 		}
 		mayMoveConfined := s.placement.mayMoveConfined(topology)
 		if current != audited || mayMoveConfined {
@@ -99,6 +104,7 @@ func (s *Service) watchPlacement(ctx context.Context) {
 			s.updatePlacement(func(p *placementAudit) bool {
 				p.confinedUnder.Store(nil)
 				p.hasNewDestinations.Store(false)
+				p.awaitedBytes.Store(0)
 				p.markedDomain = failureDomain{}
 				return true
 			})
@@ -121,7 +127,7 @@ func (s *Service) watchPlacement(ctx context.Context) {
 // before it waits for any, so that the index leaders work in parallel.
 func (s *Service) auditPlacement(ctx context.Context) error {
 	if topology := s.config.Repairer.GetTopology(); !s.canHaveMisplacedBlobs(topology) {
-		s.recordConfinement(topology)
+		s.recordConfinement(topology, 0)
 		s.placement.hasFindings.Store(false)
 		return nil
 	}
@@ -186,11 +192,11 @@ func (s *Service) inspectBlobs(
 			outcomes[position] = fence.Absent
 		default:
 			outcomes[position] = fence.Present
-			switch topology.AssessPlacement(entry.ToContent(key.Fingerprint)) {
+			switch content := entry.ToContent(key.Fingerprint); topology.AssessPlacement(content) {
 			case redundancy.Misplaced:
 				misplaced = append(misplaced, key.Fingerprint)
 			case redundancy.Confined:
-				s.recordConfinement(topology)
+				s.recordConfinement(topology, topology.ComputeAwaitedBytes(content))
 			}
 		}
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 // The placement marker spares a start the audit of the placement. It is a hash of the conditions under which the
-// last audit still holds: the node's failure domain and, if some content is confined, the destinations.
+// last audit still holds: the node's failure domain and, if some content is confined, the destinations. There is
+// no marker while content awaits space.
 
 const placementMarkerKey = "mp"
 
@@ -42,7 +43,7 @@ func (s *Service) updatePlacement(update func(*placementAudit) (hasChanged bool)
 		return
 	}
 	var marker core.Fingerprint
-	if p.markedDomain != (failureDomain{}) && !p.hasNewDestinations.Load() {
+	if p.markedDomain != (failureDomain{}) && !p.hasNewDestinations.Load() && p.awaitedBytes.Load() == 0 {
 		marker = computePlacementMarker(p.markedDomain, p.confinedUnder.Load())
 	}
 	// Pebble ends the process after a failed commit.
@@ -61,7 +62,7 @@ func (s *Service) restorePlacementAudit(ctx context.Context) (audited failureDom
 	case ctx.Err() != nil || s.isHostShared():
 		return failureDomain{}
 	case marker == computePlacementMarker(current, topology):
-		s.recordConfinement(topology)
+		s.recordConfinement(topology, 0)
 	case marker != computePlacementMarker(current, nil):
 		return failureDomain{}
 	}

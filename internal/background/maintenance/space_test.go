@@ -74,17 +74,20 @@ type spaceCluster struct {
 	random      *rand.ChaCha8
 }
 
-func runWithSpace(t *testing.T, nodeCount int, diskDirectories []string, test func(*testing.T, *spaceCluster)) {
+func runWithSpace(
+	t *testing.T, nodeCount int, diskDirectories []string, test func(*testing.T, *spaceCluster),
+	options ...nodetest.Option,
+) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &spaceCluster{t: t, random: rand.NewChaCha8([32]byte{})}
-		c.Cluster = nodetest.Start(t, nodeCount, func(config *node.Config) {
+		c.Cluster = nodetest.Start(t, nodeCount, append(options, func(config *node.Config) {
 			files := &spaceFS{FS: config.FS}
 			files.freeBytes.Store(capacityBytes / 2)
 			config.FS, c.fileSystems = files, append(c.fileSystems, files)
 			config.EpochInterval, config.DeadTimeout = time.Second, 10*time.Second
 			config.Blob.BlockSize, config.Blob.ReserveBytes = spaceBlockSize, reserveBytes
 			config.Blob.Disks.Directories = diskDirectories
-		})
+		})...)
 		test(t, c)
 	})
 }

@@ -109,7 +109,8 @@ func (s *step) runStep(ctx context.Context) (isDone bool, _ error) {
 	plan := s.planStep(ctx, topology, probed)
 	isDone, err := s.executePlan(ctx, plan)
 	if errors.Is(err, core.ErrNoSpace) {
-		if narrower, exists := topology.ChooseNarrowerScheme(s.entry.GetClass(), plan); exists {
+		storedSize := cmp.Or(s.entry.StoredSize, s.entry.Size)
+		if narrower, exists := topology.ChooseNarrowerScheme(s.entry.GetClass(), storedSize, plan); exists {
 			s.target = narrower
 			isDone, err = s.executePlan(ctx, s.planStep(ctx, topology, probed))
 		}

@@ -23,11 +23,7 @@ const (
 // AssessPlacement judges the fragments of content, or else its replicas. A blob on a dead node counts,
 // because the node may return before it is replaced.
 func (t *Topology) AssessPlacement(content core.Content) Placement {
-	holders := t.listHolders(content.Replicas)
-	scheme := core.NewReplicaScheme(max(len(holders), MinReplicaCount))
-	if content.Encoding != nil {
-		holders, scheme = t.listHolders(content.Encoding.Fragments), content.Encoding.Scheme
-	}
+	holders, scheme := t.selectAssessed(content)
 	size := t.estimateBlobSize(content, 0, scheme)
 	if _, canMove := t.findZoneMove(holders, scheme, size); canMove || holders.shareHost() {
 		return Misplaced
@@ -37,6 +33,23 @@ func (t *Topology) AssessPlacement(content core.Content) Placement {
 		return Confined
 	}
 	return Spread
+}
+
+// ComputeAwaitedBytes returns the size of a blob of Confined content, if a smaller one could move, or else zero.
+func (t *Topology) ComputeAwaitedBytes(content core.Content) int64 {
+	holders, scheme := t.selectAssessed(content)
+	if _, canMove := t.findZoneMove(holders, scheme, core.BlobSize{}); !canMove {
+		return 0
+	}
+	return t.estimateBlobSize(content, 0, scheme).StoredBytes
+}
+
+func (t *Topology) selectAssessed(content core.Content) (holderList, core.Scheme) {
+	if content.Encoding != nil {
+		return t.listHolders(content.Encoding.Fragments), content.Encoding.Scheme
+	}
+	holders := t.listHolders(content.Replicas)
+	return holders, core.NewReplicaScheme(max(len(holders), MinReplicaCount))
 }
 
 // holderList has the node of each blob of one scheme.

@@ -113,8 +113,15 @@ func (t *Topology) ChooseRepairScheme(class Class) core.Scheme {
 
 // ChooseNarrowerScheme is for a plan that cannot place its fragments for lack of space. It returns a scheme with
 // fewer blobs for which the hosts have space, and which tolerates as many failures as the fragments that remain.
-func (t *Topology) ChooseNarrowerScheme(class Class, plan Plan) (core.Scheme, bool) {
+// storedSize is the size that class has rounded.
+func (t *Topology) ChooseNarrowerScheme(class Class, storedSize int64, plan Plan) (core.Scheme, bool) {
 	if plan.Action == Encode && !class.Scheme.IsCoded() && !t.hasSpace(plan.Scheme, class) {
+		storedSize += storedSize / core.FreeSpaceSteps // the error of the recorded free space
+		for _, code := range codes[slices.Index(codes, plan.Scheme)+1:] {
+			if t.isEligible(code, class) && t.CanPlace(code) && t.canStore(code, class, storedSize) {
+				return code, true
+			}
+		}
 		return core.NewReplicaScheme(MinReplicaCount + 1), true
 	}
 	if plan.Action != Rebuild || plan.IsOptional || t.hasSpace(plan.Scheme, class) {

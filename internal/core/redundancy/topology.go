@@ -126,6 +126,22 @@ func (t *Topology) HasSameDestinations(other *Topology) bool {
 	return t == other || maps.EqualFunc(t.destinations, other.destinations, slices.Equal)
 }
 
+// HasGainedSpace reports whether a destination that had less than awaitedBytes for a blob in previous has more now.
+func (t *Topology) HasGainedSpace(previous *Topology, awaitedBytes int64) bool {
+	for _, inZone := range t.destinations {
+		for _, candidate := range inZone {
+			before, now := previous.members[candidate.node], t.members[candidate.node]
+			hasGained := func(isSmall bool, limit int64) bool {
+				return before.GetUsableBytes(isSmall) < min(limit, now.GetUsableBytes(isSmall))
+			}
+			if hasGained(false, awaitedBytes) || hasGained(true, min(awaitedBytes, t.blockSize)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // FormatDestinations returns the same text for topologies that have the same destinations.
 func (t *Topology) FormatDestinations() string { return fmt.Sprintf("%#v", t.destinations) }
 

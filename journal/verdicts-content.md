@@ -1,0 +1,25 @@
+# Suspicions about content
+
+Each came from reading the code or from one unexplained run. Runs are on real processes, on one VM.
+
+| Suspicion | Verdict | Evidence |
+|---|---|---|
+| A late `Commit` after a restore leaves one copy. | [Fixed](bugs/late-commit-left-one-copy.md) | Reproduced in a test. |
+| Two containers count as two hosts after a reboot. | [Fixed](bugs/rebooted-containers-counted-twice.md) for blobs | Reproduced in a test. |
+| A duplicate counts the copy of a lost node. | [Fixed earlier](node-removal.md#a-duplicate-that-counts-on-a-lost-node) | `TestStaleCoordinatorDoesNotCountOnALostNode`. By the code, a leader that has not yet learned of the loss can still acknowledge. That equals a save just before the declaration: the other copy is confirmed, and repair replaces the lost one. |
+| An old disk under a running node leaves `status` healthy. | [Fixed](bugs/swapped-disk-stayed-online.md) | After a bind mount of an old copy, e20d869 had repaired nothing in 90 s. The repair now took 3 s. |
+| More than eight full SSDs refuse small saves. A rebuild never narrows its code. | [Fixed earlier](bugs/repair-retried-a-full-ssd.md) | Each has a test. |
+| Overlapping reads keep a moved blob's old position. | [Fixed earlier](bugs/overlapping-reads-kept-a-moved-blob.md) | It has a test. |
+| A canceled drain stays allowed to fill `--data`. | [Fixed](bugs/disk-drain-never-ended.md) | Reproduced in a test. |
+| Each restart of a host restarts an encoding. | True, and no bug | By the code, only a restart of its encoder or of a target does. The replicas stay listed meanwhile, and the promised time counts from a healthy cluster. |
+| A read differed from its file during an encoding. | Not reproduced | 541 slow reads of 30 files were right, while the files were encoded and all 8 nodes were paused a quarter of the time. Each block is hashed before it is sent. |
+| 40 fragments stayed on the SSDs. | Not reproduced | With twelve files of 40 MB on 8 hosts, the SSDs had no blob file 35 s after the last save. |
+| Pending blobs remained 90 s after a storm. | They go with the watermark | After 5,000 saves on paused nodes, 14 blobs that no entry listed went between 140 and 150 s. Rule 2 forbids an earlier removal: a link may still name them. |
+
+## Gaps in the tests
+
+| Gap | State |
+|---|---|
+| `TestContentSurvivesTwoPairsOfLostHosts` accepted one wrong tolerance. | It has required the exact figure since 7116d38. |
+| The sync of the catalog in a deletion had no test. | `TestDeletionSurvivesAPowerCut` fails without that sync. |
+| The fix of `disk drain --cancel` was not confirmed on real processes. | 555 drains of two disks were canceled while blobs moved. No blob was lost or repaired. The old race lasted microseconds, so the run need not have hit it. |
