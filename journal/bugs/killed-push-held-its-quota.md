@@ -6,9 +6,10 @@
 
 **Cause:** The pins of both attempts counted in the quota.
 
-**Fix:** A push that has taken over another's reservation and is then refused aborts that push, and tries again.
+**Fix:** A refused push aborts the old pushes of its manifest. If it found one, or had waited for one, it makes up to four attempts.
+The first fix repeated only a push that had waited 5 s itself, and a model's test showed that concurrent repetitions still failed.
 
-**Cost:** Such a push lists the cluster's intents once. For other saves, the pins count until the repetition or the sweep, as those
+**Cost:** A refused push lists the cluster's intents. For other saves, the pins count until the repetition or the sweep, as those
 of any push in progress do.
 
-**Test:** `TestPinsOfAKilledPushDoNotRefuseItsRepetition`
+**Tests:** `abandoned_push_test.go`

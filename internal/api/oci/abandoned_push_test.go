@@ -2,8 +2,11 @@ package oci
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 func TestPinsOfAKilledPushDoNotRefuseItsRepetition(t *testing.T) {
@@ -23,4 +26,21 @@ func TestPinsOfAKilledPushDoNotRefuseItsRepetition(t *testing.T) {
 			require.Empty(t, image.listPermanentPaths())
 		})
 	}
+}
+
+// The refusal of a concurrent repetition frees the reservation before that request aborts the killed push.
+func TestPinsOfAKilledPushWithoutAReservationDoNotRefuseItsRepetition(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		const commitIndex = 4
+		image = image.withLargeLayer(1)
+		image.testClient = image.withVolume(image.getVolume())
+		image.setQuota(150_000)
+		crashing, _ := image.withInterruption(commitIndex, crashNode)
+		crashing.pushManifest()
+		time.Sleep(maxReservationWait)
+		r := repository{image.getVolume(), "app"}
+		reservation := core.File{Path: r.getManifestPath(describeContent(image.manifest).Digest)}
+		require.NoError(t, r.deleteIfCurrent(t.Context(), reservation))
+		require.Equal(t, 201, image.pushManifest())
+	})
 }

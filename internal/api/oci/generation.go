@@ -26,6 +26,8 @@ const (
 	// maxReservationWait bounds the wait for another push of the same manifest, whose node may have died.
 	maxReservationWait      = 5 * time.Second
 	reservationPollInterval = 20 * time.Millisecond
+	// maxQuotaAttempts bounds the attempts of a push that a quota refuses during other pushes of its manifest.
+	maxQuotaAttempts = 4
 )
 
 // generation is one attempt to store a manifest. The package comment has its invariants.
@@ -95,33 +97,33 @@ func (g generation) newTarget(path core.Path, precondition core.Precondition) vo
 	}}
 }
 
-// storeManifest makes one attempt to commit m, and returns its generation. It returns core.ErrPrecondition if a
-// concurrent push, delete or sweep interfered, in which case the caller looks again.
+// storeManifest commits m, and returns its generation. It returns core.ErrPrecondition if a concurrent push, delete or
+// sweep interfered, in which case the caller looks again.
 func (r repository) storeManifest(ctx context.Context, m *manifest) (generation, error) {
 	m, err := r.classifyItems(ctx, m)
 	if err != nil {
 		return generation{}, err
 	}
-	start := time.Now()
-	reservation, err := r.reserveManifest(ctx, m.digest)
-	hasTakenOver := time.Since(start) >= maxReservationWait
-	if err == nil {
-		err = r.pruneTagsOfIntents(ctx, m.digest)
+	for attemptCount, isContended := 1, false; ; attemptCount++ {
+		reservation, hasWaited, err := r.reserveManifest(ctx, m.digest)
+		if err == nil {
+			err = r.pruneTagsOfIntents(ctx, m.digest)
+		}
+		if err != nil {
+			return generation{}, err
+		}
+		g := generation{repository: r, id: rand.Text(), manifest: m, isNew: true}
+		err = g.writeOwnedPaths(ctx, g.mapOwnedPaths(), func(intent core.File) error {
+			return g.commitManifest(ctx, reservation, intent)
+		})
+		if g.isNew = false; !errors.Is(err, core.ErrQuotaExceeded) || attemptCount == maxQuotaAttempts {
+			return g, err
+		}
+		// The pins of another push of m may have caused the refusal. If its node has died, they would stay until the sweep.
+		if isContended = r.abortOldPushes(ctx, m.digest) || hasWaited || isContended; !isContended {
+			return g, err
+		}
 	}
-	if err != nil {
-		return generation{}, err
-	}
-	g := generation{repository: r, id: rand.Text(), manifest: m, isNew: true}
-	err = g.writeOwnedPaths(ctx, g.mapOwnedPaths(), func(intent core.File) error {
-		return g.commitManifest(ctx, reservation, intent)
-	})
-	g.isNew = false
-	// The failure has ended the shared reservation, so the push that wrote it cannot commit. If its node has died,
-	// its pins would stay until the sweep.
-	if hasTakenOver && errors.Is(err, core.ErrQuotaExceeded) && r.abortPushes(ctx, m.digest) {
-		err = fmt.Errorf("%w: another push of %s held a part of the quota", core.ErrPrecondition, m.digest)
-	}
-	return g, err
 }
 
 // writeOwnedPaths writes a part of mapOwnedPaths and then calls commit, under one intent.
@@ -164,12 +166,14 @@ func (g generation) commitManifest(ctx context.Context, previous, intent core.Fi
 // reserveManifest returns the placeholder at a manifest's path, which concurrent pushes share and only one can
 // replace. It returns core.ErrPrecondition if the manifest is committed. The pins of each generation count in the
 // quotas, so it first lets the push that wrote the placeholder finish.
-func (r repository) reserveManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
+func (r repository) reserveManifest(
+	ctx context.Context, manifestDigest digest.Digest,
+) (_ core.File, hasWaited bool, _ error) {
 	path, deadline := r.getManifestPath(manifestDigest), time.Now().Add(maxReservationWait)
-	for {
+	for ; ; hasWaited = true {
 		file, err := r.putPlaceholder(ctx, path, core.Precondition{MustNotExist: true})
 		if !errors.Is(err, core.ErrPrecondition) {
-			return file, err
+			return file, hasWaited, err
 		}
 		file, err = r.volume.Stat(ctx, path)
 		for isPlaceholder(file) && time.Now().Before(deadline) && core.Sleep(ctx, reservationPollInterval) {
@@ -179,7 +183,7 @@ func (r repository) reserveManifest(ctx context.Context, manifestDigest digest.D
 			err = fmt.Errorf("%w: another push has committed %s", core.ErrPrecondition, manifestDigest)
 		}
 		if !errors.Is(err, core.ErrNotFound) {
-			return file, err
+			return file, true, err
 		}
 	}
 }

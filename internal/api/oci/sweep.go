@@ -22,15 +22,20 @@ func (h *Handler) Sweep(ctx context.Context) error {
 
 // sweepIntents resolves the intents that are at least minAge old.
 func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error {
-	// The absolute value covers an intent that was dated by a clock running ahead.
-	isOld := func(intent core.File) bool { return time.Since(intent.Modified.Time()).Abs() >= minAge }
-	return abortIntents(ctx, h.config.Volume, isOld)
+	return abortIntents(ctx, h.config.Volume, func(intent core.File) bool { return hasMinAge(intent, minAge) })
 }
 
-// abortPushes resolves the intents for a manifest, whose pins may count in a quota. It reports whether there were any.
-func (r repository) abortPushes(ctx context.Context, manifestDigest digest.Digest) (hasAborted bool) {
+// hasMinAge also accepts an intent that was dated by a clock running ahead.
+func hasMinAge(intent core.File, minAge time.Duration) bool {
+	return time.Since(intent.Modified.Time()).Abs() >= minAge
+}
+
+// abortOldPushes resolves the intents for a manifest that are half of maxReservationWait old. It reports whether
+// there were any.
+func (r repository) abortOldPushes(ctx context.Context, manifestDigest digest.Digest) (hasAborted bool) {
 	err := abortIntents(ctx, r.volume, func(intent core.File) bool {
-		isSelected := intent.Attributes.Metadata[keyRepository] == r.name && getDigest(intent) == manifestDigest
+		isSelected := intent.Attributes.Metadata[keyRepository] == r.name && getDigest(intent) == manifestDigest &&
+			hasMinAge(intent, maxReservationWait/2)
 		hasAborted = hasAborted || isSelected
 		return isSelected
 	})
