@@ -7,6 +7,7 @@
 **Cause:** The pins of both attempts counted in the quota.
 
 **Fix:** A refused push aborts the old pushes of its manifest. If it found one, or had waited for one, it makes up to four attempts.
+Each waits until the failed ones have removed their pins.
 The first fix repeated only a push that had waited 5 s itself, and a model's test showed that concurrent repetitions still failed.
 
 **Cost:** A refused push lists the cluster's intents. For other saves, the pins count until the repetition or the sweep, as those

@@ -10,7 +10,8 @@ The manifest of a referrer whose push died before its tag displaced an image too
 **Fix:** Every new manifest gets its mark with its commit, also in a push by digest, and backups carry it. A manifest without a mark
 displaces nothing, and stays until N images are newer.
 
-**Cost:** The untagged images of an earlier release stay until N later ones exist, however many they are.
+**Cost:** The untagged images of an earlier release stay until N later ones exist, however many they are. The test that found the bug also
+expected the oldest of four such images to be deleted. It now stays.
 
 **Tests:** `TestUnmarkedReferrerWithAnImageLayerDisplacesNoImage`, `TestInterruptedPushOfAReferrerDisplacesNoImage`,
 `TestRestoredImageDisplacesOlderOnesOnlyWithItsMark`, `TestRestoreKeepsTheReferrerMarksOfUntaggedManifests`

@@ -123,6 +123,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 		if isContended = r.abortOldPushes(ctx, m.digest) || hasWaited || isContended; !isContended {
 			return g, err
 		}
+		r.awaitFailedPushes(ctx, m.digest, time.Now().Add(maxReservationWait))
 	}
 }
 
@@ -185,7 +186,27 @@ func (r repository) reserveManifest(
 		if !errors.Is(err, core.ErrNotFound) {
 			return file, true, err
 		}
+		r.awaitFailedPushes(ctx, manifestDigest, deadline)
 	}
+}
+
+// awaitFailedPushes waits until a manifest has no intent or has a new reservation, at most until deadline. A failed push
+// removes the reservation before its pins, which count in the quotas until then.
+func (r repository) awaitFailedPushes(ctx context.Context, manifestDigest digest.Digest, deadline time.Time) {
+	for time.Now().Before(deadline) {
+		intents, err := api.ListAll(ctx, r.volume, core.ListRequest{Prefix: intentPrefix})
+		isOwn := func(intent core.File) bool { return r.isIntentFor(intent, manifestDigest) }
+		if err != nil || !slices.ContainsFunc(intents.Files, isOwn) || !core.Sleep(ctx, reservationPollInterval) {
+			return
+		}
+		if _, err := r.volume.Stat(ctx, r.getManifestPath(manifestDigest)); err == nil {
+			return
+		}
+	}
+}
+
+func (r repository) isIntentFor(intent core.File, manifestDigest digest.Digest) bool {
+	return intent.Attributes.Metadata[keyRepository] == r.name && getDigest(intent) == manifestDigest
 }
 
 // fillPath replaces the placeholder at one of mapOwnedPaths.

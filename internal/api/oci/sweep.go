@@ -34,8 +34,7 @@ func hasMinAge(intent core.File, minAge time.Duration) bool {
 // there were any.
 func (r repository) abortOldPushes(ctx context.Context, manifestDigest digest.Digest) (hasAborted bool) {
 	err := abortIntents(ctx, r.volume, func(intent core.File) bool {
-		isSelected := intent.Attributes.Metadata[keyRepository] == r.name && getDigest(intent) == manifestDigest &&
-			hasMinAge(intent, maxReservationWait/2)
+		isSelected := r.isIntentFor(intent, manifestDigest) && hasMinAge(intent, maxReservationWait/2)
 		hasAborted = hasAborted || isSelected
 		return isSelected
 	})
