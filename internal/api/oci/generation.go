@@ -119,7 +119,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 		if g.isNew = false; !errors.Is(err, core.ErrQuotaExceeded) || attemptCount == maxQuotaAttempts {
 			return g, err
 		}
-		// The pins of another push of m may have caused the refusal. If its node has died, they would stay until the sweep.
+		// The pins of another push of m may have caused the refusal. Those of a dead node would stay until the sweep.
 		if isContended = r.abortOldPushes(ctx, m.digest) || hasWaited || isContended; !isContended {
 			return g, err
 		}

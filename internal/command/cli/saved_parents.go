@@ -13,7 +13,7 @@ import (
 
 // A directory has no marker if put -r found it with the default mode, but also if it was the root of that command or
 // above it, or if its marker was not saved or copied. Each entry therefore records a flag for each directory between
-// that root and itself, and a checksum of their names. The checksum invalidates the record of a copy in other directories.
+// that root and itself, and a checksum of their names. That invalidates the record of a copy in other directories.
 
 const (
 	defaultModeFlag = "d"
