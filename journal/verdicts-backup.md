@@ -43,3 +43,4 @@ Its format 3 backups are today's without the newer fields.
 | 480 histories of files | All passed. |
 | 100 of images | Two kept one image more than the model, which lacks the documented case of an index that lists only referrers. |
 | 600 of restores | Four failed by the model's own timing: it started an age at the end of a slow restore, or overlapped that with a pass. They pass since its correction. |
+| 360 more of restores | All passed. 46 had to be repeated, because the disk of the test machine was full. |
