@@ -17,6 +17,8 @@ replicas, although its fragments fitted. If three replicas lack that margin too,
 
 **Second attempt.** The first code that might fit was then retried without end, although a later one fitted. After a refusal, the next code that fits the
 exact size is now tried before three replicas (`TestEncodingFallsBackToACodeThatFitsTheExactSize`). A model's independent test with random sizes found that.
+Content that had fallen back to three replicas stayed queued for such a code. It now waits for one that certainly fits
+(`TestThreeReplicasAreFinalUnlessACodeCertainlyFits`).
 
 **Test.** `TestEncodingAvoidsFullDataDirectories`, `TestSmallSavesFindTheLastFreeDataDirectories`, `TestRebuildReplacesATargetThatRefuses`,
 `TestRebuildFallsBackToANarrowerCode` and the property test `TestRepairAndRebalancingEndForAnySizesAndZones`.

@@ -62,14 +62,14 @@ func RoundSize(size int64) int64 {
 
 // ChooseScheme returns the best scheme that content of class can have now.
 func (t *Topology) ChooseScheme(class Class) core.Scheme {
-	// A code that may not fit is still a better attempt than three replicas that may not.
+	// A code that may not fit is still a better attempt than three replicas that may not, unless those exist.
 	for _, fits := range []func(core.Scheme, Class) bool{t.hasSpace, t.mayHaveSpace} {
 		for _, code := range codes {
 			if t.isEligible(code, class) && t.CanPlace(code) && (code == class.Scheme || fits(code, class)) {
 				return code
 			}
 		}
-		if t.hasSpace(core.NewReplicaScheme(MinReplicaCount+1), class) {
+		if replicas := core.NewReplicaScheme(MinReplicaCount + 1); class.Scheme == replicas || t.hasSpace(replicas, class) {
 			break
 		}
 	}
