@@ -24,6 +24,7 @@ func (s *Store) SetOutOfSpace(isOutOfSpace bool) {
 	if s.isPaused.Swap(isPaused) == isPaused {
 		return
 	}
+	s.pausedElections.Clear()
 	s.config.Logger.Warn("changed the replication of metadata because of the free space", "is_paused", isPaused)
 	for _, r := range s.listReplicas() {
 		r.enqueueWake()
@@ -48,10 +49,22 @@ func (s *Store) isKindPaused(kind Kind) bool { return kind != Control && s.isPau
 
 func (r *replica) isPaused() bool { return r.leadership == nil && r.store.isKindPaused(r.machine.Kind) }
 
-// endPauseForElection ends the pause if received is a pre-vote request. That precedes any change of the members'
-// liveness, which also does not show a broken link between them.
+// election is the term that the pre-vote requests of a shard propose, and the arrival of the first of them.
+type election struct {
+	term      uint64
+	startedAt time.Time
+}
+
+// endPauseForElection ends the pause if received belongs to an election that the other voters cannot complete. That
+// precedes any change of the members' liveness, which also does not show a broken link between them.
 func (s *Store) endPauseForElection(received *message) {
-	if received.getType() == raftpb.MsgPreVote && s.isPaused.Load() {
+	if received.getType() != raftpb.MsgPreVote || !s.isPaused.Load() {
+		return
+	}
+	stored, isKnown := s.pausedElections.Load(received.Shard)
+	if !isKnown || stored.(election).term != received.Term {
+		s.pausedElections.Store(received.Shard, election{received.Term, time.Now()})
+	} else if time.Since(stored.(election).startedAt) > electionTicks*s.config.TickInterval {
 		s.pauseHoldOffEnd.Store(new(time.Now().Add(pauseHoldOff)))
 		s.SetOutOfSpace(false)
 	}

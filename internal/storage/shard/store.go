@@ -74,7 +74,8 @@ type Store struct {
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
-	// isPaused and pauseHoldOffEnd belong to pause.go.
+	// These belong to pause.go. pausedElections maps an ID to its last election.
+	pausedElections sync.Map
 	isPaused        atomic.Bool
 	pauseHoldOffEnd atomic.Pointer[time.Time]
 	// bufferedBytes is the size of all write-back tables.
