@@ -11,3 +11,4 @@
 | The fix of refs after a forced recovery is unconfirmed on real processes. | Confirmed | Six processes lost an index shard, and a restore stored the bytes without refs. After `recover resume`, all 40 files outlasted `--reclaim-delay`. The other order was [a bug](bugs/restored-content-had-no-ref.md). |
 | Seed 4547 has no directed test. | It has one. | `TestForcedRecoveryAsksAVoterThatALaggingSurvivorLacks` |
 | About ten tests wait out handovers. | Now covered | They count work that a handover repeats. `TestHandoversFailNoRequest` hands over every shard every 30 ms, while three nodes save the same new contents, overwrite and read. |
+| A `declare-lost` of a paused node once took 259 s. | Not reproduced | That run kept no log. Ten runs on real processes, with the paused node as the first endpoint, took 2 to 8 s. The command calls only nodes that have answered within 5 s, so its 2-minute timeouts need a second failure. |
