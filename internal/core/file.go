@@ -53,7 +53,7 @@ type File struct {
 	LastRead Timestamp
 	// Created, if nonzero, is the Modified of the path's first version since it was last absent.
 	Created Timestamp
-	// Restored, if nonzero, is when the link was written with an earlier Modified.
+	// Restored, if nonzero, is when the link was written with an earlier Modified, by the clock of the shard's leader.
 	Restored Timestamp
 	// IsFromTrash marks the result of a restore from the trash.
 	IsFromTrash bool

@@ -7,10 +7,13 @@ retention deleted, and `If-Modified-Since` got 304 after an overwrite.
 
 **Cause.** The voters' clocks corrected a command's time only if the leader's was behind.
 
-**Fix.** The time is also at most 1 s above the median of the voters' clocks. A silent voter's last time advances by the monotonic
-clock, and one that was never heard counts as agreeing, so that an outage dates no file too early.
+**Fix.** A log entry also says how far its time is above the median of the voters' clocks, beyond 1 s. A file's modification time omits
+that lead. Its age, and every expiry, still start at the leader's time.
 
-**Cost.** One more median for each log entry. If the messages of most voters are delayed by over a second, times are early by the excess.
-So are those of a cluster on one machine between the end of a system suspend and the next heartbeat.
+**First attempt.** It lowered the command's time itself. A model's independent test then stepped all clocks forward: an idle shard still
+had the voters' old times, so retention deleted a new file at once, and the trash purged a deleted one.
 
-**Test.** `TestOneWrongClockDatesNoCommand`.
+**Cost.** One field in each log entry. The first save after such a step shows the old time, which keeps its order. A file that a fast
+leader has dated still expires late.
+
+**Tests.** `TestOneWrongClockDatesNoCommand`, `TestClockStepsNeitherAgeNorMisrankAFile`.

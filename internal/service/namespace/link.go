@@ -65,22 +65,23 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 	default:
 		w.retireLink(tx, current, cmp.Or(protection.TrashAge, request.FallbackTrashAge))
 	}
-	request.setTimes(core.Path(key), current, tx.Time())
+	request.setTimes(core.Path(key), current, tx)
 	w.insertLink(tx, key, request)
 	return newLinkResult(file, isOverwrite), nil
 }
 
 // setTimes completes the times of r.File, whose Path is not set yet. current is the link that it replaces, or nil.
-func (r *linkRequest) setTimes(path core.Path, current *core.File, now core.Timestamp) {
-	file := &r.File
-	if r.SenderTime != 0 && now > r.SenderTime.Add(maxSenderLag) {
-		file.Attributes.Expires += now - r.SenderTime
+func (r *linkRequest) setTimes(path core.Path, current *core.File, tx *shard.Transaction) {
+	file, now := &r.File, tx.Time()
+	if r.SenderTime != 0 && tx.OrderingTime() > r.SenderTime.Add(maxSenderLag) {
+		file.Attributes.Expires += tx.OrderingTime() - r.SenderTime
 	}
 	switch {
 	case file.Modified == 0 || file.Modified > now:
-		file.Modified = now
+		setModified(file, tx)
 	case file.IsFromTrash && !path.IsHidden(): // A client may have cached a later version.
-		file.RankTime, file.Modified = file.Modified, now
+		file.RankTime = file.Modified
+		setModified(file, tx)
 	case r.RecordsTimes:
 		file.Restored = now
 	default:
@@ -94,6 +95,13 @@ func (r *linkRequest) setTimes(path core.Path, current *core.File, now core.Time
 	}
 	if file.Created >= file.Modified {
 		file.Created = 0
+	}
+}
+
+// setModified ranks file by the ordering time, but starts its age no earlier than the leader's clock says.
+func setModified(file *core.File, tx *shard.Transaction) {
+	if file.Modified = tx.Time(); file.Attributes.Expires == 0 && tx.OrderingTime() < tx.Time() {
+		file.Modified, file.Restored = tx.OrderingTime(), tx.Time()
 	}
 }
 

@@ -75,7 +75,7 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 func (a *application) applyProposal(data []byte) []result {
 	var proposed proposal
 	a.Decode(data, &proposed)
-	a.time, a.isSummed = proposed.Time, proposed.IsSummed
+	a.time, a.clockLead, a.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
 	a.state.logEpoch(proposed.Epoch)
 	results := make([]result, len(proposed.Operations))
 	a.runBatch(func() {

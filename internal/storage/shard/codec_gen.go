@@ -1915,8 +1915,8 @@ func (z *plannedRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
@@ -1936,6 +1936,11 @@ func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsSummed)
+	o, err = z.ClockLead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClockLead")
+		return
+	}
 	return
 }
 
@@ -1993,6 +1998,14 @@ func (z *proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ClockLead.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockLead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2011,7 +2024,7 @@ func (z *proposal) Msgsize() (s int) {
 	for za0001 := range z.Operations {
 		s += z.Operations[za0001].Msgsize()
 	}
-	s += z.Epoch.Msgsize() + msgp.BoolSize
+	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize()
 	return
 }
 

@@ -7,25 +7,36 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// maxClockLead is how far a command's time may exceed the voters' clocks. It covers the delay of their messages.
+// maxClockLead is how far an ordering time may exceed the voters' clocks. It covers the delay of their messages.
 const maxClockLead = time.Second
 
-// computeCommandTime returns the leader's time, unless a majority of the voters disagrees. Retention would delete files
-// with too early a time, and --keep-last would keep those with too late a time instead of their successors.
-func (r *replica) computeCommandTime() core.Timestamp {
-	ownTime := core.NewTimestamp(r.store.config.Clock())
-	times := []core.Timestamp{ownTime}
+// OrderingTime is Time without the lead of a leader whose clock is ahead of a majority's. It orders the commands of
+// different leaders. It can be too early after all clocks were stepped forward, so no age or expiry may start at it.
+func (t *Transaction) OrderingTime() core.Timestamp { return t.time - t.clockLead }
+
+// setProposalTime uses the leader's clock, unless that is behind a majority's. Retention would then delete new files.
+func (r *replica) setProposalTime(proposed *proposal) {
+	proposed.Time = max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())
+	// The maximum keeps a delayed message from turning the ordering time back.
+	r.maxMedianTime = max(r.maxMedianTime, r.estimateMedianTime(0))
+	limit := max(r.maxMedianTime, r.estimateMedianTime(proposed.Time)).Add(maxClockLead)
+	proposed.ClockLead = max(proposed.Time-limit, 0)
+}
+
+// estimateMedianTime returns the upper median of the voters' clocks. A voter that was never heard has unknownTime.
+// Unlike in computeQuorumTime, silence does not lower the result.
+func (r *replica) estimateMedianTime(unknownTime core.Timestamp) core.Timestamp {
+	times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
 	for _, member := range r.state.Descriptor.Replicas {
 		if member.IsLearner || member.ID == r.state.Self {
 			continue
 		}
-		// Unlike in estimatePeerTime, silence must not lower the result.
 		if other := r.getPeer(member.ID); other.receivedAt.IsZero() {
-			times = append(times, ownTime)
+			times = append(times, unknownTime)
 		} else {
 			times = append(times, other.time.Add(time.Since(other.receivedAt)))
 		}
 	}
 	slices.Sort(times)
-	return max(min(ownTime, times[len(times)/2].Add(maxClockLead)), r.computeQuorumTime())
+	return times[len(times)/2]
 }

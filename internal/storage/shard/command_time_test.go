@@ -12,7 +12,9 @@ import (
 
 var timeCommand = NewCommand[codec.Empty, core.Timestamp](Namespace, 6)
 
-func applyTime(tx *Transaction, _ Key, _ *codec.Empty) (core.Timestamp, error) { return tx.Time(), nil }
+func applyTime(tx *Transaction, _ Key, _ *codec.Empty) (core.Timestamp, error) {
+	return tx.OrderingTime(), nil
+}
 
 func TestOneWrongClockDatesNoCommand(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {

@@ -136,6 +136,8 @@ type proposal struct {
 	Epoch core.Epoch
 	// IsSummed is false in formats 1 and 2.
 	IsSummed bool
+	// ClockLead is how far Time is ahead of the clocks of a majority (command_time.go).
+	ClockLead core.Timestamp
 }
 
 type operation struct {

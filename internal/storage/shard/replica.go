@@ -69,6 +69,8 @@ type replica struct {
 	results           resultFilter
 	checkpoint        checkpointProgress
 	setting           settingCache
+	// maxMedianTime is the highest median of the voters' clocks at any proposal of this replica.
+	maxMedianTime core.Timestamp
 	// hasRows holds the answers of Transaction.MayHaveRows.
 	hasRows map[Table]bool
 	// peakRowCount is the highest row count since the last split or requested compaction.

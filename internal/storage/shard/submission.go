@@ -116,7 +116,8 @@ func (r *replica) acceptSubmissions(submissions []*submission) {
 }
 
 func (r *replica) proposeBatch(batch []*submission) {
-	proposed := proposal{Time: r.computeCommandTime()}
+	var proposed proposal
+	r.setProposalTime(&proposed)
 	for _, submitted := range batch {
 		proposed.Operations = append(proposed.Operations, submitted.operations...)
 	}

@@ -15,6 +15,7 @@ type Transaction struct {
 	Reader
 	application *application
 	time        core.Timestamp
+	clockLead   core.Timestamp
 	epoch       core.Epoch
 	isSummed    bool
 	afterCommit []func()
@@ -29,8 +30,8 @@ type Transaction struct {
 // core.ErrContentMissing. It is empty if there was none.
 func (t *Transaction) GetMissedRequest() []byte { return t.missedRequest }
 
-// Time returns the leader's wall-clock time when it proposed the command, corrected by the clocks of
-// the other voters (command_time.go).
+// Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
+// of the voters if that was later.
 func (t *Transaction) Time() core.Timestamp { return t.time }
 
 // Counters returns the shard's counters, for the command to update.
