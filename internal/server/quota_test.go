@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -58,9 +59,14 @@ func TestRefusalHidesTheUsageOfAnInheritedQuota(t *testing.T) {
 		f.root.requireSuccess("PUT /v1/files/teammate/file", "1234567")
 		time.Sleep(5 * time.Second)
 		f.root.requireRefusal(statusOverQuota, "holds 7 ", "PUT /v1/files/team/file", "12345")
-		response := f.team.sendRequest("PUT /v1/files/team/file", "12345")
-		require.Equal(t, statusOverQuota, response.Code)
-		require.NotContains(t, response.Body.String(), "holds 7 ")
+		f.team.requireSuccess("PUT /v1/files/team/source", "12")
+		for _, response := range []*httptest.ResponseRecorder{
+			f.team.sendRequest("PUT /v1/files/team/file", "12345"),
+			f.team.sendRequest("PUT /v1/files/team/file", "", "X-Copy-Source", "team/source"),
+		} {
+			require.Equal(t, statusOverQuota, response.Code)
+			require.NotContains(t, response.Body.String(), " holds ")
+		}
 	})
 }
 

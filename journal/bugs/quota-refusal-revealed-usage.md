@@ -8,4 +8,6 @@
 
 **Fix.** The message has the usage only if the token can read the whole prefix. Whether a save fits is still visible, as it must be.
 
+**First attempt.** It covered only the early check of an upload, because a save waits for its quota under another trace.
+
 **Test.** `TestRefusalHidesTheUsageOfAnInheritedQuota`.

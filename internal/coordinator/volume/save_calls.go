@@ -10,6 +10,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/platform/batching"
+	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/index"
@@ -137,6 +138,7 @@ func (s *save) performWait(ctx context.Context) step {
 	case stepAwaitSeal:
 		return s.awaitTurn(ctx)
 	case stepAwaitQuota:
+		tracing.GetTrace(ctx).SetReadCheck(s.job.trace.MayRead) // The lane has one job.
 		reservation, err := s.config.Quotas.Reserve(ctx, s.target.buildCharge(s.size))
 		if err != nil {
 			return s.fail(err)
