@@ -23,6 +23,9 @@ In e20d869 that was true of every 507.
 
 **Rejected.** A refusal of all keys with the same expiry would refuse new saves after space has returned.
 
+**Regression.** A model's independent test used up the deletes' budget with keys of days. `rm -r` then failed at its first step, the
+delete of the absent file with the tree's name. It now skips that delete, and keys of up to 10 minutes have their own budget.
+
 **Cost.** Beyond the budget, one query for each delete. Refusals with keys of 7 days hold the budget for that long.
 
 **Tests.** `TestRecordedRefusalsLeaveTheReserveToDeletes`, `TestFailedDeletesLeaveTheReserveToOtherDeletes`,

@@ -35,6 +35,7 @@ func TestFailedDeletesLeaveTheReserveToOtherDeletes(t *testing.T) {
 		require.ErrorIs(t, files.DeleteAll(t.Context(), requests[:32<<10])[0], core.ErrNotFound)
 		files.DeleteAll(t.Context(), requests[32<<10:])
 
+		shortKey := volume.Idempotency{Key: "short", Expires: core.NewTimestamp(time.Now().Add(2 * time.Minute))}
 		conditional := buildDelete("conditional", volume.UnknownAttempt)
 		conditional.Precondition.MustNotExist = true
 		for _, test := range []struct {
@@ -47,12 +48,14 @@ func TestFailedDeletesLeaveTheReserveToOtherDeletes(t *testing.T) {
 			{buildDelete("absent", volume.UnknownAttempt), core.ErrUnavailable},
 			{buildDelete("absent", volume.FirstAttempt), core.ErrNotFound},
 			{volume.DeleteRequest{Path: "absent"}, core.ErrNotFound},
+			{volume.DeleteRequest{Path: "absent", Idempotency: shortKey}, core.ErrNotFound},
 			{conditional, core.ErrUnavailable},
 		} {
 			require.ErrorIs(t, files.Delete(t.Context(), test.request), test.expected, "%+v", test.request)
 		}
 		c.setFreeBytes(capacityBytes/2, 0, 1, 2)
 		saveFiles("absent")
-		require.NoError(t, files.Delete(t.Context(), buildDelete("absent", volume.UnknownAttempt)), "the failure was recorded")
+		err := files.Delete(t.Context(), buildDelete("absent", volume.UnknownAttempt))
+		require.NoError(t, err, "the failure was recorded")
 	})
 }

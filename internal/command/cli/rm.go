@@ -35,7 +35,7 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 		return previewRemoval(client.KeepLastRead(ctx), command, remote)
 	}
 	return reportProgress(command, "deleted", func(counters *progress) error {
-		fileErr := remote.Delete(ctx, path, nil)
+		fileErr := removeFile(ctx, command, remote, path)
 		if fileErr == nil && !strings.HasSuffix(path, "/") {
 			counters.fileCount.Add(1)
 		}
@@ -49,6 +49,16 @@ func runRemove(ctx context.Context, command *cli.Command, remote *client.Client)
 		}
 		return err
 	})
+}
+
+// removeFile sends no delete for the name of a mere tree. A full cluster may be unable to record its failure.
+func removeFile(ctx context.Context, command *cli.Command, remote *client.Client, path string) error {
+	if command.Bool("recursive") {
+		if _, err := remote.Stat(client.KeepLastRead(ctx), path); errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	return remote.Delete(ctx, path, nil)
 }
 
 // continuesWithTree reports whether PATH/ is removed too, after the file PATH gave fileErr. A token with the

@@ -21,6 +21,8 @@ const (
 	maxRecordedDeleteRefusals = 32 << 10
 	// keylessResultLifetime exceeds the time for which a shard keeps the result of a command without a key.
 	keylessResultLifetime = 3 * time.Minute
+	// maxShortKeyLifetime covers the keys of the Go client's deletes.
+	maxShortKeyLifetime = 10 * time.Minute
 )
 
 // ErrUnrecorded marks the refusal of a write whose other attempts may still apply.
@@ -80,15 +82,25 @@ func newUnrecordedError(cause error) error {
 	return fmt.Errorf("%w: %w (%s)", core.ErrUnavailable, ErrUnrecorded, cause.Error())
 }
 
+// selectDeleteBudget keeps keys that last for days from using the budget of those that soon return it.
+func (v *Volume) selectDeleteBudget(idempotency Idempotency) *refusalBudget {
+	if idempotency.Expires.Time().Sub(v.config.Clock()) > maxShortKeyLifetime {
+		return &v.longDeleteRefusals
+	}
+	return &v.shortDeleteRefusals
+}
+
 // screenUnlinks answers the deletes that would fail and whose failures must not be recorded. It returns the others.
 func (v *Volume) screenUnlinks(ctx context.Context, calls []*pathCall[unlink]) (remaining []*pathCall[unlink]) {
-	if v.deleteRefusals.countRefusals(v.config.Clock()) < maxRecordedDeleteRefusals {
+	now := v.config.Clock()
+	if max(v.shortDeleteRefusals.countRefusals(now), v.longDeleteRefusals.countRefusals(now)) < maxRecordedDeleteRefusals {
 		return calls
 	}
 	var screened, queried []*pathCall[unlink]
 	var checks, queries []namespace.UnlinkCall
 	for _, call := range calls {
-		if key := shard.Key(call.path); v.checkShardReserve(shard.Namespace, key) == nil {
+		key, budget := shard.Key(call.path), v.selectDeleteBudget(call.state.Idempotency)
+		if budget.countRefusals(now) < maxRecordedDeleteRefusals || v.checkShardReserve(shard.Namespace, key) == nil {
 			remaining = append(remaining, call)
 		} else {
 			screened = append(screened, call)
@@ -121,6 +133,6 @@ func (v *Volume) screenUnlinks(ctx context.Context, calls []*pathCall[unlink]) (
 func (v *Volume) chargeFailedUnlink(request *DeleteRequest, err error) {
 	if err != nil && !errors.Is(err, core.ErrUnavailable) &&
 		v.checkShardReserve(shard.Namespace, shard.Key(request.Path)) != nil {
-		v.deleteRefusals.addRefusal(request.Idempotency, v.config.Clock())
+		v.selectDeleteBudget(request.Idempotency).addRefusal(request.Idempotency, v.config.Clock())
 	}
 }

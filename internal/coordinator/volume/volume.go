@@ -55,7 +55,7 @@ type Volume struct {
 	// readFlushes receives the requests of FlushReads. The answer is whether queuedReads is empty.
 	readFlushes chan chan bool
 	// The refusals of saves and of deletes have separate budgets, so that a flood of saves fails no delete.
-	saveRefusals, deleteRefusals refusalBudget
+	saveRefusals, shortDeleteRefusals, longDeleteRefusals refusalBudget
 	// These queues hold the operations that wait for their next call.
 	saves       *batching.Queue[lane, *save]
 	resolutions pathQueue[resolution]
