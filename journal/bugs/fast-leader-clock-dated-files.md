@@ -14,6 +14,6 @@ that lead. Its age, and every expiry, still start at the leader's time.
 had the voters' old times, so retention deleted a new file at once, and the trash purged a deleted one.
 
 **Cost.** One field in each log entry. The first save after such a step shows the old time, which keeps its order. A file that a fast
-leader has dated still expires late.
+leader has dated still expires late, by that lead. The independent test expects the older builds to be gone at once, so it now finds all four kept.
 
 **Tests.** `TestOneWrongClockDatesNoCommand`, `TestClockStepsNeitherAgeNorMisrankAFile`.
