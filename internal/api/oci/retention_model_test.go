@@ -29,8 +29,8 @@ type modelItem struct {
 	parts   []string
 	subject string
 	// content is nil for a tag.
-	content     []byte
-	wasAttached bool
+	content                []byte
+	wasTagged, wasAttached bool
 }
 
 // registryModel is what docs/registry.md says that a repository holds.
@@ -68,7 +68,8 @@ func (m *registryModel) recordWrite(name string) {
 // recordTagChange renews the manifest that gains or loses tag.
 func (m *registryModel) recordTagChange(tag *modelItem) {
 	m.recordWrite(tag.parts[0])
-	m.items[tag.parts[0]].wasAttached = tag.subject != ""
+	manifest := m.items[tag.parts[0]]
+	manifest.wasTagged, manifest.wasAttached = true, tag.subject != ""
 }
 
 // generateManifest returns a stored manifest, or a new image or index that may have a subject.
@@ -165,7 +166,12 @@ func (m *registryModel) listExpired(rule core.Policy) []string {
 		return isImage && len(m.listHolders(name)) == 0 && m.step-item.renewed >= modelAge
 	})
 	slices.SortStableFunc(ranked, func(a, b string) int { return m.items[b].ranked - m.items[a].ranked })
-	kept := ranked[:min(len(ranked), rule.KeepLastCount)]
+	// An index that has had no tag and lists only a referrer displaces no image.
+	images := slices.DeleteFunc(slices.Clone(ranked), func(name string) bool {
+		item := m.items[name]
+		return item.content != nil && !item.wasTagged && len(item.parts) > 0 && m.items[item.parts[0]].subject != ""
+	})
+	kept := slices.Concat(ranked[:min(len(ranked), rule.KeepLastCount)], images[:min(len(images), rule.KeepLastCount)])
 	for range m.items {
 		kept = m.selectNames(func(name string, item *modelItem) bool {
 			isKept := func(name string) bool { return slices.Contains(kept, name) }
@@ -205,7 +211,7 @@ func (m *registryModel) applyRandomRule() int {
 }
 
 func TestRetentionMatchesModel(t *testing.T) {
-	for seed := range uint64(4) {
+	for _, seed := range []uint64{0, 1, 2, 3, 35, 71} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runWithImage(t, func(t *testing.T, image testImage) {
 				image.setRule(core.Policy{IsSinceRead: true})
