@@ -9,8 +9,12 @@ their turn came. A shortened trash age had the same effect.
 
 **Fix:** A rule keeps a manifest while a trash entry that names it outlasts the present trash age.
 
-**Cost:** A pass that would delete a manifest lists the repository's trashed tags and manifests.
+**Cost:** A pass that would delete a manifest lists the repository's trashed tags and manifests. It reads each such index through a
+temporary link.
 
 **Test:** `TestRetentionKeepsWhatTheTrashOfARemovedPolicyNeeds`
 
 **Notes:** A client's `DELETE` without a trash stays final, as `trash purge` is. The restore then names the missing digest.
+
+**Regression:** A model's test found that a full cluster refused that link, which stopped the rule
+(`TestTrashedIndexDoesNotStopRetentionOnAFullCluster`). The link may now use the reserve.

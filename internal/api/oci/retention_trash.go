@@ -3,10 +3,12 @@ package oci
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/opencontainers/go-digest"
 
 	"github.com/wutong-build/dedupvol/internal/api/oci/descriptor"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/admission"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -24,18 +26,19 @@ func (r repository) markTrashDependencies(ctx context.Context, graph inventory, 
 			} else if len(page) == 0 {
 				break
 			}
-			for _, trashed := range page {
-				if trashed.Expires <= trashEnd {
-					continue
+			needed := make([][]digest.Digest, len(page))
+			err = runParallel(page, func(index int, trashed namespace.TrashedFile) (err error) {
+				if trashed.Expires > trashEnd {
+					needed[index], err = r.listNeededManifests(ctx, trashed.File)
 				}
-				needed, err := r.listNeededManifests(ctx, trashed.File)
-				if err != nil {
-					return err
-				}
-				for _, manifestDigest := range needed {
-					if node := graph[manifestDigest]; node != nil {
-						node.isNeededByTrash = true
-					}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			for _, manifestDigest := range slices.Concat(needed...) {
+				if node := graph[manifestDigest]; node != nil {
+					node.isNeededByTrash = true
 				}
 			}
 		}
@@ -53,7 +56,7 @@ func (r repository) listNeededManifests(ctx context.Context, trashed core.File) 
 	}
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
-	m, err := r.loadTrashed(ctx, trashed, &memory)
+	m, err := r.loadTrashed(volume.MarkAuxiliary(ctx), trashed, &memory)
 	if errors.Is(err, core.ErrContentMissing) { // It was purged meanwhile, or is lost.
 		return nil, nil
 	} else if err != nil {

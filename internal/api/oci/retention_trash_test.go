@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
@@ -32,5 +33,26 @@ func TestRetentionKeepsWhatTheTrashOfARemovedPolicyNeeds(t *testing.T) {
 		time.Sleep(trashAge)
 		image.applyRuleNow(core.Policy{IsUntaggedOnly: true}, nil)
 		require.False(t, abandoned.isStored())
+	})
+}
+
+func TestTrashedIndexDoesNotStopRetentionOnAFullCluster(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		image.setProtection(core.Policy{TrashAge: time.Hour})
+		image.pushUntagged()
+		index := image.newIndex(describeItem(imagespec.MediaTypeImageManifest, image.manifest))
+		index.pushUntagged()
+		require.Equal(t, 202, index.deleteManifest())
+		expired := image.withLabel("expired", nil)
+		expired.pushUntagged()
+		image.setProtection(core.Policy{})
+		for _, files := range image.cluster.Disks {
+			files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 64 << 20})
+		}
+		time.Sleep(20 * time.Second)
+		image.requireStatus(507, "POST", "/v2/new/blobs/uploads/", nil)
+
+		image.applyRuleNow(core.Policy{IsUntaggedOnly: true}, nil)
+		require.Equal(t, []bool{true, false}, []bool{image.isStored(), expired.isStored()})
 	})
 }
