@@ -204,7 +204,6 @@ func (n *Node) addCloser(closeLayer func()) {
 func (n *Node) startLoop(loop func(context.Context)) { n.group.Go(func() { loop(n.group.Context()) }) }
 
 func (n *Node) describeNode() (control.Usage, []shard.Status) {
-	n.Shards.SetOutOfSpace(n.Blobs.IsReserveExhausted()) // once for each heartbeat, which measures the space anyway
 	return n.measureUsage(), n.Shards.ListStatuses()
 }
 

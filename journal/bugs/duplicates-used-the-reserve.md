@@ -15,7 +15,12 @@ lookups in the shard map for each save.
 the reserve of 256 MiB. Memtables, and so those logs, are now smaller on file systems below 16 GiB.
 
 **Rejected.** A refusal for any one full voter would let a single full host stop all saves. Such a node instead moves blobs out of `--data`, until
-the others are full too. If it has no blob that can move, it [pauses its replicas](full-voter-received-metadata.md).
+the others are full too. It can still fill its disk and exit if it has no blob that can move, while the majority serves.
+`TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata` shows that, and is expected to fail.
+
+**Reverted attempt.** With an eighth of its reserve left, a node paused its replicas while no quorum needed them. That passed the test, but a model's
+independent test on real processes showed it to be worse. The node missed a log that would have fitted, and after another host's crash needed a snapshot that
+did not, so deletes failed. It also missed the deletes that would have freed its space, and did not become ready after a restart.
 
 **Limits.** The flag travels through the control shard, so it does not change without that quorum.
 

@@ -107,9 +107,7 @@ func (p *planInput) planAction() action {
 		return !voter.AcceptsReplicas()
 	}):
 		return action{}
-	case slices.ContainsFunc(voters, func(voter core.Member) bool {
-		return !p.isAvailable(voter) && !voter.Space.IsReserveLow // A full voter may have paused its replicas.
-	}):
+	case countFunc(voters, p.isAvailable) < len(voters):
 		return action{operation: wait}
 	case hasCandidate && p.isImprovement(voters, candidate):
 		return action{operation: addLearner, node: candidate.ID, isOptional: true}

@@ -19,6 +19,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -302,6 +303,23 @@ func TestNodeWithALowReserveMovesBlobsAway(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Zero(t, c.Nodes[0].Blobs.GetUsage().BlobCount, "its shard replicas cannot move, and keep growing")
 	})
+}
+
+func TestSingleFullVoterWithoutBlobsGetsNoFurtherMetadata(t *testing.T) {
+	var violation error
+	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
+		const pathCount, pathSize = 100, 1000
+		c.setFreeBytes(-reserveBytes*9/10, 2)
+		initialBytes := c.fileSystems[2].loggedBytes.Load()
+		for index := range pathCount {
+			_, err := c.saveBody(core.Path(fmt.Sprintf("%0*d", pathSize, index)), strings.NewReader(""), 0)
+			require.NoError(t, err)
+		}
+		if loggedBytes := c.fileSystems[2].loggedBytes.Load() - initialBytes; loggedBytes > pathCount*pathSize {
+			violation = fmt.Errorf("the full node has logged %d more bytes", loggedBytes)
+		}
+	})
+	knownbug.Expect(t, violation)
 }
 
 func TestFailedConversionOfDeletedContentIsForgotten(t *testing.T) {

@@ -58,7 +58,6 @@ func (s *Store) sendMessages(messages ...outboundMessage) {
 
 // serveMessage queues a message for its replica, or asks the sender for a snapshot that creates it.
 func (s *Store) serveMessage(from rpc.Process, received *message) {
-	s.endPauseForElection(received)
 	r := s.findReplica(received.Shard)
 	if r == nil || r.view.Load().state.Self != received.To {
 		s.requestSnapshot(from.Node, received)
@@ -87,7 +86,7 @@ func (m *message) isFromLeader() bool {
 }
 
 func (r *replica) receiveMessage(from rpc.Process, received *message) {
-	if !r.admitProcess(from, received) || r.isPaused() {
+	if !r.admitProcess(from, received) {
 		return
 	}
 	sender := r.getPeer(received.From)

@@ -60,9 +60,6 @@ func (s *Store) serveSnapshot(ctx context.Context, header *snapshotHeader, strea
 // checkSnapshot refuses a snapshot that is stale or that overlaps another local replica.
 func (s *Store) checkSnapshot(incoming *state) error {
 	descriptor := &incoming.Descriptor
-	if s.isKindPaused(descriptor.Kind) {
-		return fmt.Errorf("%w: the node has no space for a snapshot of shard %s", core.ErrNoSpace, descriptor.ID)
-	}
 	var known Descriptor
 	if _, err := database.Get(s.config.DB, makeReplicaKey(tombstonePrefix, descriptor.ID), &known); err != nil {
 		return err

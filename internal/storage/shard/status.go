@@ -19,8 +19,7 @@ type Status struct {
 	Leader   core.NodeID
 	IsLeader bool
 	// IsFrozen means that the shard is being merged into its left neighbor.
-	IsFrozen bool
-	// IsRecovering is also set while the replica is paused for lack of space.
+	IsFrozen     bool
 	IsRecovering bool
 	// AwaitedNodes lists the silent voters that hold up the recovery handshake.
 	AwaitedNodes []core.NodeID
@@ -30,9 +29,7 @@ type Status struct {
 func (s *Store) ListStatuses() []Status {
 	var statuses []Status
 	for _, r := range s.listReplicas() {
-		status := r.view.Load().toStatus()
-		status.IsRecovering = status.IsRecovering || s.isKindPaused(r.machine.Kind)
-		statuses = append(statuses, status)
+		statuses = append(statuses, r.view.Load().toStatus())
 	}
 	slices.SortFunc(statuses, func(a, b Status) int {
 		return cmp.Or(cmp.Compare(a.Descriptor.Kind, b.Descriptor.Kind),

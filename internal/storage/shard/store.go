@@ -74,10 +74,6 @@ type Store struct {
 	// rangeLock serializes the creation and removal of replicas and the changes to their ranges.
 	rangeLock  *semaphore.Weighted
 	isDraining atomic.Bool
-	// These belong to pause.go. pausedElections maps an ID to its last election.
-	pausedElections sync.Map
-	isPaused        atomic.Bool
-	pauseHoldOffEnd atomic.Pointer[time.Time]
 	// bufferedBytes is the size of all write-back tables.
 	bufferedBytes atomic.Int64
 	// logBytes is the size of the applied entries of all logs, as of each replica's last tick or checkpoint.

@@ -120,7 +120,7 @@ func (r *replica) handleTick() {
 		r.clearCaches()
 	}
 	r.startHandshake()
-	if r.recovery.phase == awaitingReports || r.isPaused() {
+	if r.recovery.phase == awaitingReports {
 		return
 	}
 	switch {
@@ -172,7 +172,7 @@ func (r *replica) inspectFollowers() {
 	r.setIdle(isSettled && r.ticksToIdle == 0)
 	// A replica that needs a snapshot can serve nothing. It leads only to hand over its log, which
 	// may be the only one long enough to win an election.
-	if r.store.isDraining.Load() || r.needsSnapshot || r.store.isKindPaused(r.machine.Kind) {
+	if r.store.isDraining.Load() || r.needsSnapshot {
 		r.transferLeadership(0)
 	} else if r.store.writer.isStalled(stalledDiskTicks * r.store.config.TickInterval) {
 		durableIndex, _ := r.storage.LastIndex()
