@@ -13,9 +13,15 @@ hash, and the `HEAD` of a manifest, which ends with 503. Each probe restarts the
 A link after a long verification may be fenced, so its save does not hash again. Two cases still link after the timeout, because blobs were
 just hashed on arrival: the save has waited for their upload, or the entry lists 8 replicas that await a trim.
 
-**Cost.** An S3 or registry client, and a batch of hashes, upload a duplicate whose hosts need over 15 s. A native save by hash and a writer's
+**Cost.** An S3 client and a batch of hashes upload a duplicate whose hosts need over 15 s. A native save by hash and a writer's
 `HEAD` of a manifest last as long as the hashing. Docker, containerd and BuildKit are exempt from the latter: their pulls would time out, and
 their pushes check each blob.
+
+**Regression.** A second independent test found that every concurrent pusher then uploaded an intact layer that took 40 s to hash. A blob's `HEAD` and
+a mount now wait for up to 50 s (`TestWriterHeadWaitsForASlowlyVerifiedLayer`, `TestLinkWaitsForAVerificationUpToItsLimit`).
+
+**Open.** Beyond that, or beyond 15 s for Docker, containerd and BuildKit, all pushers still upload (`TestContainerdUploadsNoSlowlyVerifiedLayer`). The surplus is
+trimmed. A claim would not help, because its waiters give up after 25 s. Only an old verdict could answer in time, and that could discard the last intact bytes.
 
 **Rejected.** A 404 for an unverified manifest would fail pulls. Cached verdicts would hide later damage. Repeating the probe of 15 s does not
 end, because the hosts finish in different rounds.

@@ -64,6 +64,8 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 		Claimant:    claimant,
 		IsReentrant: true,
 		MaxWait:     maxClaimWait,
+
+		MaxVerificationWait: c.getVerificationTimeout(),
 	})
 	if errors.Is(err, core.ErrPrecondition) {
 		return c.findBlob(ctx, blobDigest)

@@ -27,8 +27,14 @@ func (r repository) isLost(ctx context.Context, file core.File) bool {
 	return errors.Is(r.checkContent(ctx, file), core.ErrContentMissing)
 }
 
-// blobVerificationTimeout bounds the wait of a blob's HEAD for hosts that hash it. Clients give up after 30 to 60 s.
-const blobVerificationTimeout = 15 * time.Second
+// getVerificationTimeout bounds the wait for the hosts that hash a blob, after which the client uploads it. containerd
+// and the clients that are built on it give up after 30 s, and common proxies after 60 s.
+func (c *call) getVerificationTimeout() time.Duration {
+	if checksEachBlob(c.request.UserAgent()) {
+		return 15 * time.Second
+	}
+	return 50 * time.Second
+}
 
 // verifyContent is Volume.VerifyContent for a file that may come from a listing.
 func (r repository) verifyContent(ctx context.Context, file core.File) error {
@@ -39,10 +45,10 @@ func (r repository) verifyContent(ctx context.Context, file core.File) error {
 
 // needsUpload reports whether a writer's HEAD must miss the blob in link, because no host confirms intact bytes. A
 // client skips whatever a HEAD finds, so no push could otherwise restore them.
-func (r repository) needsUpload(ctx context.Context, link core.File) bool {
-	ctx, cancel := context.WithTimeout(ctx, blobVerificationTimeout)
+func (c *call) needsUpload(ctx context.Context, link core.File) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.getVerificationTimeout())
 	defer cancel()
-	return r.verifyContent(ctx, link) != nil
+	return c.verifyContent(ctx, link) != nil
 }
 
 // checkImage returns core.ErrContentMissing if the bytes of the manifest in file are lost, or those of a blob or a

@@ -87,6 +87,7 @@ func (c *call) mountBlob(ctx context.Context, blobDigest digest.Digest, sourceNa
 		target := inheritUploadMark(c.newLeaseTarget(blobDigest, core.Precondition{}), blob)
 		_, err = c.volume.Link(ctx, volume.LinkRequest{
 			Target: target, Fingerprint: blob.Fingerprint, Size: blob.Size, CanUpload: true,
+			MaxVerificationWait: c.getVerificationTimeout(),
 		})
 	}
 	if errors.Is(err, core.ErrNotFound) || errors.Is(err, core.ErrContentMissing) {

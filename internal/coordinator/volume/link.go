@@ -64,7 +64,7 @@ func (v *Volume) newLinkSave(request *LinkRequest) *save {
 		IsReentrant: request.IsReentrant, MaxWait: request.MaxWait,
 	}
 	s := v.newSave(&request.Target, source, claim, request.Size)
-	s.acceptsStaleMiss = request.IsAdvisory
+	s.acceptsStaleMiss, s.maxVerificationWait = request.IsAdvisory, request.MaxVerificationWait
 	return s
 }
 

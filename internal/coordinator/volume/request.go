@@ -103,6 +103,8 @@ type LinkRequest struct {
 	IsReentrant bool
 	// MaxWait, if nonzero, bounds the wait for another upload. The result is then a miss.
 	MaxWait time.Duration
+	// MaxVerificationWait, if nonzero, lets the wait for hosts that hash large content grow up to this limit.
+	MaxVerificationWait time.Duration
 }
 
 // NewRelink returns the request that links the content of source at target. The link gets the MD5 of source, or none,

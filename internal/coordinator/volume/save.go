@@ -93,6 +93,7 @@ type save struct {
 	getMD5 func() core.MD5
 	// hasMissed means that a lookup has just missed. acceptsStaleMiss means that a miss needs no confirmation.
 	hasMissed, acceptsStaleMiss bool
+	maxVerificationWait         time.Duration
 
 	next      step
 	queuedAt  time.Time
@@ -247,8 +248,9 @@ func (s *save) hasRecentBlobs() bool {
 // allowsLongVerification reports whether the timeout of stepProbe grows with the size. A client that would wait without
 // limit for another upload also waits for the hosts to hash their blobs, which spares it an upload.
 func (s *save) allowsLongVerification() bool {
-	return s.source == bytesOnRequest && s.claim.Claimant != "" && s.claim.MaxWait == 0 &&
-		probe.EstimateMaxReadDuration(s.size) > 0
+	mayWait := s.claim.Claimant != "" && s.claim.MaxWait == 0 ||
+		s.maxVerificationWait > 0 && s.runCounts[stepAwaitClaim] == 0
+	return s.source == bytesOnRequest && mayWait && probe.EstimateMaxReadDuration(s.size) > 0
 }
 
 func (s *save) acceptRecheck(current index.Answer) step {

@@ -83,6 +83,9 @@ func (v *Volume) probeSaves(ctx context.Context, saves []*save, performed lane) 
 		for _, s := range saves {
 			timeout += probe.EstimateMaxReadDuration(s.size)
 		}
+		if limit := saves[0].maxVerificationWait; limit > 0 { // The saves belong to one request.
+			timeout = min(timeout, limit)
+		}
 	}
 	if !performed.verifiesBytes {
 		var cancel context.CancelFunc

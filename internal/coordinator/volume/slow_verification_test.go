@@ -79,6 +79,18 @@ func TestOneVerifiedReplicaConfirmsContentBesideASlowOne(t *testing.T) {
 	})
 }
 
+func TestLinkWaitsForAVerificationUpToItsLimit(t *testing.T) {
+	data := generateData(24 << 20) // takes 24 s
+	for limit, expected := range map[time.Duration]error{20 * time.Second: volume.ErrUnconfirmed, 30 * time.Second: nil} {
+		runWithSlowReplicas(t, data, false, 500*time.Millisecond, func(c testCluster, coordinator int) {
+			link := newLink("new", data)
+			link.CanUpload, link.MaxVerificationWait = true, limit
+			_, err := c.getVolume(coordinator).Link(c.Context(), link)
+			require.ErrorIs(c, err, expected)
+		})
+	}
+}
+
 func TestSaveByHashWaitsForALongVerification(t *testing.T) {
 	data := generateData(24 << 20)
 	runWithSlowReplicas(t, data, false, 500*time.Millisecond, func(c testCluster, coordinator int) {
