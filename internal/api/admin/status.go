@@ -256,11 +256,14 @@ func (b *statusBuilder) addShard(descriptor shard.Descriptor, hasAnswered bool) 
 			described.Leader = node.ID
 			node.LeaderCount++
 		}
-		if !descriptor.IsVoter(replica) {
+		if replica.IsLearner {
 			described.Learners = append(described.Learners, replica.Node.String())
+		} else {
+			described.Voters = append(described.Voters, replica.Node.String())
+		}
+		if !descriptor.IsVoter(replica) { // An outgoing voter is listed as a learner, but still counts.
 			continue
 		}
-		described.Voters = append(described.Voters, replica.Node.String())
 		isDegraded = isDegraded || !isAlive(node) || report.IsRecovering
 		awaited = append(awaited, report.AwaitedNodes...)
 		if report.IsRecovering && descriptor.HasOnlyVoter(replica.Node) {
