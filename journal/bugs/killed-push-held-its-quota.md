@@ -6,7 +6,7 @@
 
 **Cause:** The pins of both attempts counted in the quota.
 
-**Fix:** A refused push aborts the old pushes of its manifest. If it found one, or had waited for one, it makes up to four attempts.
+**Fix:** A refused push aborts the old pushes of its manifest. If it found one, or had waited for an old one, it makes up to four attempts.
 Each waits until the failed ones have removed their pins.
 The first fix repeated only a push that had waited 5 s itself, and a model's test showed that concurrent repetitions still failed.
 
@@ -14,3 +14,5 @@ The first fix repeated only a push that had waited 5 s itself, and a model's tes
 of any push in progress do.
 
 **Tests:** `abandoned_push_test.go`
+
+**Regression:** A repetition after any wait made 150 concurrent pushes beyond a quota take 44 s instead of 12 s, as a model's test found.

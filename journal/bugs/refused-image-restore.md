@@ -22,3 +22,6 @@ an expected failure). Nothing is lost, and a repeated restore completes it.
 
 **Rejected:** A reservation of the whole size would count twice the children that `trash restore -r` restores at the same time, and
 so refuse restores that fit. An exemption of the later writes would let one node exceed a quota.
+
+**Regression:** A model's test found that the rollback deleted a child whose push crane had just skipped. The first `HEAD` by a writer
+now rewrites a manifest that came from the trash.

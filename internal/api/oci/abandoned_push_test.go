@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -42,5 +43,24 @@ func TestPinsOfAKilledPushWithoutAReservationDoNotRefuseItsRepetition(t *testing
 		reservation := core.File{Path: r.getManifestPath(describeContent(image.manifest).Digest)}
 		require.NoError(t, r.deleteIfCurrent(t.Context(), reservation))
 		require.Equal(t, 201, image.pushManifest())
+	})
+}
+
+func TestPushBeyondTheQuotaIsNotRepeatedAfterAShortWait(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		image = image.withLargeLayer(1)
+		image.testClient = image.withVolume(image.getVolume())
+		image.setQuota(50_000)
+		alone, single := image.withInterruption(-1, nil)
+		require.Equal(t, 507, alone.pushManifest())
+
+		r := repository{image.getVolume(), "app"}
+		path := r.getManifestPath(describeContent(image.manifest).Digest)
+		reservation, err := r.putPlaceholder(t.Context(), path, core.Precondition{})
+		require.NoError(t, err)
+		time.AfterFunc(time.Second, func() { assert.NoError(t, r.deleteIfCurrent(t.Context(), reservation)) })
+		waiting, counted := image.withInterruption(-1, nil)
+		require.Equal(t, 507, waiting.pushManifest())
+		require.Less(t, counted.writeCount, 2*single.writeCount)
 	})
 }

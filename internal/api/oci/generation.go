@@ -26,7 +26,9 @@ const (
 	// maxReservationWait bounds the wait for another push of the same manifest, whose node may have died.
 	maxReservationWait      = 5 * time.Second
 	reservationPollInterval = 20 * time.Millisecond
-	// maxQuotaAttempts bounds the attempts of a push that a quota refuses during other pushes of its manifest.
+	// oldPushAge is the age from which a push that a quota refuses takes another of its manifest for dead.
+	oldPushAge = maxReservationWait / 2
+	// maxQuotaAttempts bounds the attempts of such a push.
 	maxQuotaAttempts = 4
 )
 
@@ -105,7 +107,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 		return generation{}, err
 	}
 	for attemptCount, isContended := 1, false; ; attemptCount++ {
-		reservation, hasWaited, err := r.reserveManifest(ctx, m.digest)
+		reservation, hasSeenOld, err := r.reserveManifest(ctx, m.digest)
 		if err == nil {
 			err = r.pruneTagsOfIntents(ctx, m.digest)
 		}
@@ -120,7 +122,7 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 			return g, err
 		}
 		// The pins of another push of m may have caused the refusal. Those of a dead node would stay until the sweep.
-		if isContended = r.abortOldPushes(ctx, m.digest) || hasWaited || isContended; !isContended {
+		if isContended = r.abortOldPushes(ctx, m.digest) || hasSeenOld || isContended; !isContended {
 			return g, err
 		}
 		r.awaitFailedPushes(ctx, m.digest, time.Now().Add(maxReservationWait))
@@ -160,31 +162,35 @@ func (g generation) commitManifest(ctx context.Context, previous, intent core.Fi
 	if g.manifest.referrerMark != "" {
 		target.Attributes.Metadata[keyIsReferrer] = g.manifest.referrerMark
 	}
+	if g.manifest.isFromTrash {
+		target.Attributes.Metadata[keyMayRollBack] = "true"
+	}
 	target.Modified = g.manifest.restoredTime
 	return g.linkContent(ctx, target, intent)
 }
 
 // reserveManifest returns the placeholder at a manifest's path, which concurrent pushes share and only one can
 // replace. It returns core.ErrPrecondition if the manifest is committed. The pins of each generation count in the
-// quotas, so it first lets the push that wrote the placeholder finish.
+// quotas, so it first lets the push that wrote the placeholder finish. hasSeenOld means that this reached oldPushAge.
 func (r repository) reserveManifest(
 	ctx context.Context, manifestDigest digest.Digest,
-) (_ core.File, hasWaited bool, _ error) {
+) (_ core.File, hasSeenOld bool, _ error) {
 	path, deadline := r.getManifestPath(manifestDigest), time.Now().Add(maxReservationWait)
-	for ; ; hasWaited = true {
+	for {
 		file, err := r.putPlaceholder(ctx, path, core.Precondition{MustNotExist: true})
 		if !errors.Is(err, core.ErrPrecondition) {
-			return file, hasWaited, err
+			return file, hasSeenOld, err
 		}
 		file, err = r.volume.Stat(ctx, path)
 		for isPlaceholder(file) && time.Now().Before(deadline) && core.Sleep(ctx, reservationPollInterval) {
+			hasSeenOld = hasSeenOld || hasMinAge(file, oldPushAge)
 			file, err = r.volume.Stat(ctx, path)
 		}
 		if err == nil && !isPlaceholder(file) {
 			err = fmt.Errorf("%w: another push has committed %s", core.ErrPrecondition, manifestDigest)
 		}
 		if !errors.Is(err, core.ErrNotFound) {
-			return file, true, err
+			return file, hasSeenOld, err
 		}
 		r.awaitFailedPushes(ctx, manifestDigest, deadline)
 	}

@@ -42,6 +42,8 @@ type manifest struct {
 	absentChildren []digest.Digest
 	// referrerMark, if not empty, is the keyIsReferrer of a new generation.
 	referrerMark string
+	// isFromTrash gives a new generation keyMayRollBack.
+	isFromTrash bool
 }
 
 // elementCount sums the lengths of the JSON arrays that are decoded into it: a key may be repeated.

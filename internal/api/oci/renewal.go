@@ -80,6 +80,8 @@ func (r repository) fenceDeletes(ctx context.Context, manifestDigest digest.Dige
 	return file, err
 }
 
+func mayRollBack(link core.File) bool { return link.Attributes.Metadata[keyMayRollBack] != "" }
+
 // renewAfterHead restarts the age of the tag or manifest in link, because a client may skip its push after this HEAD.
 // Pulls send the same request, so the rank stays, and a failure is returned only if link is close to its expiry.
 // It returns core.ErrPrecondition if link is no longer current.
@@ -93,7 +95,7 @@ func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 		spacing = min(rule.MaxAge/passesPerMaxAge, maxRuleRenewalSpacing)
 	}
 	age := time.Since(link.GetLastWrite().Time()).Abs()
-	if age < spacing || c.request.Header.Get(wire.KeepLastReadHeader) == "true" {
+	if age < spacing && !mayRollBack(link) || c.request.Header.Get(wire.KeepLastReadHeader) == "true" {
 		return nil
 	}
 	isOptional := rule == nil || age < rule.MaxAge/2
@@ -103,6 +105,7 @@ func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 		defer cancel()
 	}
 	target := newRewriteTarget(link)
+	delete(target.Attributes.Metadata, keyMayRollBack)
 	if link.IsFromTrash {
 		target.FallbackTrashAge = leaseLifetime // Any age keeps that mark, and an identical link is never trashed.
 	}

@@ -40,6 +40,9 @@ const (
 	// keyIsReferrer is "true" if the tag that a manifest last gained or lost attaches it to another one, as for a
 	// signature, "false" for any other tag, or else neverTaggedMark. Disk format 3 and its backups do not have it.
 	keyIsReferrer = "is-referrer"
+	// keyMayRollBack marks a manifest from the trash until a writer's HEAD has rewritten it. A restore that is refused
+	// deletes the manifests that no other request has written.
+	keyMayRollBack = "may-roll-back"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"
 )

@@ -64,7 +64,7 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if needsRenewal {
+		if needsRenewal || mayBePush && mayRollBack(link) {
 			needsRenewal = false // After a conflict, the other write has restarted the age.
 			if err := c.renewAfterHead(ctx, link); errors.Is(err, core.ErrPrecondition) {
 				continue

@@ -25,16 +25,16 @@ func (h *Handler) sweepIntents(ctx context.Context, minAge time.Duration) error 
 	return abortIntents(ctx, h.config.Volume, func(intent core.File) bool { return hasMinAge(intent, minAge) })
 }
 
-// hasMinAge also accepts an intent that was dated by a clock running ahead.
-func hasMinAge(intent core.File, minAge time.Duration) bool {
-	return time.Since(intent.Modified.Time()).Abs() >= minAge
+// hasMinAge also accepts a file that was dated by a clock running ahead.
+func hasMinAge(file core.File, minAge time.Duration) bool {
+	return time.Since(file.Modified.Time()).Abs() >= minAge
 }
 
-// abortOldPushes resolves the intents for a manifest that are half of maxReservationWait old. It reports whether
+// abortOldPushes resolves the intents for a manifest that have reached oldPushAge. It reports whether
 // there were any.
 func (r repository) abortOldPushes(ctx context.Context, manifestDigest digest.Digest) (hasAborted bool) {
 	err := abortIntents(ctx, r.volume, func(intent core.File) bool {
-		isSelected := r.isIntentFor(intent, manifestDigest) && hasMinAge(intent, maxReservationWait/2)
+		isSelected := r.isIntentFor(intent, manifestDigest) && hasMinAge(intent, oldPushAge)
 		hasAborted = hasAborted || isSelected
 		return isSelected
 	})

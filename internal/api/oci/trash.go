@@ -169,6 +169,7 @@ func (r repository) loadTrashed(
 	if m.content == nil {
 		return nil, newLostError(m.digest)
 	}
+	m.isFromTrash = true
 	m.restoredTime, m.referrerMark = trashed.Modified, trashed.Attributes.Metadata[keyIsReferrer]
 	return m, nil
 }

@@ -59,22 +59,25 @@ func TestIndexRestoreThatLosesItsQuotaToAPushStoresNoChild(t *testing.T) {
 }
 
 func TestRefusedIndexRestoreKeepsAChildThatAnotherRequestHasStored(t *testing.T) {
-	runWithImage(t, func(t *testing.T, image testImage) {
-		index, first, _ := image.trashIndex()
-		image.setQuota(250_000)
-		pushOthers := sync.OnceFunc(func() {
-			first.pushUntagged()
-			image.withLargeLayer(3).pushUntagged()
-			time.Sleep(2 * time.Second)
+	skipPush := func(child testImage) { child.requireStatus(200, "HEAD", formatManifestURL("app", child.manifest), nil) }
+	for _, push := range []func(testImage){testImage.pushUntagged, skipPush} {
+		runWithImage(t, func(t *testing.T, image testImage) {
+			index, first, _ := image.trashIndex()
+			image.setQuota(250_000)
+			pushOthers := sync.OnceFunc(func() {
+				push(first)
+				image.withLargeLayer(3).pushUntagged()
+				time.Sleep(2 * time.Second)
+			})
+			index.testClient = image.withVolume(&commitPausingVolume{image.getVolume(), func() {
+				if first.isStored() {
+					pushOthers()
+				}
+			}})
+			require.ErrorIs(t, index.restoreTag("latest", core.Precondition{}), core.ErrQuotaExceeded)
+			require.True(t, first.isStored())
 		})
-		index.testClient = image.withVolume(&commitPausingVolume{image.getVolume(), func() {
-			if first.isStored() {
-				pushOthers()
-			}
-		}})
-		require.ErrorIs(t, index.restoreTag("latest", core.Precondition{}), core.ErrQuotaExceeded)
-		require.True(t, first.isStored())
-	})
+	}
 }
 
 // Otherwise the rollback of another restore could delete a manifest that this one has taken out of the trash.
