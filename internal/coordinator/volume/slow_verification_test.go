@@ -61,7 +61,7 @@ func TestUnfinishedVerificationConfirmsNothing(t *testing.T) {
 			require.ErrorIs(c, c.getVolume(coordinator).VerifyContent(c.Context(), sha256.Sum256(data)), core.ErrUnavailable)
 		},
 	} {
-		t.Run(name, func(t *testing.T) { runWithSlowReplicas(t, data, true, 8*time.Second, check) })
+		t.Run(name, func(t *testing.T) { runWithSlowReplicas(t, data, true, 5*time.Second, check) })
 	}
 }
 
@@ -75,7 +75,7 @@ func TestOneVerifiedReplicaConfirmsContentBesideASlowOne(t *testing.T) {
 		defer slowHost.Store("")
 		require.NoError(c, c.getVolume(others[0]).VerifyContent(c.Context(), sha256.Sum256(data)))
 	}, disableScrubber, func(config *node.Config) {
-		delayBlobReads(config, 8*time.Second, func() bool { return slowHost.Load() == config.Host })
+		delayBlobReads(config, 5*time.Second, func() bool { return slowHost.Load() == config.Host })
 	})
 }
 

@@ -15,8 +15,8 @@ func TestAwaitedVerificationStaysQueued(t *testing.T) {
 		for index := range contents {
 			contents[index] = c.saveData(c.generateData(largeSize))
 		}
-		c.readDelay.Store(int64(65 * time.Second))
-		time.AfterFunc(time.Second, func() { c.readDelay.Store(0) })
+		c.readDelay.Store(int64(2 * time.Second))
+		time.AfterFunc(65*time.Second, func() { c.readDelay.Store(0) })
 		start := time.Now()
 		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, time.Hour) {
 			for _, result := range results {

@@ -111,10 +111,14 @@ func (m *mount) visitCopies(cursor *scrubCursor, visit func(storedBlob) error) e
 	return nil
 }
 
-// VerifyBlob reads every block of a blob for a caller that waits, and marks a damaged one as corrupt.
-func (t *mountTable) VerifyBlob(ctx context.Context, key Key) error {
+// VerifyBlob reads every block of a blob for a caller that waits, and marks a damaged one as corrupt. It calls
+// recordProgress after each block.
+func (t *mountTable) VerifyBlob(ctx context.Context, key Key, recordProgress func()) error {
 	_, err := t.accessBlob(key, func(m *mount, b storedBlob) error {
-		return m.verifyBlocks(ctx, b, disk.Foreground, func(int) error { return ctx.Err() })
+		return m.verifyBlocks(ctx, b, disk.Foreground, func(int) error {
+			recordProgress()
+			return ctx.Err()
+		})
 	})
 	return err
 }

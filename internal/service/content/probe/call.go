@@ -125,6 +125,7 @@ func (p *Prober) serveProbe(ctx context.Context, request *probeRequest) (*probeR
 	for index, err := range p.Store.CheckPresences(request.Keys, diskTimeout) {
 		response.Presence[index] = classifyError(err)
 	}
+	p.verifier.withholdStalled(request.Keys, response.Presence)
 	if request.VerifiesBytes {
 		p.verifier.verifyPresent(ctx, request, response)
 	}

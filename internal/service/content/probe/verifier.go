@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ const (
 	// verificationQueueTimeout is how long a verification stays queued after the last probe for it. That bounds the
 	// backlog of a host whose callers have stopped waiting.
 	verificationQueueTimeout = time.Minute
+	// verificationStallTimeout is how long the reading of one block may take before its blob is core.Unknown.
+	verificationStallTimeout = 15 * time.Second
 	// minVerificationRate, in bytes per second, is far below that of a busy hard disk.
 	minVerificationRate = 1 << 20
 )
@@ -50,6 +53,8 @@ type verification struct {
 	done     chan struct{}
 	// isPolled means that a caller will ask again. verifier.mu guards it.
 	isPolled bool
+	// lastProgress is when the reading began or finished its last block. It is nil in the queue.
+	lastProgress atomic.Pointer[time.Time]
 	// queueCtx ends the wait for a slot when queueTimer expires. Each probe resets that.
 	queueCtx    context.Context
 	cancelQueue context.CancelFunc
@@ -61,6 +66,22 @@ func newVerifier(local *blobrpc.Host) *verifier {
 		Host: local, running: map[blob.Key]*verification{},
 		smallSlots: semaphore.NewWeighted(maxConcurrentVerifications),
 		largeSlots: semaphore.NewWeighted(maxConcurrentVerifications),
+	}
+}
+
+// withholdStalled confirms no blob whose reading hangs, to any probe. A save or a trim then uses other blobs instead of
+// waiting for it. The blob is not marked as corrupt, since the stall may end.
+func (v *verifier) withholdStalled(keys []blob.Key, presence []core.Presence) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for index, key := range keys {
+		current := v.running[key]
+		if current == nil || presence[index] != core.Present || core.IsClosed(current.done) {
+			continue
+		}
+		if last := current.lastProgress.Load(); last != nil && time.Since(*last) > verificationStallTimeout {
+			presence[index] = core.Unknown
+		}
 	}
 }
 
@@ -136,7 +157,9 @@ func (v *verifier) readBlob(queued *verification, isLarge bool) error {
 		return err
 	}
 	defer slots.Release(1)
-	return v.Store.VerifyBlob(v.Group.Context(), queued.key)
+	recordProgress := func() { queued.lastProgress.Store(new(time.Now())) }
+	recordProgress()
+	return v.Store.VerifyBlob(v.Group.Context(), queued.key, recordProgress)
 }
 
 func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
