@@ -16,3 +16,4 @@ of any push in progress do.
 **Tests:** `abandoned_push_test.go`
 
 **Regression:** A repetition after any wait made 150 concurrent pushes beyond a quota take 44 s instead of 12 s, as a model's test found.
+Even single attempts took 31 s, because they are serial. The pushes that wait on one node now share a refusal.

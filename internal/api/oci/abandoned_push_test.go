@@ -1,6 +1,7 @@
 package oci
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -62,5 +63,25 @@ func TestPushBeyondTheQuotaIsNotRepeatedAfterAShortWait(t *testing.T) {
 		waiting, counted := image.withInterruption(-1, nil)
 		require.Equal(t, 507, waiting.pushManifest())
 		require.Less(t, counted.writeCount, 2*single.writeCount)
+	})
+}
+
+func TestConcurrentPushesShareARefusalByTheQuota(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		image = image.withLargeLayer(1)
+		image.setQuota(50_000)
+		alone, single := image.withInterruption(-1, nil)
+		require.Equal(t, 507, alone.pushManifest())
+
+		isReleased := make(chan struct{})
+		paused, counted := image.withInterruption(0, func() error { <-isReleased; return nil })
+		var pushes sync.WaitGroup
+		for range 10 {
+			pushes.Go(func() { assert.Equal(t, 507, paused.pushManifest()) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		close(isReleased)
+		pushes.Wait()
+		require.Less(t, counted.writeCount, 5*single.writeCount)
 	})
 }

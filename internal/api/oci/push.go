@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 
@@ -15,7 +16,7 @@ import (
 
 // ensureManifest returns the generation of m that was committed or renewed during this request.
 func (c *call) ensureManifest(ctx context.Context, m *manifest) (generation, error) {
-	for attemptCount := 0; attemptCount < maxPushAttempts; {
+	for attemptCount, start := 0, time.Now(); attemptCount < maxPushAttempts; {
 		g, err := c.renewManifest(ctx, m)
 		if errors.Is(err, core.ErrPrecondition) {
 			attemptCount++
@@ -23,15 +24,18 @@ func (c *call) ensureManifest(ctx context.Context, m *manifest) (generation, err
 		} else if !errors.Is(err, errManifestUnknown) {
 			return g, err
 		}
-		// Another request's attempt may predate this request's blobs, so only an own result counts.
-		isOwnAttempt := false
-		_, err, _ = c.handler.manifestPushes.Do(string(c.getManifestPath(m.digest)), func() (_ any, err error) {
+		// Another request's attempt may predate this request's blobs, so only an own result counts, or the
+		// refusal by a quota of an attempt that started after this request.
+		isOwnAttempt, key := false, string(c.getManifestPath(m.digest))
+		attemptStart, err, _ := c.handler.manifestPushes.Do(key, func() (_ any, err error) {
 			isOwnAttempt = true
 			attemptCount++
+			attemptStart := time.Now()
 			g, err = c.storeManifest(ctx, m)
-			return nil, err
+			return attemptStart, err
 		})
-		if isOwnAttempt && !errors.Is(err, core.ErrPrecondition) {
+		isRefused := errors.Is(err, core.ErrQuotaExceeded) && attemptStart.(time.Time).After(start)
+		if isRefused || isOwnAttempt && !errors.Is(err, core.ErrPrecondition) {
 			return g, err
 		}
 	}
