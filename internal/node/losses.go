@@ -50,6 +50,7 @@ func (n *Node) trackLosses(ctx context.Context) {
 		lossesChanged := losses.Changed()
 		if count := len(losses.ListDeclarations()); count > savedCount {
 			n.Volume.ClearEntryCache()
+			n.watermark.Reset()
 			if err := n.saveLosses(); err != nil {
 				n.config.OnFatal(fmt.Errorf("store the lost nodes: %w", err))
 			}

@@ -79,6 +79,13 @@ func (c *watermarkCollector) raiseTo(target, watermark core.Epoch) (_, _ core.Ep
 	return c.target, c.watermark, c.raised
 }
 
+// resetWatermark ends a leadership. The next one may be of a shard that a forced recovery has put in its place.
+func (c *watermarkCollector) resetWatermark() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.target, c.watermark = 0, 0
+}
+
 func (c *watermarkCollector) serveWatermark(
 	ctx context.Context, _ *shard.Reader, _ shard.Key, target *core.Epoch,
 ) (core.Epoch, error) {
@@ -102,6 +109,7 @@ func (c *watermarkCollector) runRounds(ctx context.Context, leader *shard.Leader
 	if leader.GetStatus().Descriptor.Start != "" {
 		return
 	}
+	defer c.resetWatermark()
 	for ctx.Err() == nil {
 		target, watermark, _ := c.raiseTo(0, 0)
 		if watermark >= target {

@@ -24,16 +24,21 @@ type Tracker struct {
 	namespace namespace.Client
 	epochs    *core.EpochClock
 	lag       core.Epoch
-	// known is a value that the watermark has had.
-	known atomic.Uint64
+	// known is a value that the watermark has had. Reset replaces the variable, so that no earlier call can raise it.
+	known atomic.Pointer[atomic.Uint64]
 }
 
 // NewTracker returns a Tracker with a lag of 1 to MaxLag epochs.
 func NewTracker(router *shard.Router, lag core.Epoch) *Tracker {
-	return &Tracker{
+	t := &Tracker{
 		namespace: namespace.NewClient(router), epochs: router.Endpoint().Epochs(), lag: min(max(lag, 1), MaxLag),
 	}
+	t.Reset()
+	return t
 }
+
+// Reset forgets all past values of the watermark. They may come from shards that a forced recovery has replaced.
+func (t *Tracker) Reset() { t.known.Store(new(atomic.Uint64)) }
 
 // IsRecent reports whether a link with epoch is unlikely to be fenced.
 func (t *Tracker) IsRecent(epoch core.Epoch) bool {
@@ -44,19 +49,19 @@ func (t *Tracker) IsRecent(epoch core.Epoch) bool {
 func (t *Tracker) GetDueEpoch() core.Epoch {
 	step := max(t.lag/2, 1)
 	lagging := max(t.epochs.Now(), t.lag) - t.lag
-	return max(lagging-lagging%step, core.Epoch(t.known.Load()))
+	return max(lagging-lagging%step, core.Epoch(t.known.Load().Load()))
 }
 
 // WaitUntilAbove raises the watermark, and returns nil once it is above epoch. It waits for as long as
 // a namespace shard, or an index shard for which one has an acquisition, is unavailable.
 func (t *Tracker) WaitUntilAbove(ctx context.Context, epoch core.Epoch) error {
-	for core.Epoch(t.known.Load()) <= epoch {
+	for known := t.known.Load(); core.Epoch(known.Load()) <= epoch; known = t.known.Load() {
 		watermark, err := t.namespace.RaiseWatermark(ctx, max(epoch+1, t.GetDueEpoch()))
 		if err != nil {
 			return fmt.Errorf("raise the watermark above epoch %d: %w", epoch, err)
 		}
 		// A lower value may win a race here, which only repeats a query.
-		t.known.Store(max(uint64(watermark), t.known.Load()))
+		known.Store(max(uint64(watermark), known.Load()))
 	}
 	return nil
 }
