@@ -10,4 +10,6 @@
 
 **First attempt.** It covered only the early check of an upload, because a save waits for its quota under another trace.
 
-**Test.** `TestRefusalHidesTheUsageOfAnInheritedQuota`.
+**Regression.** Concurrent pushes of one manifest came to share a refusal, with its text. A shared one now omits the usage.
+
+**Tests.** `TestRefusalHidesTheUsageOfAnInheritedQuota`, `TestConcurrentPushesShareARefusalByTheQuota`.

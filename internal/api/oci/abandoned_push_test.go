@@ -1,7 +1,9 @@
 package oci
 
 import (
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,12 +78,20 @@ func TestConcurrentPushesShareARefusalByTheQuota(t *testing.T) {
 		isReleased := make(chan struct{})
 		paused, counted := image.withInterruption(0, func() error { <-isReleased; return nil })
 		var pushes sync.WaitGroup
+		var usageCount atomic.Int64
 		for range 10 {
-			pushes.Go(func() { assert.Equal(t, 507, paused.pushManifest()) })
+			pushes.Go(func() {
+				response := paused.sendRequest("PUT", "/v2/app/manifests/latest", image.manifest)
+				assert.Equal(t, 507, response.Code)
+				if strings.Contains(response.Body.String(), " holds ") {
+					usageCount.Add(1)
+				}
+			})
 			time.Sleep(100 * time.Millisecond)
 		}
 		close(isReleased)
 		pushes.Wait()
 		require.Less(t, counted.writeCount, 5*single.writeCount)
+		require.Less(t, usageCount.Load(), int64(5), "only a request that made an attempt may see the usage")
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/quota"
 )
 
 // ensureManifest returns the generation of m that was committed or renewed during this request.
@@ -34,9 +35,10 @@ func (c *call) ensureManifest(ctx context.Context, m *manifest) (generation, err
 			g, err = c.storeManifest(ctx, m)
 			return attemptStart, err
 		})
-		isRefused := errors.Is(err, core.ErrQuotaExceeded) && attemptStart.(time.Time).After(start)
-		if isRefused || isOwnAttempt && !errors.Is(err, core.ErrPrecondition) {
+		if isOwnAttempt && !errors.Is(err, core.ErrPrecondition) {
 			return g, err
+		} else if errors.Is(err, core.ErrQuotaExceeded) && attemptStart.(time.Time).After(start) {
+			return g, quota.HideUsage(err)
 		}
 	}
 	return generation{}, fmt.Errorf("%w: manifest %s conflicted with concurrent requests %d times",

@@ -256,16 +256,18 @@ type refusal struct {
 }
 
 func (r *refusal) buildError(ctx context.Context, growth int64) error {
+	withoutUsage := fmt.Errorf("%w: prefix %q may hold at most %d bytes, which the save would exceed",
+		core.ErrQuotaExceeded, r.policy.Prefix, r.policy.QuotaBytes)
 	if !tracing.GetTrace(ctx).MayRead(r.policy.Prefix) {
-		return fmt.Errorf("%w: prefix %q may hold at most %d bytes, which the save would exceed",
-			core.ErrQuotaExceeded, r.policy.Prefix, r.policy.QuotaBytes)
+		return withoutUsage
 	}
 	uploads := ""
 	if r.uploadBytes > 0 {
 		uploads = fmt.Sprintf(" plus %d in unfinished uploads", r.uploadBytes)
 	}
-	return fmt.Errorf("%w: prefix %q holds %d of at most %d bytes%s, and the save needs %d more",
-		core.ErrQuotaExceeded, r.policy.Prefix, r.logicalBytes, r.policy.QuotaBytes, uploads, growth)
+	return usageError{withoutUsage: withoutUsage, error: fmt.Errorf(
+		"%w: prefix %q holds %d of at most %d bytes%s, and the save needs %d more",
+		core.ErrQuotaExceeded, r.policy.Prefix, r.logicalBytes, r.policy.QuotaBytes, uploads, growth)}
 }
 
 // tryReserve decides by the node's estimates, and refuses a prefix that was never polled. Uploads may exceed a
