@@ -17,6 +17,8 @@ import (
 const (
 	// maxConcurrentVerifications applies to small and to large blobs separately, since only the latter wait for disks.
 	maxConcurrentVerifications = 16
+	// maxStalledVerifications bounds the stalled readings that leave their slots to others. Each holds a thread.
+	maxStalledVerifications = 128
 	// smallSequenceLength is the number of small blobs that one goroutine reads.
 	smallSequenceLength = 32
 	// verificationPollTimeout is how long a host delays a batch of answers for the blobs that it is still reading.
@@ -40,7 +42,7 @@ func EstimateMaxReadDuration(size int64) time.Duration {
 // verifier reads blobs for the probes that ask for it. All that ask for a blob meanwhile share one reading.
 type verifier struct {
 	*blobrpc.Host
-	smallSlots, largeSlots *semaphore.Weighted
+	smallSlots, largeSlots, stalledSlots *semaphore.Weighted
 
 	mu      sync.Mutex
 	running map[blob.Key]*verification
@@ -53,19 +55,23 @@ type verification struct {
 	done     chan struct{}
 	// isPolled means that a caller will ask again. verifier.mu guards it.
 	isPolled bool
-	// lastProgress is when the reading began or finished its last block. It is nil in the queue.
+	sequence *sequence
+}
+
+// sequence is the state of the verifications that one goroutine performs in one slot.
+type sequence struct {
+	// lastProgress is when it got its slot or finished a block. It is nil in the queue.
 	lastProgress atomic.Pointer[time.Time]
-	// queueCtx ends the wait for a slot when queueTimer expires. Each probe resets that.
-	queueCtx    context.Context
-	cancelQueue context.CancelFunc
-	queueTimer  *time.Timer
+	// queueTimer ends the wait for the slot. Each probe resets it.
+	queueTimer *time.Timer
 }
 
 func newVerifier(local *blobrpc.Host) *verifier {
 	return &verifier{
 		Host: local, running: map[blob.Key]*verification{},
-		smallSlots: semaphore.NewWeighted(maxConcurrentVerifications),
-		largeSlots: semaphore.NewWeighted(maxConcurrentVerifications),
+		smallSlots:   semaphore.NewWeighted(maxConcurrentVerifications),
+		largeSlots:   semaphore.NewWeighted(maxConcurrentVerifications),
+		stalledSlots: semaphore.NewWeighted(maxStalledVerifications),
 	}
 }
 
@@ -79,7 +85,7 @@ func (v *verifier) withholdStalled(keys []blob.Key, presence []core.Presence) {
 		if current == nil || presence[index] != core.Present || core.IsClosed(current.done) {
 			continue
 		}
-		if last := current.lastProgress.Load(); last != nil && time.Since(*last) > verificationStallTimeout {
+		if last := current.sequence.lastProgress.Load(); last != nil && time.Since(*last) > verificationStallTimeout {
 			presence[index] = core.Unknown
 		}
 	}
@@ -118,48 +124,67 @@ func (v *verifier) startVerifications(request *probeRequest, presence []core.Pre
 			continue
 		}
 		if v.running[key] == nil {
-			v.running[key] = v.newVerification(key)
+			v.running[key] = &verification{key: key, done: make(chan struct{})}
 			added = append(added, v.running[key])
-		} else if !core.IsClosed(v.running[key].done) {
-			v.running[key].queueTimer.Reset(verificationQueueTimeout)
+		} else if queued := v.running[key].sequence; queued != nil && queued.lastProgress.Load() == nil {
+			queued.queueTimer.Reset(verificationQueueTimeout)
 		}
 		verifications[index] = v.running[key]
 	}
-	sequenceLength := smallSequenceLength
+	sequenceLength, slots := smallSequenceLength, v.smallSlots
 	if request.IsLarge {
-		sequenceLength = 1
+		sequenceLength, slots = 1, v.largeSlots
 	}
-	for sequence := range slices.Chunk(added, sequenceLength) {
-		v.Group.Go(func() {
-			for _, current := range sequence {
-				v.recordVerdict(current, classifyError(v.readBlob(current, request.IsLarge)))
-			}
-		})
+	for members := range slices.Chunk(added, sequenceLength) {
+		v.startSequence(members, slots)
 	}
 	return verifications
 }
 
-func (v *verifier) newVerification(key blob.Key) *verification {
-	ctx, cancel := context.WithCancel(v.Group.Context())
-	return &verification{
-		key: key, done: make(chan struct{}),
-		queueCtx: ctx, cancelQueue: cancel, queueTimer: time.AfterFunc(verificationQueueTimeout, cancel),
+// startSequence requires mu.
+func (v *verifier) startSequence(members []*verification, slots *semaphore.Weighted) {
+	queueCtx, cancel := context.WithCancel(v.Group.Context())
+	started := &sequence{queueTimer: time.AfterFunc(verificationQueueTimeout, cancel)}
+	for _, member := range members {
+		member.sequence = started
 	}
+	v.Group.Go(func() {
+		defer cancel()
+		defer started.queueTimer.Stop()
+		if slots.Acquire(queueCtx, 1) == nil {
+			v.readBlobs(started, members, sync.OnceFunc(func() { slots.Release(1) }))
+			return
+		}
+		for _, member := range members {
+			v.recordVerdict(member, core.Unknown)
+		}
+	})
 }
 
-// readBlob outlasts its callers, so that damage is marked for repair however large the blob is.
-func (v *verifier) readBlob(queued *verification, isLarge bool) error {
-	slots := v.smallSlots
-	if isLarge {
-		slots = v.largeSlots
+// readBlobs outlasts its callers, so that damage is marked for repair however large a blob is. It calls releaseSlot
+// when it ends, or earlier if it stalls.
+func (v *verifier) readBlobs(current *sequence, members []*verification, releaseSlot func()) {
+	defer releaseSlot()
+	finished := make(chan struct{})
+	defer close(finished)
+	stallTimer := time.AfterFunc(verificationStallTimeout, func() {
+		if v.stalledSlots.TryAcquire(1) {
+			releaseSlot()
+			<-finished
+			v.stalledSlots.Release(1)
+		}
+	})
+	defer stallTimer.Stop()
+	recordProgress := func() {
+		current.lastProgress.Store(new(time.Now()))
+		if stallTimer.Stop() { // It must fire only once.
+			stallTimer.Reset(verificationStallTimeout)
+		}
 	}
-	if err := slots.Acquire(queued.queueCtx, 1); err != nil {
-		return err
-	}
-	defer slots.Release(1)
-	recordProgress := func() { queued.lastProgress.Store(new(time.Now())) }
 	recordProgress()
-	return v.Store.VerifyBlob(v.Group.Context(), queued.key, recordProgress)
+	for _, member := range members {
+		v.recordVerdict(member, classifyError(v.Store.VerifyBlob(v.Group.Context(), member.key, recordProgress)))
+	}
 }
 
 func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
@@ -167,8 +192,6 @@ func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
 	defer v.mu.Unlock()
 	ended.presence = presence
 	close(ended.done)
-	ended.queueTimer.Stop()
-	ended.cancelQueue()
 	if !ended.isPolled {
 		delete(v.running, ended.key)
 		return
