@@ -13,6 +13,10 @@ that lead. Its age, and every expiry, still start at the leader's time.
 **First attempt.** It lowered the command's time itself. A model's independent test then stepped all clocks forward: an idle shard still
 had the voters' old times, so retention deleted a new file at once, and the trash purged a deleted one.
 
+**The opposite case,** from a further independent test, was in e20d869 too: a silent voter lowered the majority's time, so a slow leader
+beside it started ages early, and files were deleted when it returned. For the start of an age, a silent voter's clock now keeps running,
+and one that was never heard agrees with the latest (`TestSlowLeaderBesideASilentVoterStartsNoAgeEarly`).
+
 **Cost.** One field in each log entry. The first save after such a step shows the old time, which keeps its order. A file that a fast
 leader has dated still expires late, by that lead. The independent test expects the older builds to be gone at once, so it now finds all four kept.
 

@@ -1,7 +1,9 @@
 package volume_test
 
 import (
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/service/control"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -32,4 +36,40 @@ func TestSlowCoordinatorClockShortensNoLifetime(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, saved.File.Attributes.Expires, stored.Attributes.Expires)
 	})
+}
+
+func TestSlowCoordinatorRecordsEveryNeededRead(t *testing.T) {
+	const clockLag = 50 * time.Minute
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		var isSlow atomic.Bool
+		nodeCount := 0
+		slow := nodetest.Start(t, 3, func(config *node.Config) {
+			if nodeCount++; nodeCount == 3 {
+				config.Clock = func() time.Time {
+					if isSlow.Load() {
+						return time.Now().Add(-clockLag)
+					}
+					return time.Now()
+				}
+			}
+		}).Nodes[2]
+		rule := core.Policy{Prefix: "cache/", MaxAge: time.Hour, IsSinceRead: true}
+		require.NoError(t, slow.Control.UpdatePolicy(t.Context(), control.RetentionPart, rule))
+		request := volume.PutRequest{Body: strings.NewReader("")}
+		request.Path = "cache/file"
+		saved, err := slow.Volume.Put(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second) // The node learns of the rule.
+		isSlow.Store(true)
+		saved.File.Modified = core.NewTimestamp(time.Now().Add(-clockLag))
+		require.NoError(t, slow.Volume.RecordRead(t.Context(), saved.File))
+		time.Sleep(5 * time.Second)
+		stored, err := slow.Volume.Stat(volume.KeepLastRead(t.Context()), request.Path)
+		require.NoError(t, err)
+		if stored.LastRead == 0 {
+			violation = errors.New("the read of a file in the second half of its life was not recorded")
+		}
+	})
+	knownbug.Expect(t, violation)
 }

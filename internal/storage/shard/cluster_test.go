@@ -69,6 +69,7 @@ func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 	})
 	enqueueCommand.WaitForOutbox(machine)
 	timeCommand.Handle(machine, applyTime)
+	ageStartCommand.Handle(machine, applyAgeStart)
 	counterQuery.Handle(machine,
 		func(_ context.Context, reader *Reader, key Key, _ *codec.Empty) (value counter, _ error) {
 			reader.Get(Row{Table: counterTable, Key: key}, &value)

@@ -14,13 +14,21 @@ const maxClockLead = time.Second
 // different leaders. It can be too early after all clocks were stepped forward, so no age or expiry may start at it.
 func (t *Transaction) OrderingTime() core.Timestamp { return t.time - t.clockLead }
 
-// setProposalTime uses the leader's clock, unless that is behind a majority's. Retention would then delete new files.
+// setProposalTime uses the leader's clock, unless that may be behind a majority's. Retention would then delete new files.
 func (r *replica) setProposalTime(proposed *proposal) {
-	proposed.Time = max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())
+	leaderTime := max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())
 	// The maximum keeps a delayed message from turning the ordering time back.
 	r.maxMedianTime = max(r.maxMedianTime, r.estimateMedianTime(0))
-	limit := max(r.maxMedianTime, r.estimateMedianTime(proposed.Time)).Add(maxClockLead)
-	proposed.ClockLead = max(proposed.Time-limit, 0)
+	limit := max(r.maxMedianTime, r.estimateMedianTime(leaderTime)).Add(maxClockLead)
+	latestTime := leaderTime
+	for _, member := range r.state.Descriptor.Replicas {
+		if !member.IsLearner && member.ID != r.state.Self {
+			latestTime = max(latestTime, r.estimatePeerTime(member.ID))
+		}
+	}
+	// A silent voter may return and agree with the latest clock.
+	proposed.Time = max(leaderTime, r.estimateMedianTime(latestTime))
+	proposed.ClockLead = proposed.Time - min(leaderTime, limit)
 }
 
 // estimateMedianTime returns the upper median of the voters' clocks. A voter that was never heard has unknownTime.

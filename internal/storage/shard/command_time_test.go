@@ -32,3 +32,23 @@ func TestOneWrongClockDatesNoCommand(t *testing.T) {
 		}
 	})
 }
+
+var ageStartCommand = NewCommand[codec.Empty, core.Timestamp](Namespace, 7)
+
+func applyAgeStart(tx *Transaction, _ Key, _ *codec.Empty) (core.Timestamp, error) {
+	return tx.Time(), nil
+}
+
+func TestSlowLeaderBesideASilentVoterStartsNoAgeEarly(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.moveLeader("a", 1)
+		c.crashNode(3)
+		c.mu.Lock()
+		c.clockOffsets[1] = -time.Hour
+		c.mu.Unlock()
+		time.Sleep(2 * time.Minute)
+		actual, err := ageStartCommand.Call(c.Context(), c.router, Header{Key: "a"}, &codec.Empty{})
+		require.NoError(c, err)
+		require.WithinDuration(c, time.Now(), actual.Time(), 2*time.Second)
+	})
+}

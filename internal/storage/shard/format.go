@@ -136,7 +136,7 @@ type proposal struct {
 	Epoch core.Epoch
 	// IsSummed is false in formats 1 and 2.
 	IsSummed bool
-	// ClockLead is how far Time is ahead of the clocks of a majority (command_time.go).
+	// ClockLead is how far Time may be ahead of the clocks of a majority (command_time.go).
 	ClockLead core.Timestamp
 }
 
