@@ -17,6 +17,11 @@ had the voters' old times, so retention deleted a new file at once, and the tras
 beside it started ages early, and files were deleted when it returned. For the start of an age, a silent voter's clock now keeps running,
 and one that was never heard agrees with the latest (`TestSlowLeaderBesideASilentVoterStartsNoAgeEarly`).
 
+**Open.** If a fast leader has never heard one of three voters, its lead is not corrected, and `--keep-last` can still misrank. The
+two live clocks cannot tell which is wrong, and the lower one would misrank beside a slow follower. No fix was tried.
+`TestFastLeaderBesideAnUnheardVoterKeepsTheOrder` is expected to fail. By the code, a replica that once saw most clocks ahead also
+corrects no lead up to that time, until it restarts.
+
 **Cost.** One field in each log entry. The first save after such a step shows the old time, which keeps its order. A file that a fast
 leader has dated still expires late, by that lead. The independent test expects the older builds to be gone at once, so it now finds all four kept.
 

@@ -6,6 +6,7 @@
 
 **Cause.** A read needs no record if the last use is recent, and the coordinator judges that by its own clock.
 
-**Status.** No fix was tried. It needs a majority's time in the answer to each read of a link.
+**Status.** No fix was tried. It needs a majority's time in the answer to each read of a link. By the code, the renewal of an image after a `HEAD` and
+`retention set --dry-run` use the coordinator's clock too.
 
 **Test.** `TestSlowCoordinatorRecordsEveryNeededRead`, which is expected to fail.

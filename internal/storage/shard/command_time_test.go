@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 var timeCommand = NewCommand[codec.Empty, core.Timestamp](Namespace, 6)
@@ -51,4 +53,42 @@ func TestSlowLeaderBesideASilentVoterStartsNoAgeEarly(t *testing.T) {
 		require.NoError(c, err)
 		require.WithinDuration(c, time.Now(), actual.Time(), 2*time.Second)
 	})
+}
+
+// measureTimeError returns how far the time from command is ahead. The leader's clock has offset, and it has never heard
+// one of the three voters.
+func measureTimeError(
+	t *testing.T, command Command[codec.Empty, core.Timestamp], offset time.Duration,
+) (timeError time.Duration) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.moveLeader("a", 1)
+		c.crashNode(3)
+		c.mu.Lock()
+		c.clockOffsets[1] = offset
+		c.mu.Unlock()
+		time.Sleep(time.Minute)
+		r := c.findLeader("a").replica
+		_, err := callReplica(c.Context(), r, func() bool {
+			silent, isVoter := r.state.Descriptor.FindReplica(3)
+			r.getPeer(silent.ID).receivedAt = time.Time{}
+			return isVoter
+		})
+		require.NoError(c, err)
+		actual, err := command.Call(c.Context(), c.router, Header{Key: "a"}, &codec.Empty{})
+		require.NoError(c, err)
+		timeError = time.Until(actual.Time())
+	})
+	return timeError
+}
+
+func TestSlowLeaderBesideAnUnheardVoterStartsNoAgeEarly(t *testing.T) {
+	require.Less(t, measureTimeError(t, ageStartCommand, -time.Hour).Abs(), 2*time.Second)
+}
+
+func TestFastLeaderBesideAnUnheardVoterKeepsTheOrder(t *testing.T) {
+	var violation error
+	if lead := measureTimeError(t, timeCommand, time.Hour); lead > 2*time.Second {
+		violation = fmt.Errorf("the ordering time is %s ahead", lead)
+	}
+	knownbug.Expect(t, violation)
 }
