@@ -19,7 +19,7 @@ budgets for saves and deletes. Beyond them it writes no row, and returns the res
 
 **Limit.** A finite disk cannot remember an unlimited number of refused keys. Beyond the budget, a save cannot both get 507 and keep that
 result: its repeat, or an attempt whose connection stayed open, can succeed after space has returned. It still applies at most once.
-In e20d869 that was true of every 507.
+In e20d869 that was true of every 507. `TestRefusalBeyondTheBudgetStaysRefused` is expected to fail.
 
 **Rejected.** A refusal of all keys with the same expiry would refuse new saves after space has returned.
 
