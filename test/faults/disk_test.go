@@ -24,7 +24,9 @@ var diskFaults = []fault{
 	{"kill all with one empty disk", func(h *harness) { h.eraseDisk(true) }},
 	{"bit rot", (*harness).corruptReplica},
 	{"disk full up to the reserve", (*harness).fillDisk},
-	{"disk full to the last byte", func(h *harness) { h.breakDisk(faultinject.Settings{DiskCapacity: 1}) }},
+	{"disk full to the last byte", func(h *harness) {
+		h.breakDisk(faultinject.Settings{DiskCapacity: 1, IsCopyOnWrite: true})
+	}},
 	{"failed fsync", func(h *harness) { h.breakDisk(faultinject.Settings{FailsSyncs: true}) }},
 	{"stalled fsync", (*harness).stallDisk},
 }

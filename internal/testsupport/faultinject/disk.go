@@ -107,7 +107,11 @@ func (f *faultyFile) limitWrite(endOffset int64, write func() (int, error)) (int
 	if err != nil {
 		return 0, err
 	}
-	if growth := endOffset - info.Size(); growth > 0 && SumFileSizes(f.fs.directory)+growth > capacity {
+	growth := endOffset - info.Size()
+	if settings.IsCopyOnWrite {
+		growth = max(growth, 1)
+	}
+	if growth > 0 && SumFileSizes(f.fs.directory)+growth > capacity {
 		f.fs.injector.updateCounters(func(counters *Counters) { counters.RefusedWriteCount++ })
 		return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 	}

@@ -47,6 +47,8 @@ type Settings struct {
 	ClockOffset  time.Duration
 	// DiskCapacity, if nonzero, limits the total size of the files in the data directory.
 	DiskCapacity int64
+	// IsCopyOnWrite makes an overwrite need space too, such as that of a recycled write-ahead log.
+	IsCopyOnWrite bool
 	// ReportedFreePercent, if nonzero, is the free share that each disk reports. It limits nothing.
 	ReportedFreePercent uint64
 	// FullDirectory, if not empty, has no space for its files, whatever the disk usage reports.
