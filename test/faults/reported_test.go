@@ -58,9 +58,14 @@ func TestBytesWithoutRecordAreRemoved(t *testing.T) {
 			}
 			require.GreaterOrEqual(t, len(cluster.ListHolders(content)), 2)
 			coordinator.Kill()
+			cluster.StartNodes()
+			// The breakpoint suspends only calls to peers, so a coordinator that has just become the leader links.
+			if coordinator.DeleteFile(t.Context(), "file") == nil {
+				cluster.WaitForBlobBytes(0)
+				return fmt.Errorf("%s linked the file as its leader", coordinator.Host)
+			}
 			return nil
 		})
-		cluster.StartNodes()
 		cluster.WaitForBlobBytes(0)
 		require.Zero(t, cluster.RequireContents().LinkCount)
 		cluster.WaitUntilHealthy()
