@@ -2,8 +2,8 @@
 // directions (link and ref, ref and entry, entry and blob), page by page, so its memory does not
 // grow with the data.
 //
-// The only write of a run is the one that a failed read also makes: it marks a damaged blob as corrupt,
-// which causes its repair. Shard leaders also audit the metadata by themselves (task.go).
+// A run only marks damaged blobs as corrupt, as a failed read does, and requests the repair of missing ones.
+// Shard leaders also audit the metadata by themselves (task.go).
 package fsck
 
 import (
@@ -79,6 +79,9 @@ type audit struct {
 	isReachable map[core.NodeID]bool
 	// topology is renewed for each page of entries.
 	topology *redundancy.Topology
+	// incomplete has the contents of the current page that lack a listed blob.
+	incomplete       []core.Fingerprint
+	hasFailedRequest bool
 }
 
 func (a *audit) checkLinks(ctx context.Context) error {

@@ -38,6 +38,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 			a.checkEntry(fingerprint, &entry.Value, refCount)
 			a.checkBlobs(fingerprint, probed[fingerprint], refCount, path, isIntact)
 		}
+		a.requestRepairs(ctx)
 	}
 	_, _, err := refs.countRefs(ctx, "")
 	return err
@@ -113,7 +114,11 @@ func (a *audit) checkBlobs(
 		}
 		return core.Unknown
 	})
-	for _, location := range probed.SelectLocations(core.Missing) {
+	missing := probed.SelectLocations(core.Missing)
+	if len(missing) > 0 {
+		a.incomplete = append(a.incomplete, fingerprint)
+	}
+	for _, location := range missing {
 		report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s",
 			location.Blob, fingerprint, location.Node)
 	}
@@ -122,6 +127,15 @@ func (a *audit) checkBlobs(
 		return
 	}
 	a.checkRedundancy(probed, a.topology.ChooseScheme(entry.GetClass()))
+}
+
+// requestRepairs empties a.incomplete. A node cannot mark a blob that its catalog lacks, so only its next audit would
+// start the repair. A shard that refuses writes must not fail or delay the report, so a failure ends the requests.
+func (a *audit) requestRepairs(ctx context.Context) {
+	if len(a.incomplete) > 0 && !a.hasFailedRequest {
+		a.hasFailedRequest = a.index.RequestRepairs(ctx, a.incomplete) != nil
+	}
+	a.incomplete = nil
 }
 
 // checkRedundancy records the most serious difference between readable content and its target scheme.

@@ -1,0 +1,12 @@
+# `fsck` reported a missing blob, and started no repair
+
+**Found by** a model's reading of the code, and then by a test.
+
+**Symptom.** Each run reported the same `missing_blobs` and `under_replicated`, until the node's next audit.
+
+**Cause.** `fsck` caused repairs only by marking blobs as corrupt, which is impossible for one that the catalog lacks.
+
+**Fix.** It queues the repair of each content that lacks a listed blob, with one batch for each page of entries. If a shard refuses that, the report
+still completes, and the audit finds the rest.
+
+**Test.** `TestMissingBlobIsRepairedAfterTheCheck`.
