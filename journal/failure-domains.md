@@ -32,8 +32,8 @@ it back. Rebalancing now leaves such a replica in place.
 | Members record their host name and boot ID, and each mirror derives the host | Kept. Nothing derived is stored, and a machine with one host name keeps it. |
 
 A new boot ID does not delay readiness, because a rebooted node must serve while control has no quorum.
-Two containers therefore look like two hosts between the registration of the first and of the second.
-Saves [do not count the second](bugs/rebooted-containers-counted-twice.md) meanwhile.
+Two containers would look like two hosts between the registration of the first and of the second, so the first
+[passes its boot ID on](bugs/rebooted-machine-got-two-voters.md). Saves also [check it](bugs/rebooted-containers-counted-twice.md).
 
 ## A finding that was dropped
 

@@ -9,6 +9,6 @@
 **Fix.** The answers to seals and probes carry the node's boot ID. The caller refuses one that its membership shows only for another node. A node
 that rebooted alone still serves without a control quorum.
 
-**Not covered.** The voters of a shard are placed by the same membership, so one may move to such a node in that interval. It moves again after the registration.
+Voters needed [a further fix](rebooted-machine-got-two-voters.md).
 
 **Test.** `TestRebootedContainersDoNotCountAsTwoHosts`.

@@ -1404,8 +1404,8 @@ func (z *policyUpdate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
 	if z.Member == nil {
@@ -1449,6 +1449,7 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DomainChangeCount)
 	o = msgp.AppendString(o, z.RuleName)
 	o = msgp.AppendBool(o, z.NeverHadRule)
+	o = msgp.AppendString(o, z.PreviousBootID)
 	return
 }
 
@@ -1597,6 +1598,14 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PreviousBootID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousBootID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1633,7 +1642,7 @@ func (z *record) Msgsize() (s int) {
 	} else {
 		s += z.Policy.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RuleName) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RuleName) + msgp.BoolSize + msgp.StringPrefixSize + len(z.PreviousBootID)
 	return
 }
 

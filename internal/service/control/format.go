@@ -46,6 +46,8 @@ type record struct {
 	RuleName string
 	// NeverHadRule means that the prefix of Policy has never had a retention rule. It is false if that is unknown.
 	NeverHadRule bool
+	// PreviousBootID is the boot ID that Member has last replaced by a registration of its own.
+	PreviousBootID string
 }
 
 // DirectoryEntry is what the leader of a shard has published about it.

@@ -23,8 +23,9 @@ var (
 	initializeCommand      = shard.NewCommand[auth.Token, codec.Empty](shard.Control, 6)
 	putCommand             = shard.NewCommand[record, codec.Empty](shard.Control, 7)
 	deleteCommand          = shard.NewCommand[record, codec.Empty](shard.Control, 8)
-	registerCommand        = shard.NewCommand[core.Member, codec.Empty](shard.Control, 9)
+	registerFormat3Command = shard.NewCommand[core.Member, codec.Empty](shard.Control, 9)
 	removeDisplacedCommand = shard.NewCommand[core.NodeID, codec.Empty](shard.Control, 10)
+	registerCommand        = shard.NewCommand[core.Member, codec.Empty](shard.Control, 11)
 
 	changesQuery = shard.NewQuery[cursor, changes](shard.Control, 20)
 	leaderQuery  = shard.NewQuery[codec.Empty, Identity](shard.Control, 21)
@@ -36,6 +37,7 @@ func (s *Service) NewMachine(tasks ...shard.Task) *shard.Machine {
 		Kind: shard.Control, Tasks: append(tasks, s.runLeader, s.callSilentMembers, s.sweepTokens),
 	}
 	handleCommand(machine, registerFormat1Command, applyRegisterFormat1)
+	handleCommand(machine, registerFormat3Command, applyRegisterFormat3)
 	handleCommand(machine, registerCommand, applyRegister)
 	handleCommand(machine, removeDisplacedCommand, applyRemoveDisplaced)
 	handleCommand(machine, setHealthCommand, applySetHealth)
@@ -70,9 +72,14 @@ func handleCommand[Request any](
 	})
 }
 
-// applyRegister adds or updates a member. The members that it displaces are dead at once, because
-// copying is always safe. They are not removed, because an address says nothing about a disk.
 func applyRegister(tx *shard.Transaction, member *core.Member) error {
+	propagateBootID(tx, member)
+	return applyRegisterFormat3(tx, member)
+}
+
+// applyRegisterFormat3 adds or updates a member. The members that it displaces are dead at once, because
+// copying is always safe. They are not removed, because an address says nothing about a disk.
+func applyRegisterFormat3(tx *shard.Transaction, member *core.Member) error {
 	return putMember(tx, member, func(displaced record) {
 		displaced.Member.Address, displaced.Member.Liveness = "", core.Dead
 		putRecord(tx, displaced)
@@ -107,7 +114,7 @@ func putMember(tx *shard.Transaction, member *core.Member, displace func(record)
 	for _, predecessor := range predecessors {
 		displace(*predecessor)
 	}
-	registered := record{Name: existing.Name, Member: member}
+	registered := record{Name: existing.Name, Member: member, PreviousBootID: existing.PreviousBootID}
 	if !tx.IsBeforeFormat3() {
 		registered.DomainChangeCount = existing.countDomainChanges(member)
 	}
