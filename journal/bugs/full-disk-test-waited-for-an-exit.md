@@ -1,4 +1,4 @@
-# The test of a full disk sometimes waited in vain for an exit
+# The test of a full disk sometimes timed out
 
 **Found by** two of three runs of the full checks.
 
@@ -9,7 +9,7 @@
 reason to exit.
 
 **Fix.** The fault also refuses overwrites, as a copy-on-write file system does. The node stores its epoch in each interval, so a write always fails. The test
-requires the same exit code within the same time.
+requires the same exit code within the same time, and the error's text. A further fault refuses only growth, and so covers a full node that keeps running.
 
 **Wrong guess.** The first failure was blamed on the pause of a full node's replicas, which was in that build, and a passing run after its revert seemed to confirm that.
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,10 +26,11 @@ var diskFaults = []fault{
 	{"bit rot", (*harness).corruptReplica},
 	{"disk full up to the reserve", (*harness).fillDisk},
 	{"disk full to the last byte", func(h *harness) {
-		h.breakDisk(faultinject.Settings{DiskCapacity: 1, IsCopyOnWrite: true})
+		h.breakDisk(faultinject.Settings{DiskCapacity: 1, IsCopyOnWrite: true}, syscall.ENOSPC)
 	}},
-	{"failed fsync", func(h *harness) { h.breakDisk(faultinject.Settings{FailsSyncs: true}) }},
+	{"failed fsync", func(h *harness) { h.breakDisk(faultinject.Settings{FailsSyncs: true}, syscall.EIO) }},
 	{"stalled fsync", (*harness).stallDisk},
+	{"disk full except for overwrites", (*harness).refuseFileGrowth},
 }
 
 // waitForRepair follows each loss of data, because the fault model allows only one at a time.
@@ -142,11 +144,26 @@ func (h *harness) fillDisk() {
 	victim.SetFaults(faultinject.Settings{})
 }
 
-// breakDisk expects the node to exit, because it can no longer write its log.
-func (h *harness) breakDisk(settings faultinject.Settings) {
+// breakDisk expects the node to exit with expectedError, because it can no longer write its log.
+func (h *harness) breakDisk(settings faultinject.Settings, expectedError error) {
 	victim := h.chooseVictim()
 	victim.SetFaults(settings)
-	require.Equal(h.t, 1, victim.WaitForExit())
+	victim.RequireFailure(expectedError.Error())
+	victim.SetFaults(faultinject.Settings{})
+	victim.Start()
+}
+
+// refuseFileGrowth leaves the node running for as long as its recycled log lasts. Saves must continue in either case.
+func (h *harness) refuseFileGrowth() {
+	victim := h.chooseVictim()
+	victim.SetFaults(faultinject.Settings{DiskCapacity: 1})
+	h.holdFault()
+	h.load.WaitForWrites(50)
+	if victim.TryPause() {
+		victim.Kill()
+	} else {
+		victim.RequireFailure(syscall.ENOSPC.Error())
+	}
 	victim.SetFaults(faultinject.Settings{})
 	victim.Start()
 }

@@ -91,7 +91,7 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.limitWrite(offset+int64(len(data)), func() (int, error) { return f.File.WriteAt(data, offset) })
 }
 
-// limitWrite calls write, unless extending the file to endOffset would exceed the capacity.
+// limitWrite calls write, unless the space that a write up to endOffset needs would exceed the capacity.
 func (f *faultyFile) limitWrite(endOffset int64, write func() (int, error)) (int, error) {
 	settings := f.fs.injector.settings.Load()
 	capacity := settings.DiskCapacity
