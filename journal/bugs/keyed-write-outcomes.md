@@ -11,8 +11,7 @@ attributes. A repeated save by hash got 404 after reclamation. An expired key go
 `deduplicated`. A miss of a save by hash binds only further saves by hash, because the upload follows with the same key. A
 truncated or damaged body is not recorded, since a retry must be able to succeed.
 
-**Cost.** A keyed miss waits for one log write, so the Go client pays one more for each new file above 128 KiB. `try-link` does
-not.
+**Cost.** A keyed miss waits for one log write, so the Go client pays one more for each new file above 128 KiB.
 
 **Test.** `TestOutcomesOfInterleavedWrites`. `TestRepeatedCopyGetsItsResultWithoutTheSource` had asserted that a 404 could become
 a 201.

@@ -2,7 +2,6 @@ package native_test
 
 import (
 	"context"
-	"fmt"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/wire"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nativetest"
 )
 
@@ -32,28 +30,43 @@ func (v *reclaimingVolume) LinkAll(ctx context.Context, requests []volume.LinkRe
 	return v.Volume.LinkAll(ctx, requests)
 }
 
+// sendPackedWrite returns the result of a packed batch that consists of write.
+func (c caller) sendPackedWrite(write wire.PackedWrite, headers []string) (result wire.PackedResult) {
+	body, err := write.MarshalMsg(nil)
+	require.NoError(c.t, err)
+	_, err = result.UnmarshalMsg([]byte(c.expectStatus(200, "POST batch/write", string(body), headers...).body))
+	require.NoError(c.t, err)
+	return result
+}
+
 func TestRepeatedTryLinkKeepsItsResultAfterReclamation(t *testing.T) {
 	cluster, _ := nativetest.Start(t)
 	files := &reclaimingVolume{Volume: cluster.Nodes[0].Volume}
 	server := httptest.NewServer(native.NewHandler(files, cluster.Nodes[0].Mirror))
 	defer server.Close()
-	c := caller{t, server.URL, cluster.RootToken.FormatBearer()}
-	c.expectStatus(201, "PUT files/original", "content")
-	repeatWrite := func(operation string) (status int) {
-		key, write := formatKeyHeaders(operation), packArray(t, operation, operation, hashText("content"))
-		var results [2]wire.PackedResult
-		for index := range results {
-			files.isReclaimed.Store(index > 0)
-			_, err := results[index].UnmarshalMsg([]byte(c.expectStatus(200, "POST batch/write", write, key...).body))
-			require.NoError(t, err)
-		}
-		require.Equal(t, 201, results[0].Status)
-		return results[1].Status
+	caller{t, server.URL, cluster.RootToken.FormatBearer()}.expectStatus(201, "PUT files/original", "content")
+	for _, kind := range []string{wire.Link, wire.AdvisoryLink} {
+		t.Run(kind+" keeps its success", func(t *testing.T) {
+			c, key := caller{t, server.URL, cluster.RootToken.FormatBearer()}, formatKeyHeaders("success")
+			link := wire.PackedWrite{Kind: kind, Path: kind, SHA256: hashText("content")}
+			first := c.sendPackedWrite(link, key)
+			require.Equal(t, 201, first.Status)
+			files.isReclaimed.Store(true)
+			defer files.isReclaimed.Store(false)
+			require.Equal(t, first, c.sendPackedWrite(link, key))
+		})
+		t.Run(kind+" keeps its miss until the upload", func(t *testing.T) {
+			c, key := caller{t, server.URL, cluster.RootToken.FormatBearer()}, formatKeyHeaders("miss")
+			link := wire.PackedWrite{Kind: kind, Path: kind + "-missed", SHA256: hashText(kind)}
+			require.Equal(t, 404, c.sendPackedWrite(link, key).Status)
+			c.expectStatus(201, "PUT files/"+link.Path, "later")
+			c.expectStatus(201, "PUT files/original", kind)
+			require.Equal(t, 404, c.sendPackedWrite(link, key).Status)
+			require.Equal(t, "later", c.expectStatus(200, "GET files/"+link.Path, "").body)
+
+			uploaded := c.sendPackedWrite(wire.PackedWrite{Kind: wire.Put, Path: link.Path, Data: []byte(kind)}, key)
+			require.Equal(t, 201, uploaded.Status)
+			require.Equal(t, uploaded.Modified, c.sendPackedWrite(link, key).Modified)
+		})
 	}
-	require.Equal(t, 201, repeatWrite("link"))
-	var violation error
-	if status := repeatWrite("try-link"); status != 201 {
-		violation = fmt.Errorf("the repeat got %d", status)
-	}
-	knownbug.Expect(t, violation)
 }

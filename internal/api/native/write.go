@@ -167,13 +167,12 @@ func (w *preparedWrite) needsRecall(err error) bool {
 	if w.kind == wire.Copy {
 		return api.CopyNeedsRecall(err)
 	}
-	isFinalMiss := w.kind == wire.Link && errors.Is(err, core.ErrContentMissing)
-	isWrongSize := w.isByHash() && errors.Is(err, core.ErrSizeMismatch)
-	return isFinalMiss || isWrongSize || w.kind != wire.Delete && api.UploadNeedsRecall(err)
+	isRefusedByIndex := w.isByHash() && (errors.Is(err, core.ErrContentMissing) || errors.Is(err, core.ErrSizeMismatch))
+	return isRefusedByIndex || w.kind != wire.Delete && api.UploadNeedsRecall(err)
 }
 
 func (w *preparedWrite) buildRefusal(err error) volume.Refusal {
-	return volume.Refusal{Target: w.target, Fingerprint: w.fingerprint, CanUpload: w.kind == wire.Link, Err: err}
+	return volume.Refusal{Target: w.target, Fingerprint: w.fingerprint, CanUpload: w.isByHash(), Err: err}
 }
 
 func (h handler) newSaveBody(write *preparedWrite, result volume.SaveResult) *saveBody {

@@ -108,7 +108,7 @@ func (v *Volume) sendLinks(ctx context.Context, saves []*save) {
 			SourceRef: s.target.sourceRef, IsDeduplicated: s.result.Deduplicated,
 			HasCopiedAttributes: s.target.sourceRef != core.RefID{} && s.target.Idempotency.Key != "",
 		}
-		s.link.MayMiss = s.source == bytesOnRequest && !s.acceptsStaleMiss
+		s.link.MayMiss = s.source == bytesOnRequest
 		s.link.Precondition.MinSize = s.reservation.ReplacedSize
 		return &s.link
 	})
