@@ -14,5 +14,3 @@ All are a model's. Those without a test come from reading the code.
 | Repeats across the upgrade from e20d869 differ | True in details that format 3 did not record: `deduplicated` is false, and a copy reports the attributes of the repeat. The status, hash and size are the first attempt's. A move's unfinished delete gets 424, which keeps the source. |
 | A repeated keyed copy gets its recorded 404 although the source now exists | The checker that reports this is wrong. The manual of e20d869 says that a repeat gets the first result "even if the source of a copy has changed since", so the read dates from the first attempt. |
 | `du` counts no directory markers | The checker expects the behavior of e20d869, which another independent test [reported as a bug](bugs/marker-counts.md). That manual promises "files and logical bytes"; markers have no bytes, and `put -r` never counted them. The changelog has the step. |
-| A repeated `try-link` gets 404 after reclamation | True, also in e20d869, and unchanged. Its miss is advisory, and the `put` that follows gets the first result. No fix was tried (`TestRepeatedTryLinkKeepsItsResultAfterReclamation`). |
-| A completion with a wrong size, or a wrong checksum of another algorithm, gets 200 once those parts were completed | True, also in e20d869, and unchanged. That request saves nothing, and the parts that could refute it are gone. No fix was tried (`TestRepeatedCompletionVerifiesANewChecksum`). |

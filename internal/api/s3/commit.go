@@ -80,7 +80,8 @@ func (u upload) applyDecision(decided decision) upload {
 	if decided.refusal != nil {
 		u.Attributes.Expires = u.getCreationTime().Add(uploadLifetime)
 		for _, key := range []string{
-			uploadListHashKey, uploadCommitIDKey, uploadCombinedKey, uploadETagKey, uploadChecksumKey,
+			uploadListHashKey, uploadCommitIDKey, uploadCombinedKey, uploadSizeKey, uploadDeclaredKey, uploadETagKey,
+			uploadChecksumKey,
 		} {
 			delete(u.Attributes.Metadata, key)
 		}

@@ -91,21 +91,7 @@ func (c *call) runCompletion(list partList) (upload, error) {
 	if !run.isMarkerOutdated {
 		c.deleteUploadData(current)
 	}
-	return current, c.verifyCompletedChecksum(current)
-}
-
-// verifyCompletedChecksum compares the request's checksum with the result, which another request may have produced.
-func (c *call) verifyCompletedChecksum(completed upload) error {
-	algorithm, declared, err := findChecksumHeader(c.request.Header)
-	state := completed.Attributes.Metadata
-	actual := cmp.Or(state[uploadCombinedKey], state[uploadChecksumKey]) // Disk format 3 has only the second.
-	if err != nil || actual == "" || algorithm != completed.getAlgorithm() {
-		return err
-	}
-	if digest, _, _ := strings.Cut(actual, "-"); declared != actual && declared != digest {
-		return badDigest.errorf("declared %s %.100q, but the parts combine to %s", algorithm.name, declared, actual)
-	}
-	return nil
+	return current, run.verifyDeclarations(current)
 }
 
 // completion is one attempt of CompleteMultipartUpload.
@@ -145,7 +131,7 @@ func (c *completion) advanceUpload(current upload) (upload, error) {
 	switch {
 	case !current.isCommitted():
 		return c.commitUpload(current)
-	case strings.HasPrefix(current.getCommitID(), c.requestHash):
+	case strings.HasPrefix(current.getCommitID(), c.requestHash) && c.verifyDeclarations(current) == nil:
 		return c.publishObject(current)
 	}
 	return revokeInterruptedCommit(c.ctx, c.Volume, current)
@@ -155,9 +141,7 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	commit := open.buildCommit(c.getCommitID(), c.listHash)
 	whole, concatenationErr := c.concatenateParts(open)
 	if concatenationErr == nil {
-		if algorithm := open.getAlgorithm(); algorithm != nil {
-			setMetadata(&commit.Attributes, uploadCombinedKey, whole.Metadata[algorithm.metadataKey])
-		}
+		c.recordDeclarations(&commit, whole)
 		current, err = replaceMarker(c.ctx, c.Volume, commit)
 	} else { // A concurrent request may be the cause, by deleting the parts.
 		current, err = c.findUpload()
@@ -180,11 +164,11 @@ func (c *completion) commitUpload(open upload) (current upload, err error) {
 	return c.findUpload()
 }
 
-// concatenateParts returns the attributes of the concatenation.
-func (c *completion) concatenateParts(open upload) (core.Attributes, error) {
+// concatenateParts returns the size and the attributes of the concatenation.
+func (c *completion) concatenateParts(open upload) (core.File, error) {
 	parts, err := c.resolveParts(open, c.list)
 	if err != nil {
-		return core.Attributes{}, err
+		return core.File{}, err
 	}
 	target := volume.Target{Path: open.getWholePath(c.listHash), Attributes: cloneAttributes(open.Attributes)}
 	maps.DeleteFunc(target.Attributes.Metadata, func(key, _ string) bool {
@@ -194,13 +178,13 @@ func (c *completion) concatenateParts(open upload) (core.Attributes, error) {
 		setMetadata(&target.Attributes, core.ETagKey, etag)
 	}
 	if err := c.addObjectChecksum(&target.Attributes, open, c.list, parts); err != nil {
-		return core.Attributes{}, err
+		return core.File{}, err
 	}
-	_, err = uploads.Concatenate(c.ctx, c.Volume, target, parts)
+	whole, err := uploads.Concatenate(c.ctx, c.Volume, target, parts)
 	if errors.Is(err, core.ErrContentMissing) {
 		err = invalidPart.errorf("a part was replaced during the completion: %v", err)
 	}
-	return target.Attributes, err
+	return core.File{Size: whole.Size, Attributes: target.Attributes}, err
 }
 
 // publishObject links the concatenation at the object's path. All attempts for one commit share an

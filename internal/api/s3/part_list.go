@@ -109,12 +109,7 @@ func (c *call) resolveParts(open upload, list partList) ([]core.File, error) {
 		}
 		files[index], totalSize = file, totalSize+file.Size
 	}
-	declared := c.request.Header.Get("X-Amz-Mp-Object-Size")
-	if declared != "" && declared != strconv.FormatInt(totalSize, 10) {
-		return nil, invalidRequest.errorf("X-Amz-Mp-Object-Size is %.40q, but the parts have %d bytes",
-			declared, totalSize)
-	}
-	return files, nil
+	return files, c.verifyObjectSize(strconv.FormatInt(totalSize, 10))
 }
 
 // combineETags returns the multipart ETag of S3, or false unless every part had Content-MD5.

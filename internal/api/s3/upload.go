@@ -58,6 +58,9 @@ const (
 	uploadCommitIDKey = uploadStatePrefix + "commit-id"
 	// uploadCombinedKey is the checksum of a commit's parts. An immutable object may have kept another one.
 	uploadCombinedKey = uploadStatePrefix + "combined"
+	// A commit of disk format 4 also has the size of its parts, and the result of hashDeclaredChecksums.
+	uploadSizeKey     = uploadStatePrefix + "size"
+	uploadDeclaredKey = uploadStatePrefix + "declared"
 	// A completed upload has the values for its response.
 	uploadCompletedKey = uploadStatePrefix + "completed"
 	uploadETagKey      = uploadStatePrefix + "etag"
