@@ -24,7 +24,8 @@ type ErrorClass struct {
 	Code string
 }
 
-// errorClasses is searched in order. ErrOutcomeUnknown is first, because it may wrap a refusal.
+// errorClasses is searched in order. ErrOutcomeUnknown is first, because it may wrap a refusal. ErrUnrecorded comes with
+// either ErrUnavailable or ErrNoSpace.
 var errorClasses = []struct {
 	err   error
 	class ErrorClass
@@ -45,6 +46,7 @@ var errorClasses = []struct {
 	{core.ErrSizeMismatch, ErrorClass{http.StatusBadRequest, "size_mismatch"}},
 	{core.ErrContentMissing, ErrorClass{http.StatusNotFound, "content_missing"}},
 	{core.ErrCorrupt, ErrorClass{http.StatusInternalServerError, "corrupt"}},
+	{volume.ErrUnrecorded, ErrorClass{http.StatusInsufficientStorage, "no_space_unrecorded"}},
 	{core.ErrNoSpace, ErrorClass{http.StatusInsufficientStorage, "no_space"}},
 	{core.ErrQuotaExceeded, ErrorClass{http.StatusInsufficientStorage, "quota_exceeded"}},
 	{core.ErrImmutable, ErrorClass{http.StatusConflict, "immutable"}},

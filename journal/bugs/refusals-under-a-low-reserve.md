@@ -11,17 +11,18 @@ budgets for saves and deletes. Beyond them it writes no row, and returns the res
 
 | Write | Answer |
 |---|---|
-| A keyed save | 507. The Go client reports that as an unknown outcome if another attempt is unanswered. |
+| A keyed save, or the delete of a move whose copy got this answer | 507 with the code `no_space_unrecorded`, which fails only that attempt. The Go client reports it at once, and as an unknown outcome if another attempt is unanswered. |
 | One that `amz-sdk-request` marks as a retry | 503 |
 | A delete that a query shows would succeed | It applies. |
 | Another delete, without a key or marked as a first attempt | Its error |
 | Any other delete | 503, because clients take its 404 or 412 as final, and an earlier attempt could delete a later file |
 
-**Limit.** A finite disk cannot remember an unlimited number of refused keys. Beyond the budget, a save cannot both get 507 and keep that
-result: its repeat, or an attempt whose connection stayed open, can succeed after space has returned. It still applies at most once.
-In e20d869 that was true of every 507. `TestRefusalBeyondTheBudgetStaysRefused` is expected to fail.
+**First attempt.** An unrecorded refusal had the code `no_space`, and the delete of its move got 424. Both are final answers, yet a repeat could
+succeed after space had returned. A finite disk cannot remember an unlimited number of keys, so the answer had to change. An S3 client has no
+such code: it gets 507 only for its first attempt, or if it does not number its attempts.
 
-**Rejected.** A refusal of all keys with the same expiry would refuse new saves after space has returned.
+**Rejected.** A refusal of all keys with the same expiry, or a filter of fixed size, would refuse new saves after space has returned. A 503
+makes clients retry a full cluster for a minute, and then report a timeout.
 
 **Regression.** A model's independent test used up the deletes' budget with keys of days. `rm -r` then failed at its first step, the
 delete of the absent file with the tree's name. It now skips that delete, and keys of up to 10 minutes have their own budget.
@@ -29,4 +30,4 @@ delete of the absent file with the tree's name. It now skips that delete, and ke
 **Cost.** Beyond the budget, one query for each delete. Refusals with keys of 7 days hold the budget for that long.
 
 **Tests.** `TestRecordedRefusalsLeaveTheReserveToDeletes`, `TestFailedDeletesLeaveTheReserveToOtherDeletes`,
-`TestTrashIsRestoredUnderALowReserve`.
+`TestTrashIsRestoredUnderALowReserve`, `TestRefusalIsFinalUnlessItsCodeSaysOtherwise`, `TestOutcomesOfInterleavedWrites`.

@@ -1,12 +1,14 @@
 package native
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
@@ -62,6 +64,9 @@ func (o *batchOrder) checkPredecessors(writes []*batchWrite, index int) (err err
 			err = fmt.Errorf("%w: operation %d must succeed first", core.ErrUnavailable, predecessor+1)
 		case errors.Is(failure, core.ErrKeyExpired): // An earlier attempt may have applied both operations.
 			return failure
+		case errors.Is(failure, volume.ErrUnrecorded) && writes[index].kind == wire.Delete:
+			// No record makes a delete's 424 final, so it needs a final refusal of the copy.
+			err = cmp.Or(err, fmt.Errorf("operation %d must succeed first: %w", predecessor+1, failure))
 		default:
 			return fmt.Errorf("%w: operation %d must succeed first", core.ErrFailedDependency, predecessor+1)
 		}

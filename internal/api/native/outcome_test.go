@@ -138,6 +138,12 @@ func TestOutcomesOfInterleavedWrites(t *testing.T) {
 			require.Equal(c.t, []int{400, 424}, c.applyBatch(batch, key...))
 		}
 	})
+	runCase("a move whose refusal is unrecorded gets no final 424", func(c caller, key []string) {
+		intercepted.refusal.Store(new(fmt.Errorf("%w; %w", core.ErrNoSpace, volume.ErrUnrecorded)))
+		require.Equal(c.t, []int{507, 507}, c.applyBatch(formatMove("full", "moved"), key...))
+		c.expectStatus(201, "PUT files/full", "content")
+		require.Equal(c.t, []int{201, 204}, c.applyBatch(formatMove("full", "moved"), key...))
+	})
 	runCase("a failed dependency stays failed", func(c caller, key []string) {
 		batch := `{"op":"link","path":"v","sha256":"` + hashText("uploaded") + `"}` + "\n" +
 			`{"op":"copy","path":"w","source":"v"}`

@@ -30,6 +30,7 @@ var (
 	entityTooLarge         = errorCode{http.StatusBadRequest, "EntityTooLarge"}
 	entityTooSmall         = errorCode{http.StatusBadRequest, "EntityTooSmall"}
 	incompleteBody         = errorCode{http.StatusBadRequest, "IncompleteBody"}
+	insufficientStorage    = errorCode{http.StatusInsufficientStorage, "InsufficientStorage"}
 	internalError          = errorCode{http.StatusInternalServerError, "InternalError"}
 	invalidArgument        = errorCode{http.StatusBadRequest, "InvalidArgument"}
 	invalidBucketName      = errorCode{http.StatusBadRequest, "InvalidBucketName"}
@@ -61,7 +62,8 @@ var codesByClass = map[string]errorCode{
 	"invalid_argument":      invalidArgument,
 	"invalid_path":          {http.StatusBadRequest, "InvalidURI"},
 	"key_expired":           requestTimeout,
-	"no_space":              {http.StatusInsufficientStorage, "InsufficientStorage"},
+	"no_space":              insufficientStorage,
+	"no_space_unrecorded":   insufficientStorage,
 	"not_found":             {http.StatusNotFound, "NoSuchKey"},
 	"outcome_unknown":       serviceUnavailable,
 	"overloaded":            {http.StatusServiceUnavailable, "SlowDown"},

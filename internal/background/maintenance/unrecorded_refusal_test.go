@@ -1,7 +1,6 @@
 package maintenance_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,19 +8,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
-func TestRefusalBeyondTheBudgetStaysRefused(t *testing.T) {
-	var violation error
+func TestRefusalIsFinalUnlessItsCodeSaysOtherwise(t *testing.T) {
 	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
 		files, expires := c.Nodes[0].Volume, core.NewTimestamp(time.Now().Add(2*time.Hour))
 		buildTarget := func(key string) volume.Target {
 			return volume.Target{Path: core.Path(key), Idempotency: volume.Idempotency{Key: key, Expires: expires}}
 		}
+		requireRefusal := func(key, expectedCode string) {
+			_, err := files.RecallSave(t.Context(), buildTarget(key), core.ErrNoSpace)
+			require.ErrorIs(t, err, core.ErrNoSpace)
+			require.Equal(t, api.ErrorClass{Status: 507, Code: expectedCode}, api.ClassifyError(err), key)
+		}
 		c.setFreeBytes(-reserveBytes/2, 0, 1, 2)
+		requireRefusal("early", "no_space")
 		for batchIndex := range 10 {
 			refusals := make([]volume.Refusal, 1000)
 			for index := range refusals {
@@ -29,15 +33,13 @@ func TestRefusalBeyondTheBudgetStaysRefused(t *testing.T) {
 			}
 			files.RecallAll(t.Context(), refusals)
 		}
-		_, err := files.RecallSave(t.Context(), buildTarget("late"), core.ErrNoSpace)
-		require.ErrorIs(t, err, core.ErrNoSpace)
+		requireRefusal("early", "no_space")
+		requireRefusal("late", "no_space_unrecorded")
+
 		c.setFreeBytes(capacityBytes/2, 0, 1, 2)
-		_, err = files.Put(t.Context(), volume.PutRequest{Target: buildTarget("late"), Body: strings.NewReader("")})
-		if err == nil {
-			violation = errors.New("the repeat of a refused save succeeded")
-		} else {
-			require.ErrorIs(t, err, core.ErrNoSpace)
+		for key, expected := range map[string]error{"early": core.ErrNoSpace, "late": nil} {
+			_, err := files.Put(t.Context(), volume.PutRequest{Target: buildTarget(key), Body: strings.NewReader("")})
+			require.ErrorIs(t, err, expected, key)
 		}
 	})
-	knownbug.Expect(t, violation)
 }

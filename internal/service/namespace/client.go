@@ -65,7 +65,7 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		request.File.IsTemporary = isTemporary(core.Path(link.Key), &link.File.Attributes)
 		request.setEvidence(link.Evidence)
 		request.Origin, request.Refusal = link.Origin, core.NewFailure(link.Refusal)
-		if link.Refusal != nil { // The log may be on a full disk.
+		if link.Refusal != nil || link.IsResultQuery { // The log may be on a full disk.
 			request.File.Attributes = core.Attributes{}
 		}
 		request.RecordsTimes, request.FallbackTrashAge = true, link.FallbackTrashAge
