@@ -76,6 +76,8 @@ func (p policy) getPrefix() string { return p.getField("prefix") }
 
 func (p policy) hasSamePrefix(other policy) bool { return p.getPrefix() == other.getPrefix() }
 
+func comparePrefixes(a, b policy) int { return strings.Compare(a.getPrefix(), b.getPrefix()) }
+
 func (p policy) isEqual(other policy) bool {
 	return p.hasSamePrefix(other) && p.formatQuery() == other.formatQuery()
 }

@@ -79,6 +79,9 @@ func Restore(
 	if err != nil {
 		return nil, err
 	}
+	if err := r.suspendRetention(ctx, plan); err != nil {
+		return nil, err
+	}
 	if err := r.setPolicies(ctx, plan, plan.beforeData); err != nil {
 		return nil, err
 	}

@@ -20,8 +20,10 @@ type policyPlan struct {
 	// beforeData holds the policies that limit a rule which the cluster already has. All others are in afterData,
 	// so that no quota or retention rule acts on a partial restore.
 	beforeData, afterData []plannedPolicy
-	// existing holds the cluster's policies at the time of the plan.
+	// existing holds the cluster's policies at the time of the plan, and the suspensions that the restore has set.
 	existing map[policyKind][]policy
+	// selected holds the backup's policies for the prefix of the restore.
+	selected map[policyKind][]policy
 	// omitted holds the policies without which the rules that they limit must not be set.
 	omitted []plannedPolicy
 }
@@ -41,7 +43,7 @@ type plannedPolicy struct {
 func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *policyPlan, err error) {
 	scope := max(r.Prefix, summary.Prefix) // one starts with the other
 	selected, existing := map[policyKind][]policy{}, map[policyKind][]policy{}
-	plan = &policyPlan{existing: existing}
+	plan = &policyPlan{existing: existing, selected: selected}
 	for _, kind := range policyKinds {
 		policies := kind.selectPolicies(removeUsage(summary.Policies[kind.name]), scope)
 		switch {
@@ -69,11 +71,11 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 	})
 	for _, kind := range policyKinds {
 		effective := kind.selectPolicies(existing[kind], scope)
-		slices.SortFunc(selected[kind], func(a, b policy) int { return strings.Compare(b.getPrefix(), a.getPrefix()) })
+		slices.SortFunc(selected[kind], func(a, b policy) int { return comparePrefixes(b, a) })
 		for _, p := range selected[kind] {
 			planned := plannedPolicy{policy: p, kind: kind}
-			overrides := findSamePrefix(existing[kind], p) != nil || plan.shortensTrash(planned) ||
-				kind == protectionKind && p.getPrefix() == scope && inheritsDifference
+			overrides := findSamePrefix(existing[kind], p) != nil && !plan.isSuspended(planned) ||
+				plan.shortensTrash(planned) || kind == protectionKind && p.getPrefix() == scope && inheritsDifference
 			switch {
 			case slices.ContainsFunc(existing[kind], p.isEqual):
 				plan.afterData = append(plan.afterData, planned)
@@ -92,10 +94,10 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 }
 
 // checkRemoval reports whether p is a rule that this cluster may have had, and has no longer. A release before disk
-// format 4 cannot tell, and so may have had any.
+// format 4 cannot tell, and so may have had any. Nor can a prefix with a suspension.
 func (r *restorer) checkRemoval(ctx context.Context, plan *policyPlan, p plannedPolicy) (bool, error) {
-	if p.kind != ruleKind {
-		return false, nil
+	if p.kind != ruleKind || plan.isSuspended(p) {
+		return p.kind == ruleKind, nil
 	}
 	var removal schema.RuleRemoval
 	route := ruleKind.route + "/removed?prefix=" + url.QueryEscape(p.getPrefix())
@@ -115,17 +117,19 @@ func findSamePrefix(policies []policy, p policy) policy {
 }
 
 // planChange adds p, which the cluster lacks, to plan.
-func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPolicy) error {
-	if p.mayDelete = plan.mayDelete(p); p.mayDelete {
+func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPolicy) (err error) {
+	if p.mayDelete = plan.mayDelete(p); p.mayDelete || r.deletesMoreThanRestoredRule(plan, p) {
+		if p.wasRemoved, err = r.checkRemoval(ctx, plan, p); err != nil {
+			return err
+		}
+	}
+	if p.mayDelete = p.mayDelete || p.wasRemoved; p.mayDelete {
 		r.restoredUsage[p.getPrefix()] = &restoredUsage{}
 		usage, err := r.fetchUsage(ctx, p.getPrefix())
 		if err != nil {
 			return err
 		}
 		p.coversExistingData = usage.FileCount+usage.LogicalBytes > 0
-		if p.wasRemoved, err = r.checkRemoval(ctx, plan, p); err != nil {
-			return err
-		}
 	}
 	// The trash must take what the restore overwrites. A check that fails now is repeated after the data.
 	if slices.ContainsFunc(plan.existing[ruleKind], p.limitsRule) && !plan.shortensTrash(p) &&
@@ -138,22 +142,23 @@ func (r *restorer) planChange(ctx context.Context, plan *policyPlan, p plannedPo
 }
 
 func (r *restorer) omitPolicy(plan *policyPlan, p plannedPolicy, reason error) {
-	r.reportFailure(p.getPrefix(), fmt.Errorf("%s: %w%s", p.kind.name, reason, p.formatCommandHint()))
+	r.reportFailure(p.getPrefix(),
+		fmt.Errorf("%s: %w%s%s", p.kind.name, reason, plan.formatSuspensionNote(p), p.formatCommandHint()))
+	plan.addOmitted(p)
+}
+
+// keepRemoval leaves out the removed rule p, which is no failure.
+func (r *restorer) keepRemoval(plan *policyPlan, p plannedPolicy) {
+	r.OnWarning(fmt.Errorf("%q: the retention rule stays removed%s%s",
+		p.getPrefix(), plan.formatSuspensionNote(p), p.formatCommandHint()))
+	plan.addOmitted(p)
+}
+
+func (plan *policyPlan) addOmitted(p plannedPolicy) {
 	// Another version of a nested rule also keeps the enclosing ones from its paths.
 	if p.kind != ruleKind || findSamePrefix(plan.existing[ruleKind], p.policy) == nil {
 		plan.omitted = append(plan.omitted, p)
 	}
-}
-
-// keepRemoval leaves out the removed rule p. That is a failure only if another rule may delete data that p would keep.
-func (r *restorer) keepRemoval(plan *policyPlan, p plannedPolicy) {
-	if limited := plan.findLimitedRule(p); limited != nil {
-		r.omitPolicy(plan, p, fmt.Errorf("the retention rule stays removed, although that of %q may delete data "+
-			"that it would keep", limited.getPrefix()))
-		return
-	}
-	r.OnWarning(fmt.Errorf("%q: the retention rule stays removed%s", p.getPrefix(), p.formatCommandHint()))
-	plan.omitted = append(plan.omitted, p)
 }
 
 // limitsRule reports whether p decides the fate of some paths that rule alone would delete. A rule does so for

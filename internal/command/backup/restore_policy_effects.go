@@ -45,7 +45,21 @@ func (plan *policyPlan) mayDelete(p plannedPolicy) bool {
 		return findSamePrefix(plan.existing[p.kind], p.policy).hasFlag("immutable") && !p.hasFlag("immutable") &&
 			slices.ContainsFunc(rules, p.overlaps)
 	}
-	current := findEnclosing(rules, p.policy, "max_age")
+	return p.deletesMoreThan(findEnclosing(rules, p.policy, "max_age"))
+}
+
+// deletesMoreThanRestoredRule reports whether p may delete something that an enclosing rule of the backup keeps, if the
+// restore may set that one.
+func (r *restorer) deletesMoreThanRestoredRule(plan *policyPlan, p plannedPolicy) bool {
+	return p.kind == ruleKind && slices.ContainsFunc(plan.selected[ruleKind], func(outer policy) bool {
+		current := findSamePrefix(plan.existing[ruleKind], outer)
+		maySet := current == nil || r.mode.Overwrites
+		return maySet && plan.mayEnclose(outer, p.policy) && p.deletesMoreThan(outer)
+	})
+}
+
+// deletesMoreThan reports whether the rule p may delete something that current keeps. current encloses p, or is nil.
+func (p policy) deletesMoreThan(current policy) bool {
 	isDropped := func(flag string) bool { return current.hasFlag(flag) && !p.hasFlag(flag) }
 	currentCount, _ := strconv.Atoi(current.getField("keep_last"))
 	keptCount, _ := strconv.Atoi(p.getField("keep_last"))
@@ -54,16 +68,12 @@ func (plan *policyPlan) mayDelete(p plannedPolicy) bool {
 		keptCount < currentCount || currentCount > 0 && !p.hasSamePrefix(current)
 }
 
-// findLimitedRule returns the cluster's rule that encloses p, if it may delete something that p keeps, or else nil.
-func (plan *policyPlan) findLimitedRule(p plannedPolicy) policy {
-	enclosing := findEnclosing(plan.existing[ruleKind], p.policy, "max_age")
+// keepsMoreThan reports whether the rule p may keep something that enclosing deletes.
+func (p policy) keepsMoreThan(enclosing policy) bool {
 	isAdded := func(flag string) bool { return p.hasFlag(flag) && !enclosing.hasFlag(flag) }
 	keptCount, _ := strconv.Atoi(p.getField("keep_last"))
-	if keptCount > 0 || p.getDuration("max_age") > enclosing.getDuration("max_age") ||
-		slices.ContainsFunc(exemptionFlags, isAdded) {
-		return enclosing
-	}
-	return nil
+	isLonger := p.getDuration("max_age") > enclosing.getDuration("max_age")
+	return !enclosing.isSuspension() && (keptCount > 0 || isLonger || slices.ContainsFunc(exemptionFlags, isAdded))
 }
 
 // previewDeletes reports whether p is a rule that would delete something now.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,25 +24,23 @@ func TestRemovedNestedRuleIsRestoredOnlyIfItDeletesNothingMore(t *testing.T) {
 	cluster.saveAgedFile("team/releases/1/app", 10*time.Hour)
 	for _, testCase := range []struct {
 		enclosing, nested string
-		expectedRuleCount int
-		isFailure         bool
+		expectedRules     []string
 	}{
-		{"2h", "6h&keep_last=5", 2, false},
-		{"2h&keep_last=2", "6h&keep_last=5", 1, true},
-		{"2h&since_read=true", "6h&keep_last=5", 1, true},
-		{"8h", "6h&keep_last=5", 1, true},
-		{"2h&untagged=true", "6h", 1, true},
-		{"8h&keep_last=2", "6h", 1, false},
+		{"2h", "6h&keep_last=5", []string{"team/releases/ 6h"}},
+		{"2h&keep_last=2", "6h&keep_last=5", []string{"team/releases/ 100y"}},
+		{"2h&since_read=true", "6h&keep_last=5", []string{"team/releases/ 100y"}},
+		{"8h", "6h&keep_last=5", []string{"team/releases/ 100y"}},
+		{"2h&untagged=true", "6h", []string{"team/releases/ 100y"}},
+		{"8h&keep_last=2", "6h", []string{}},
 	} {
 		cluster.setPolicies("retention?prefix=team/releases/&max_age="+testCase.nested,
 			"retention?prefix=team/&max_age="+testCase.enclosing)
 		options, warnings := newOptions(directoryStore{t.TempDir()})
 		cluster.createBackup(options)
 		cluster.deleteResources("/v1/retention?prefix=team/releases/", "/v1/files/team/releases/1/app")
-		err := cluster.restoreLatest(options, RestoreMode{})
-		require.Len(t, cluster.readState().policies[2], testCase.expectedRuleCount, testCase)
-		require.Equal(t, testCase.isFailure, err != nil, "%v: %v", testCase, err)
-		if testCase.expectedRuleCount == 1 {
+		require.NoError(t, cluster.restoreLatest(options, RestoreMode{}), testCase)
+		require.Equal(t, testCase.expectedRules, cluster.listRules()[1:], testCase)
+		if !slices.Contains(testCase.expectedRules, "team/releases/ 6h") {
 			require.Regexp(t, `run: dedupvol retention set (--keep-last 5 )?'team/releases/' 6h\n`, warnings.String())
 		}
 	}
@@ -63,34 +62,33 @@ func TestRemovedRuleStaysRemovedIfTheBackupNamesNoCluster(t *testing.T) {
 }
 
 // restoreAfterRuleRemoval backs up a file beyond the age of its rule, deletes both, and restores the summary as
-// editSummary leaves it. It requires that the file returns and the rule does not, and returns the restore's error.
-func (c testCluster) restoreAfterRuleRemoval(editSummary func(*Summary)) error {
+// editSummary leaves it. It requires that the file returns, and that the only new policies are addedPolicies.
+func (c testCluster) restoreAfterRuleRemoval(editSummary func(*Summary), addedPolicies ...string) {
 	c.saveAgedFile("team/releases/app", 10*time.Hour)
+	c.setPolicies(addedPolicies...)
 	expected := c.readState()
 	c.setPolicies("retention?prefix=team/releases/&max_age=6h")
 	options, _ := newOptions(directoryStore{c.t.TempDir()})
 	summary := c.createBackup(options)
 	editSummary(summary)
 	c.deleteResources("/v1/files/team/releases/app", "/v1/retention?prefix=team/releases/")
-	var err error
-	for _, mode := range []RestoreMode{{Overwrites: true}, {}} {
-		_, err = Restore(c.t.Context(), c.remote, summary, options, mode)
+	for _, mode := range []RestoreMode{{Overwrites: true}, {}, {Overwrites: true}} {
+		_, err := Restore(c.t.Context(), c.remote, summary, options, mode)
+		require.NoError(c.t, err, mode)
 		require.Equal(c.t, expected, c.readState(), mode)
 	}
-	return err
 }
 
 func TestRemovedRuleStaysRemovedIfTheEnclosingRuleExemptsItsData(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.setPolicies("retention?prefix=team/&max_age=2h&keep_last=10")
-	require.ErrorContains(t, cluster.restoreAfterRuleRemoval(func(*Summary) {}), "left out 1 items",
-		"the enclosing rule has the shorter age")
+	cluster.restoreAfterRuleRemoval(func(*Summary) {}, "retention?prefix=team/releases/&max_age=100y&files_only=true")
 }
 
 func TestRemovedRuleStaysRemovedIfAnOldBackupPredatesAllTokens(t *testing.T) {
-	require.NoError(t, startCluster(t).restoreAfterRuleRemoval(func(summary *Summary) {
+	startCluster(t).restoreAfterRuleRemoval(func(summary *Summary) {
 		summary.Cluster, summary.Started = schema.ClusterIdentity{}, summary.Started.Add(-time.Hour)
-	}))
+	})
 }
 
 func TestRuleThatWasRemovedAfterARestoreStaysRemoved(t *testing.T) {
