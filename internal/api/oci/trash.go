@@ -21,22 +21,23 @@ import (
 // that takes its bytes from there, so it keeps the invariants of a push.
 
 // RestoreImage restores a trashed manifest, or a trashed tag and its manifest. Both keep their ranks under a
-// retention rule. tag describes the save of a trashed tag.
+// retention rule. tag describes the save of a trashed tag. A failure that leaves a manifest restored is
+// core.ErrOutcomeUnknown.
 func RestoreImage(
 	ctx context.Context, files api.Volume, policies core.Policies, trashed core.File, tag volume.Target,
 ) error {
 	name, _, _ := trashed.Path.SplitRepository()
-	r, manifestDigest := repository{volume: files, name: name}, getDigest(trashed)
+	r, manifestDigest := repository{volume: files, name: name}.newRestoration(), getDigest(trashed)
 	if trashed.Path == r.getManifestPath(manifestDigest) {
 		_, err := r.restoreManifest(ctx, manifestDigest)
-		return err
+		return r.qualifyError(err)
 	}
 	if _, err := r.checkTagAbsence(ctx, tag); err != nil {
 		return err
 	}
 	tag.Modified = trashed.Modified
 	tags := []volume.Target{tag}
-	return r.runWithTagClaims(ctx, policies, tags, &manifest{digest: manifestDigest}, func() error {
+	err := r.runWithTagClaims(ctx, policies, tags, &manifest{digest: manifestDigest}, func() error {
 		file, err := r.restoreManifest(ctx, manifestDigest)
 		if err != nil {
 			return err
@@ -50,16 +51,21 @@ func RestoreImage(
 		g.manifest.restoredTime = trashed.Modified
 		return g.addTags(ctx, tags)
 	})
+	if errors.Is(err, core.ErrPrecondition) {
+		if existing, _ := r.checkTagAbsence(ctx, tag); existing == manifestDigest {
+			return err // A concurrent restore of the tag has needed the same manifests.
+		}
+	}
+	return r.qualifyError(err)
 }
 
 // restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
-func (r repository) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
-	restore := r.newRestoration()
-	file, err := restore.ensureStored(ctx, manifestDigest)
-	if errors.Is(err, core.ErrQuotaExceeded) { // A concurrent save has taken the quota since checkIndexRestore.
-		restore.deleteCreated(context.WithoutCancel(ctx))
+func (r *restoration) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
+	file, err := r.ensureStored(ctx, manifestDigest)
+	if err != nil && !api.IsTransient(err) { // For example, a save has taken the quota since checkIndexRestore.
+		r.deleteCreated(context.WithoutCancel(ctx))
 	}
-	for _, purge := range restore.purges {
+	for _, purge := range r.purges {
 		if err == nil {
 			err = purge()
 		}

@@ -1,7 +1,6 @@
 package oci
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -9,8 +8,8 @@ import (
 	imagespec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 // trashIndex deletes a tagged index and its two children of 100 kB.
@@ -87,27 +86,52 @@ func TestRestoreOfAStoredManifestWritesItsOwnVersion(t *testing.T) {
 		r, manifestDigest := repository{image.getVolume(), "app"}, describeContent(image.manifest).Digest
 		var concurrent core.File
 		paused, _ := image.withInterruption(0, func() (err error) {
-			if _, err = r.restoreManifest(t.Context(), manifestDigest); err == nil {
+			if _, err = r.newRestoration().restoreManifest(t.Context(), manifestDigest); err == nil {
 				concurrent, err = r.statManifest(t.Context(), manifestDigest)
 			}
 			return err
 		})
-		_, err := repository{paused.getVolume(), "app"}.restoreManifest(t.Context(), manifestDigest)
+		_, err := repository{paused.getVolume(), "app"}.newRestoration().restoreManifest(t.Context(), manifestDigest)
 		require.NoError(t, err)
 		require.ErrorIs(t, r.deleteManifestVersion(t.Context(), concurrent), core.ErrPrecondition)
 	})
 }
 
-func TestIndexRestoreIntoAnImmutableRepositoryStoresNoChild(t *testing.T) {
-	var violation error
+// A refusal promises that nothing has changed, and an immutable repository permits no rollback.
+func TestIndexRestoreThatCannotRollBackIsNoRefusal(t *testing.T) {
 	runWithImage(t, func(t *testing.T, image testImage) {
 		index, first, _ := image.trashIndex()
 		image.setProtection(core.Policy{IsImmutable: true})
 		image.setQuota(250_000)
-		require.ErrorIs(t, index.restoreDuringPush(), core.ErrQuotaExceeded)
-		if first.isStored() {
-			violation = errors.New("the refused restore of an index left its first child stored")
-		}
+		err := index.restoreDuringPush()
+		require.True(t, first.isStored())
+		require.ErrorIs(t, err, core.ErrOutcomeUnknown)
+		require.NotErrorIs(t, err, core.ErrQuotaExceeded)
+		require.ErrorContains(t, err, describeContent(first.manifest).Digest.String())
+
+		require.ErrorIs(t, index.restoreTag("latest", core.Precondition{}), core.ErrQuotaExceeded)
+		image.setQuota(400_000)
+		require.NoError(t, index.restoreTag("latest", core.Precondition{}))
 	})
-	knownbug.Expect(t, violation)
+}
+
+func TestIndexRestoreThatFindsALostLayerStoresNoChild(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		index, first, second := image.trashIndex()
+		image.deleteReplicas(second.layer)
+		err := index.restoreTag("latest", core.Precondition{})
+		require.Equal(t, 4, api.ClassifyError(err).Status/100, err)
+		require.False(t, first.isStored())
+	})
+}
+
+func TestRestoreThatLosesItsTagToAPushIsNoRefusal(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		index, _, _ := image.trashIndex()
+		index.testClient = image.withVolume(&commitPausingVolume{image.getVolume(), sync.OnceFunc(func() {
+			image.pushTag("latest")
+		})})
+		require.ErrorIs(t, index.restoreTag("latest", core.Precondition{MustNotExist: true}), core.ErrOutcomeUnknown)
+		require.True(t, index.isStored())
+	})
 }

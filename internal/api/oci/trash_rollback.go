@@ -2,6 +2,8 @@ package oci
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -49,13 +51,31 @@ func (v *manifestRecorder) Link(ctx context.Context, request volume.LinkRequest)
 	return result, nil
 }
 
-// deleteCreated deletes the manifests that r has stored, except those that another request has written since.
+// deleteCreated deletes the manifests that r has stored, except those that another request has written or listed
+// since. The recorder keeps those whose delete has failed for another reason, as it does in an immutable repository.
 func (r *restoration) deleteCreated(ctx context.Context) {
+	var remaining []core.File
 	for _, file := range slices.Backward(r.recorder.created) {
-		if !isPlaceholder(file) {
-			_ = r.deleteWithoutTrash(volume.MarkAuxiliary(ctx), file) // After a failure, it stays restored.
+		if isPlaceholder(file) {
+			continue
+		}
+		err := r.deleteWithoutTrash(volume.MarkAuxiliary(ctx), file)
+		if ignoreConflict(err) != nil && !errors.Is(err, errManifestInUse) {
+			remaining = append(remaining, file)
 		}
 	}
+	r.recorder.created = remaining
+}
+
+// qualifyError turns err into core.ErrOutcomeUnknown if a manifest stays restored. Any other error means that the
+// request has changed nothing.
+func (r *restoration) qualifyError(err error) error {
+	index := slices.IndexFunc(r.recorder.created, func(file core.File) bool { return !isPlaceholder(file) })
+	if err == nil || index < 0 {
+		return err
+	}
+	return fmt.Errorf("%w: the restore is incomplete, and has stored %s: %s",
+		core.ErrOutcomeUnknown, r.recorder.created[index].Path.GetImageReference(), err.Error())
 }
 
 // deleteWithoutTrash is deleteManifestVersion that purges that version.

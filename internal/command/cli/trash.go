@@ -202,7 +202,7 @@ func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 		case errors.Is(err, client.ErrPrecondition):
 			skippedCount++
 		case errors.Is(err, client.ErrNotFound) && isManifest(entry): // restored together with its tag or index
-		case backup.IsRefusal(err):
+		case backup.IsRefusal(err), isIncompleteImageRestore(entry, err):
 			failedCount++
 			fmt.Fprintln(command.Root().ErrWriter, "dedupvol:", quoteUnprintable(err.Error()))
 		case err != nil:
@@ -226,6 +226,12 @@ func (t transfer) restoreTree(ctx context.Context, command *cli.Command) error {
 		return fmt.Errorf("%w: the trash has nothing to restore under %q", client.ErrNotFound, prefix)
 	}
 	return nil
+}
+
+// isIncompleteImageRestore reports whether a node has answered that a part of an image may be restored.
+func isIncompleteImageRestore(entry schema.TrashEntry, err error) bool {
+	answer, isAnswer := errors.AsType[*client.Error](err)
+	return entry.Digest != "" && isAnswer && errors.Is(answer, client.ErrOutcomeUnknown)
 }
 
 func isManifest(entry schema.TrashEntry) bool {
