@@ -13,7 +13,7 @@ The first fix repeated only a push that had waited 5 s itself, and a model's tes
 **Cost:** A refused push lists the cluster's intents. For other saves, the pins count until the repetition or the sweep, as those
 of any push in progress do.
 
-**Tests:** `abandoned_push_test.go`
+**Tests:** `abandoned_push_test.go`, `failed_push_test.go`
 
 **Regression:** A repetition after any wait made 150 concurrent pushes beyond a quota take 44 s instead of 12 s, as a model's test found.
 Even single attempts took 31 s, because they are serial. The pushes that wait on one node now share a refusal.
