@@ -23,6 +23,8 @@ type Manifest struct {
 	// Modified, if nonzero, makes PutManifest a restore. It is the modification time of the tags and of a manifest
 	// that is not stored yet, by which a retention rule ranks them. Their ages start with the call.
 	Modified time.Time
+	// IsTimeEstimated means that Modified is only an upper bound for the tags, which then displace no others.
+	IsTimeEstimated bool
 	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest.
 	KeepsExistingTags bool
 	// AbsentChildren are digests that an index may list although the repository lacks them.
@@ -69,6 +71,9 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	header := http.Header{"Content-Type": {manifest.MediaType}}
 	if !manifest.Modified.IsZero() {
 		header.Set(wire.ModifiedHeader, manifest.Modified.Format(time.RFC3339Nano))
+	}
+	if manifest.IsTimeEstimated {
+		header.Set(wire.EstimatedTimeHeader, "true")
 	}
 	if manifest.ReferrerMark != "" {
 		header.Set(wire.ReferrerMarkHeader, manifest.ReferrerMark)

@@ -10,6 +10,8 @@
 | A backup records a false absent child | Real, [fixed](bugs/backup-of-an-image-during-its-delete.md) | In process. A concurrent delete also dropped a foreign layer. |
 | `rm --dry-run` counts as a read | Real, [fixed](bugs/dry-run-counted-as-a-read.md) | Its request lacked the header. |
 | Files expire early after most clocks ran ahead | Real for `--keep-last`, [fixed](bugs/clocks-ahead-displaced-newer-files.md) | In process. Ages are right again as soon as the clocks are. |
+| `restore --overwrite` judges a nested rule by an enclosing one that it replaces | Real, [fixed](bugs/restore-omitted-nested-rule.md) | `TestRemovedRuleIsComparedWithTheEnclosingRuleOfTheBackup` |
+| Tags of a format 3 backup outrank a tag that it lacks | Real, [fixed](bugs/old-backup-displaced-absent-tag.md) | `TestTagsOfAnOldBackupDisplaceNoTagThatItLacks` |
 | `X-Restore-Modified` lets a writer weaken a policy | Refuted | See below. |
 
 ## Times that a writer chooses

@@ -6,4 +6,4 @@
 - **Cause:** Such a backup has only the order of its tags. They are dated before their successors in the cluster, which
   were matched by name and manifest.
 - **Fix:** They are matched by name. Test: `TestOldBackupRestoresNoTagAboveASuccessorThatWasRolledBack`.
-- **Limit:** Such a tag can still outrank one that the backup lacks and that is older than the backup. No record has their order.
+- **Related:** [They also displaced tags that the backup lacks](old-backup-displaced-absent-tag.md).

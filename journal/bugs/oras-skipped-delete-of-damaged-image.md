@@ -22,5 +22,8 @@ showed that `push` and `manifest delete` send the same requests up to that answe
 | 200 | Works | Sends no layer: it fails with a tag, and reports success over the loss without one |
 | Another error | Fails | Fails, so oras cannot restore the layer |
 
+Disk format 3 answered 200, so its delete worked and its push did not. A second review found no further answer: oras-go uses one function
+for both `HEAD` requests, and treats the same errors as absence. The 404 now has a `Warning` header, which oras prints.
+
 **Rejected:** A `Bearer` challenge would make oras name the scope `delete`. It must precede authentication, and so apply to every `HEAD`
 of oras, and it needs the registry's external URL, which a node behind a proxy does not know.

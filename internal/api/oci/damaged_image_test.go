@@ -25,6 +25,19 @@ func TestOrasDeletesADamagedImageByTag(t *testing.T) {
 	})
 }
 
+func TestHeadThatMissesAStoredImageHasAWarning(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		getWarning := func() string {
+			response := image.requireStatus(404, "HEAD", formatManifestURL("app", image.manifest), nil)
+			return response.Header().Get("Warning")
+		}
+		require.Empty(t, getWarning())
+		image.pushUntagged()
+		image.deleteReplicas(image.layer)
+		require.Regexp(t, `^299 - "the image is stored but damaged[^"]*"$`, getWarning())
+	})
+}
+
 func TestOrasDeletesADamagedImageByDigest(t *testing.T) {
 	var violation error
 	runWithImage(t, func(_ *testing.T, image testImage) {

@@ -127,7 +127,9 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 		ReferrerMark: file.Attributes.Metadata[keyIsReferrer],
 	}
 	for _, tag := range node.tags {
-		image.Tags = append(image.Tags, schema.Tag{Name: tag.name, Modified: tag.file.Modified.Time()})
+		image.Tags = append(image.Tags, schema.Tag{
+			Name: tag.name, Modified: tag.file.Modified.Time(), Estimated: tag.isTimeEstimated,
+		})
 	}
 	for _, parent := range node.parents {
 		image.Parents = append(image.Parents, parent.digest.String())

@@ -43,6 +43,9 @@ const (
 	// keyMayRollBack marks a manifest from the trash until a writer's HEAD has rewritten it. A restore that is refused
 	// deletes the manifests that no other request has written.
 	keyMayRollBack = "may-roll-back"
+	// keyEstimatedTime is the modification time of a tag whose restore knew only that upper bound. A push of the tag
+	// keeps it, because an immutable tag must stay identical, and outdates it by a later modification time.
+	keyEstimatedTime = "estimated-time"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"
 )

@@ -57,7 +57,7 @@ func planRetention(graph inventory, rule *core.Policy, now core.Timestamp) (plan
 		dated := slices.DeleteFunc(slices.Clone(tags), func(tag *tagNode) bool {
 			return tag.file.Modified > now.Add(core.MaxRankedSkew)
 		})
-		for _, tag := range selectNewest(dated, rule.KeepLastCount, (*tagNode).getRankedFile) {
+		for _, tag := range selectNewestTags(dated, rule.KeepLastCount) {
 			kept.addTag(tag)
 			plan.newest = append(plan.newest, tag.file)
 		}
@@ -144,6 +144,18 @@ func (n *manifestNode) getRankedFile() *core.File {
 		return nil
 	}
 	return &n.file
+}
+
+// selectNewestTags returns the newest count of tags. One whose time is estimated displaces only others of its kind.
+func selectNewestTags(tags []*tagNode, count int) []*tagNode {
+	isEstimated := func(tag *tagNode) bool { return tag.isTimeEstimated }
+	newest := selectNewest(slices.DeleteFunc(slices.Clone(tags), isEstimated), count, (*tagNode).getRankedFile)
+	for _, tag := range selectNewest(tags, count, (*tagNode).getRankedFile) {
+		if tag.isTimeEstimated {
+			newest = append(newest, tag)
+		}
+	}
+	return newest
 }
 
 // selectNewestImages returns the untagged manifests that are among the newest count, whether or not those with

@@ -1,7 +1,6 @@
 package oci
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +22,9 @@ const (
 	maxPushAttempts = 16
 	// maxTagParameters limits the "tag" query parameters of one manifest push.
 	maxTagParameters = 100
+	// damagedImageWarning explains the 404 of a HEAD, which has no body. oras prints it, and skips a delete.
+	damagedImageWarning = `299 - "the image is stored but damaged: a push restores it, and a delete that stops at ` +
+		`this 404 deletes nothing; use crane delete"`
 )
 
 var manifestLimit = api.BodyLimit{
@@ -57,8 +59,11 @@ func (c *call) serveManifestGet(ctx context.Context) error {
 		}
 		if lostErr := err; errors.Is(lostErr, core.ErrContentMissing) {
 			// The bytes are also missing if the manifest was deleted since it was resolved.
-			if current, _, err := c.resolveManifest(ctx); err != nil || current.Ref == file.Ref {
-				return cmp.Or(err, fmt.Errorf("%w: %s", errManifestUnknown, lostErr.Error()))
+			if current, _, err := c.resolveManifest(ctx); err != nil {
+				return err
+			} else if current.Ref == file.Ref {
+				c.response.Header().Set("Warning", damagedImageWarning)
+				return fmt.Errorf("%w: %s", errManifestUnknown, lostErr.Error())
 			}
 			continue
 		} else if err != nil {
@@ -201,7 +206,7 @@ func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
 	return parseManifest(content, declared, contentType)
 }
 
-// parseRestoreHeaders sets restoredTime, referrerMark and absentChildren.
+// parseRestoreHeaders sets restoredTime, isTimeEstimated, referrerMark and absentChildren.
 func (m *manifest) parseRestoreHeaders(header http.Header) error {
 	if text := header.Get(wire.ModifiedHeader); text != "" {
 		modified, err := time.Parse(time.RFC3339, text)
@@ -209,6 +214,7 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
 		}
+		m.isTimeEstimated = header.Get(wire.EstimatedTimeHeader) == "true"
 	}
 	m.referrerMark = header.Get(wire.ReferrerMarkHeader)
 	if _, isKnown := rolesByReferrerMark[m.referrerMark]; !isKnown && m.referrerMark != "" {
@@ -231,7 +237,9 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 func (c *call) buildTagTargets(ctx context.Context, tags []string, m *manifest) (targets []volume.Target, _ error) {
 	for _, tag := range slices.Compact(slices.Sorted(slices.Values(tags))) {
 		target := newTagTarget(c.joinPath("tags", tag), m.digest)
-		target.Modified = m.restoredTime
+		if target.Modified = m.restoredTime; m.isTimeEstimated {
+			target.Attributes.Metadata[keyEstimatedTime] = formatEstimatedTime(m.restoredTime)
+		}
 		target.Precondition.MustNotExist = api.ParsePrecondition(c.request.Header).MustNotExist
 		if existing, err := c.checkTagAbsence(ctx, target); err == nil {
 			targets = append(targets, target)

@@ -7,6 +7,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/opencontainers/go-digest"
 
@@ -78,15 +79,28 @@ func (r repository) deleteTag(ctx context.Context, tag string) error {
 }
 
 func (r repository) putTag(ctx context.Context, tag volume.Target) error {
-	current, err := r.renewTaggedManifest(ctx, tag.Path, digest.Digest(tag.Attributes.Metadata[keyDigest]))
+	successor := digest.Digest(tag.Attributes.Metadata[keyDigest])
+	current, err := r.renewTaggedManifest(ctx, tag.Path, successor)
 	if err != nil {
 		return err
 	}
 	if tag.Modified != 0 { // A restore must not lower the rank of a tag that a retention rule keeps.
 		tag.Modified = max(tag.Modified, current.Modified)
 	}
+	if current.Path != "" && getDigest(current) == successor {
+		tag.Attributes = current.Attributes // with its keyEstimatedTime
+	}
 	_, err = api.SaveMarker(ctx, r.volume, tag)
 	return err
+}
+
+func formatEstimatedTime(modified core.Timestamp) string {
+	return strconv.FormatInt(int64(modified), 10)
+}
+
+// hasEstimatedTime reports whether the tag in file may be older than its modification time.
+func hasEstimatedTime(file core.File) bool {
+	return file.Attributes.Metadata[keyEstimatedTime] == formatEstimatedTime(file.Modified)
 }
 
 // checkTagAbsence evaluates the MustNotExist of tag before anything is stored. With core.ErrPrecondition, it returns

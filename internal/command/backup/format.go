@@ -104,6 +104,8 @@ type tagRecord struct {
 	content
 	AbsentChildren []string  `json:"absent_children,omitempty"`
 	Modified       time.Time `json:"modified,omitzero"`
+	// Estimated is that of schema.Tag.
+	Estimated bool `json:"estimated,omitempty"`
 }
 
 // getPath returns the path by which a prefix selects r.

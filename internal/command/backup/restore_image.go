@@ -47,7 +47,7 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 		return err
 	}
 	err = r.remote.PutManifest(ctx, tag.Repository, client.Manifest{
-		Digest: tag.Digest, MediaType: tag.MediaType, Data: data,
+		Digest: tag.Digest, MediaType: tag.MediaType, Data: data, IsTimeEstimated: tag.Estimated,
 		Modified: tag.Modified, AbsentChildren: tag.AbsentChildren, KeepsExistingTags: !r.mode.Overwrites,
 	}, tag.Name)
 	if errors.Is(err, client.ErrPrecondition) {
@@ -97,6 +97,7 @@ func assignTimesBefore(records []record, existing []schema.Image, latest time.Ti
 		if known, isKnown := tagTimes[item.Tag.Name]; isKnown && known.Before(tagTime) {
 			tagTime = known
 		}
-		item.Tag.Modified, tagTime = tagTime, tagTime.Add(-time.Millisecond)
+		item.Tag.Modified, item.Tag.Estimated = tagTime, true
+		tagTime = tagTime.Add(-time.Millisecond)
 	}
 }
