@@ -174,7 +174,7 @@ func (n *Node) openServices() (err error) {
 	c.Shard.DB, c.Shard.FS, c.Shard.SnapshotDirectory = n.db, c.FS, c.FS.PathJoin(c.Directory, "snapshots")
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock,
 		c.Logger, c.OnFatal
-	c.Shard.HasCurrentMembers = n.Control.HasLeader
+	c.Shard.HasCurrentMembers, c.Shard.IsExpirySuspended = n.Control.HasLeader, n.Control.IsReclaimSuspended
 	c.Shard.Machines = n.buildMachines()
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
 	if n.Shards, err = shard.Open(c.Shard); err != nil {

@@ -7,22 +7,23 @@ retention deleted, and `If-Modified-Since` got 304 after an overwrite.
 
 **Cause.** The voters' clocks corrected a command's time only if the leader's was behind.
 
-**Fix.** A log entry also says how far its time is above the median of the voters' clocks, beyond 1 s. A file's modification time omits
-that lead. Its age, and every expiry, still start at the leader's time.
+**Fix.** A leader derives three times from the voters' clocks (`clock.go`): things expire by the earliest, ages start at the latest, and
+the likely one orders the commands. If any clocks disagree, only fresh reports count, and the leader asks for them before it proposes.
+Beside a silent voter, two clocks cannot tell which is wrong. The likely time then continues by the monotonic clock from their last
+agreement. Messages and the shard's state carry it to the next leader.
 
-**First attempt.** It lowered the command's time itself. A model's independent test then stepped all clocks forward: an idle shard still
-had the voters' old times, so retention deleted a new file at once, and the trash purged a deleted one.
+**Earlier attempts.** Each covered one case, and a model's independent tests found the next.
 
-**The opposite case,** from a further independent test, was in e20d869 too: a silent voter lowered the majority's time, so a slow leader
-beside it started ages early, and files were deleted when it returned. For the start of an age, a silent voter's clock now keeps running,
-and one that was never heard agrees with the latest (`TestSlowLeaderBesideASilentVoterStartsNoAgeEarly`).
+1. The command's time was lowered to the median. After all clocks were stepped forward, an idle shard still had the voters' old times, so
+   retention deleted a new file at once.
+2. Only the modification time was lowered. A fast leader's files then expired late, by its lead. A silent voter still lowered the
+   majority's time, as in e20d869, so a slow leader's files were deleted when it returned.
+3. For the start of an age, a silent voter's clock kept running. A fast leader that had never heard one voter still misranked its files, and
+   so did one that had once seen most clocks ahead, because its bound never fell.
 
-**Open.** If a fast leader has never heard one of three voters, its lead is not corrected, and `--keep-last` can still misrank. The
-two live clocks cannot tell which is wrong, and the lower one would misrank beside a slow follower. No fix was tried.
-`TestFastLeaderBesideAnUnheardVoterKeepsTheOrder` is expected to fail. By the code, a replica that once saw most clocks ahead also
-corrects no lead up to that time, until it restarts.
+**Cost.** Two fields in each message and each response, and one in each log entry and in the state. While a clock is wrong, a write to an
+idle shard takes one more round trip, or up to 100 ms more if a voter is also silent. Only in that last case do files still expire late.
+The first write after a restart of all voters takes that round trip too.
 
-**Cost.** One field in each log entry. The first save after such a step shows the old time, which keeps its order. A file that a fast
-leader has dated still expires late, by that lead. The independent test expects the older builds to be gone at once, so it now finds all four kept.
-
-**Tests.** `TestOneWrongClockDatesNoCommand`, `TestClockStepsNeitherAgeNorMisrankAFile`.
+**Tests.** `TestWrongMinorityOfClocksChangesNoOrderAndShortensNoAge` draws leaders, crashes, restarts and offsets from seeds. Single
+cases are in `command_time_test.go` and `clock_test.go`, and in `TestClockStepsNeitherAgeNorMisrankAFile`.

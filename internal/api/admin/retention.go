@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/prometheus/common/model"
 
@@ -79,7 +78,11 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	preview, now := schema.RulePreview{Examples: []string{}}, core.NewTimestamp(time.Now())
+	now, err := h.namespace.ReadTime(r.Context(), rule.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	preview := schema.RulePreview{Examples: []string{}}
 	rule = h.config.Mirror.PreviewPolicy(control.RetentionPart, rule, now)
 	scan := retention.Scan{
 		Namespace: h.namespace, Policies: h.config.Mirror.ListPolicies(), Rule: rule, Now: now, IsPreview: true,
@@ -99,7 +102,7 @@ func (h *Handler) previewRule(r *http.Request) (any, error) {
 		}
 	}
 	for reference, err := range oci.PreviewRetention(r.Context(), h.config.Volume,
-		h.config.Mirror.ListPolicies(), &rule) {
+		h.config.Mirror.ListPolicies(), &rule, now) {
 		if err != nil {
 			return nil, err
 		}

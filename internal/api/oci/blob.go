@@ -95,7 +95,7 @@ func (r repository) renewLease(
 	ctx context.Context, blobDigest digest.Digest, link, lease core.File, rule *core.Policy,
 ) error {
 	hasShortRule := rule != nil && rule.MaxAge < leaseLifetime
-	isRecent := link.Path == lease.Path && time.Since(lease.Modified.Time()).Abs() < maxRuleRenewalSpacing
+	isRecent := link.Path == lease.Path && r.volume.EstimateMaxAge(lease.Modified) < maxRuleRenewalSpacing
 	if !hasShortRule && isRecent {
 		return nil
 	}

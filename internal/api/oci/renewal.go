@@ -94,7 +94,7 @@ func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 	if rule != nil {
 		spacing = min(rule.MaxAge/passesPerMaxAge, maxRuleRenewalSpacing)
 	}
-	age := time.Since(link.GetLastWrite().Time()).Abs()
+	age := c.volume.EstimateMaxAge(link.GetLastWrite())
 	if age < spacing && !mayRollBack(link) || c.request.Header.Get(wire.KeepLastReadHeader) == "true" {
 		return nil
 	}

@@ -190,7 +190,7 @@ func (m *registryModel) applyRandomRule() int {
 		IsUntaggedOnly: m.random.IntN(3) > 0, IsSinceRead: m.random.IntN(2) == 0,
 	}
 	expired := m.listExpired(rule)
-	previewed, err := r.listExpiredReferences(t.Context(), &rule, 0)
+	previewed, err := r.listExpiredReferences(t.Context(), &rule, core.NewTimestamp(time.Now()), 0)
 	require.NoError(t, err)
 	require.ElementsMatch(t, expired, previewed, "step %d, rule %+v", m.step, rule)
 	m.image.applyRuleNow(rule, nil)

@@ -84,7 +84,11 @@ func (t *retentionTask) applyDueRules(ctx context.Context) (lastErr error) {
 		if !rule.HasRetention() || !rule.CoversImages || time.Now().Before(t.dueTimes[index]) {
 			continue
 		}
-		if err := t.applyRule(ctx, rule); err != nil {
+		now, err := t.leader.ReadQuorumTime(ctx)
+		if err != nil || now == 0 {
+			return err
+		}
+		if err := t.applyRule(ctx, rule, now); err != nil {
 			lastErr = err
 		}
 		t.dueTimes[index] = time.Now().Add(min(rule.MaxAge/passesPerMaxAge, maxPassSpacing))
@@ -93,12 +97,8 @@ func (t *retentionTask) applyDueRules(ctx context.Context) (lastErr error) {
 }
 
 // applyRule continues after the failure of one repository.
-func (t *retentionTask) applyRule(ctx context.Context, rule *core.Policy) (lastErr error) {
+func (t *retentionTask) applyRule(ctx context.Context, rule *core.Policy, now core.Timestamp) (lastErr error) {
 	descriptor := t.leader.GetStatus().Descriptor
-	now, err := t.leader.ReadQuorumTime(ctx)
-	if err != nil {
-		return err
-	}
 	for r, err := range walkRepositories(ctx, t.volume, []core.Path{rule.Prefix}, "") {
 		if err != nil {
 			return err
@@ -130,10 +130,10 @@ func (t *retentionTask) confirmRule(ctx context.Context, r repository, rule *cor
 	return nil
 }
 
-// PreviewRetention yields the tags ("NAME:TAG") and manifests ("NAME@DIGEST") that rule would delete now
-// if it were added to policies. An error is the last item.
+// PreviewRetention yields the tags ("NAME:TAG") and manifests ("NAME@DIGEST") that rule would delete at the
+// time now if it were added to policies. An error is the last item.
 func PreviewRetention(
-	ctx context.Context, volume api.Volume, policies core.Policies, rule *core.Policy,
+	ctx context.Context, volume api.Volume, policies core.Policies, rule *core.Policy, now core.Timestamp,
 ) iter.Seq2[string, error] {
 	isGoverned := func(r repository) bool {
 		other := policies.FindRetention(r.joinPath())
@@ -144,7 +144,7 @@ func PreviewRetention(
 		for r, err := range walkRepositories(ctx, volume, []core.Path{rule.Prefix}, "") {
 			var references []string
 			if err == nil && isGoverned(r) {
-				references, err = r.listExpiredReferences(ctx, rule, r.findTrashAge(policies))
+				references, err = r.listExpiredReferences(ctx, rule, now, r.findTrashAge(policies))
 			}
 			if err != nil {
 				yield("", err)
@@ -160,7 +160,7 @@ func PreviewRetention(
 }
 
 func (r repository) listExpiredReferences(
-	ctx context.Context, rule *core.Policy, trashAge time.Duration,
+	ctx context.Context, rule *core.Policy, now core.Timestamp, trashAge time.Duration,
 ) (references []string, _ error) {
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
@@ -168,7 +168,7 @@ func (r repository) listExpiredReferences(
 	if err != nil {
 		return nil, err
 	}
-	plan, err := r.buildPlan(ctx, graph, rule, core.NewTimestamp(time.Now()), trashAge)
+	plan, err := r.buildPlan(ctx, graph, rule, now, trashAge)
 	for _, tag := range plan.tags {
 		references = append(references, tag.file.Path.GetImageReference())
 	}

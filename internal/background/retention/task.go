@@ -71,7 +71,7 @@ func (t *task) applyDueRules(ctx context.Context) error {
 			continue
 		}
 		now, err := t.leader.ReadQuorumTime(ctx)
-		if err != nil {
+		if err != nil || now == 0 {
 			return err
 		}
 		if now.Add(checkInterval) < t.lastTime { // The clocks were set back.

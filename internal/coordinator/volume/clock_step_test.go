@@ -34,7 +34,9 @@ func TestClockStepsNeitherAgeNorMisrankAFile(t *testing.T) {
 		for _, offset := range offsets { // One of these is the leader's.
 			time.Sleep(time.Minute)
 			offset.Store(int64(time.Hour))
-			require.WithinDuration(t, time.Now(), saveFile("one fast clock").Modified.Time(), 2*time.Second)
+			file := saveFile("one fast clock")
+			require.WithinDuration(t, time.Now(), file.Modified.Time(), 2*time.Second)
+			require.WithinDuration(t, time.Now(), file.GetLastWrite().Time(), 2*time.Second)
 			offset.Store(0)
 		}
 		time.Sleep(time.Minute)

@@ -47,11 +47,18 @@ func (v *Volume) deferRead(ctx context.Context, file *core.File) bool {
 	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
 		return true
 	}
-	age := v.config.Clock().Sub(file.GetLastUse().Time()).Abs() // a clock that is behind must not hide reads
+	age := v.EstimateMaxAge(file.GetLastUse())
 	if age < rule.GetReadResolution() {
 		return true
 	}
 	return age < min(rule.MaxAge/2, rule.MaxAge-minDeferredLifetime) && v.queueRead(file.Path)
+}
+
+// EstimateMaxAge returns at least the time since storedTime, which is from a link that the caller has just read. It uses
+// the clocks of the namespace's voters, because the local one may be wrong. A future storedTime counts as past.
+func (v *Volume) EstimateMaxAge(storedTime core.Timestamp) time.Duration {
+	_, latest := v.config.Router.EstimateTime()
+	return latest.Time().Sub(storedTime.Time()).Abs()
 }
 
 // queueRead returns false if the queue is full.

@@ -1,7 +1,6 @@
 package volume_test
 
 import (
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/service/control"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -40,7 +38,6 @@ func TestSlowCoordinatorClockShortensNoLifetime(t *testing.T) {
 
 func TestSlowCoordinatorRecordsEveryNeededRead(t *testing.T) {
 	const clockLag = 50 * time.Minute
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		var isSlow atomic.Bool
 		nodeCount := 0
@@ -67,9 +64,6 @@ func TestSlowCoordinatorRecordsEveryNeededRead(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		stored, err := slow.Volume.Stat(volume.KeepLastRead(t.Context()), request.Path)
 		require.NoError(t, err)
-		if stored.LastRead == 0 {
-			violation = errors.New("the read of a file in the second half of its life was not recorded")
-		}
+		require.NotZero(t, stored.LastRead, "the read of a file in the second half of its life was not recorded")
 	})
-	knownbug.Expect(t, violation)
 }

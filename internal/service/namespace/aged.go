@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -45,6 +46,15 @@ func (c Client) ListAged(
 	}
 	request := &agedRequest{Rule: rule, Now: now, End: keys.end}
 	return agedQuery.Call(ctx, c.router, shard.Header{Key: keys.start}, request)
+}
+
+// ReadTime returns the time by the clocks of the voters of the shard that covers path.
+func (c Client) ReadTime(ctx context.Context, path core.Path) (core.Timestamp, error) {
+	if _, err := c.Resolve(ctx, path); err != nil && !errors.Is(err, core.ErrNotFound) {
+		return 0, err
+	}
+	likely, _ := c.router.EstimateTime()
+	return likely, nil
 }
 
 func (u *usageIndexes) serveAged(

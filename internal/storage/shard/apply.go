@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,7 @@ func (a *application) applyProposal(data []byte) []result {
 	a.Decode(data, &proposed)
 	a.time, a.clockLead, a.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
 	a.state.logEpoch(proposed.Epoch)
+	a.state.OrderingTime = cmp.Or(a.OrderingTime(), a.state.OrderingTime)
 	results := make([]result, len(proposed.Operations))
 	a.runBatch(func() {
 		for index := range proposed.Operations {

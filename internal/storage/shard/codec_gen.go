@@ -1287,8 +1287,8 @@ func (z hardState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, uint64(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.From))
 	o = msgp.AppendUint64(o, uint64(z.To))
@@ -1325,6 +1325,16 @@ func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Entries", za0002)
 			return
 		}
+	}
+	o, err = z.EchoedTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EchoedTime")
+		return
+	}
+	o, err = z.ShardTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ShardTime")
+		return
 	}
 	return
 }
@@ -1532,6 +1542,22 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.EchoedTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EchoedTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ShardTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1554,6 +1580,7 @@ func (z *message) Msgsize() (s int) {
 	for za0002 := range z.Entries {
 		s += z.Entries[za0002].Msgsize()
 	}
+	s += z.EchoedTime.Msgsize() + z.ShardTime.Msgsize()
 	return
 }
 
@@ -2934,8 +2961,8 @@ func (z *request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -2975,6 +3002,16 @@ func (z *response) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LeaderTime")
 			return
 		}
+	}
+	o, err = z.LikelyTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LikelyTime")
+		return
+	}
+	o, err = z.LatestTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LatestTime")
+		return
 	}
 	return
 }
@@ -3084,6 +3121,22 @@ func (z *response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LikelyTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LikelyTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LatestTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatestTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3117,6 +3170,7 @@ func (z *response) Msgsize() (s int) {
 	} else {
 		s += z.LeaderTime.Msgsize()
 	}
+	s += z.LikelyTime.Msgsize() + z.LatestTime.Msgsize()
 	return
 }
 
@@ -3629,8 +3683,8 @@ func (z *splitRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -3683,6 +3737,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.ExpiryGaps[za0002].Start)
 		o = msgp.AppendUint64(o, z.ExpiryGaps[za0002].End)
+	}
+	o, err = z.OrderingTime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OrderingTime")
+		return
 	}
 	return
 }
@@ -3954,6 +4013,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.OrderingTime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrderingTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3972,7 +4039,7 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.LostAtSplit {
 		s += z.LostAtSplit[za0001].Msgsize()
 	}
-	s += z.Sum.Msgsize() + msgp.ArrayHeaderSize + (len(z.ExpiryGaps) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s += z.Sum.Msgsize() + msgp.ArrayHeaderSize + (len(z.ExpiryGaps) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + z.OrderingTime.Msgsize()
 	return
 }
 

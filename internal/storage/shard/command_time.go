@@ -1,50 +1,88 @@
 package shard
 
 import (
-	"slices"
+	"cmp"
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-// maxClockLead is how far an ordering time may exceed the voters' clocks. It covers the delay of their messages.
-const maxClockLead = time.Second
+const (
+	// maxOrderingLead is how far a time may exceed the latest time, and still be continued. A later one is from a
+	// majority of wrong clocks.
+	maxOrderingLead = 2 * maxFreshReportAge
+	// orderingStepInterval makes an ordering time that is ahead advance at no more than half the speed of the clocks.
+	orderingStepInterval = 2 * time.Millisecond
+)
 
-// OrderingTime is Time without the lead of a leader whose clock is ahead of a majority's. It orders the commands of
-// different leaders. It can be too early after all clocks were stepped forward, so no age or expiry may start at it.
+// OrderingTime is the likely time (clock.go) of the command. It follows the order of the log, unless most clocks were
+// set back. It can be too early, so no age may start at it.
 func (t *Transaction) OrderingTime() core.Timestamp { return t.time - t.clockLead }
 
-// setProposalTime uses the leader's clock, unless that may be behind a majority's. Retention would then delete new files.
 func (r *replica) setProposalTime(proposed *proposal) {
-	leaderTime := max(core.NewTimestamp(r.store.config.Clock()), r.computeQuorumTime())
-	// The maximum keeps a delayed message from turning the ordering time back.
-	r.maxMedianTime = max(r.maxMedianTime, r.estimateMedianTime(0))
-	limit := max(r.maxMedianTime, r.estimateMedianTime(leaderTime)).Add(maxClockLead)
-	latestTime := leaderTime
-	for _, member := range r.state.Descriptor.Replicas {
-		if !member.IsLearner && member.ID != r.state.Self {
-			latestTime = max(latestTime, r.estimatePeerTime(member.ID))
+	estimate, last := r.advanceClock(), r.leadership.lastOrderingTime
+	orderingTime, previous := estimate.likely, cmp.Or(last.time, r.state.OrderingTime)
+	if orderingTime < previous && previous <= estimate.latest.Add(maxOrderingLead) {
+		if orderingTime = previous; time.Since(last.takenAt) >= orderingStepInterval {
+			orderingTime++
 		}
 	}
-	// A silent voter may return and agree with the latest clock.
-	proposed.Time = max(leaderTime, r.estimateMedianTime(latestTime))
-	proposed.ClockLead = proposed.Time - min(leaderTime, limit)
+	r.leadership.lastOrderingTime, proposed.Time = newTimeSample(orderingTime), orderingTime
+	if estimate.latest > orderingTime.Add(clockTolerance) {
+		proposed.Time, proposed.ClockLead = estimate.latest, estimate.latest-orderingTime
+	}
 }
 
-// estimateMedianTime returns the upper median of the voters' clocks. A voter that was never heard has unknownTime.
-// Unlike in computeQuorumTime, silence does not lower the result.
-func (r *replica) estimateMedianTime(unknownTime core.Timestamp) core.Timestamp {
-	times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
-	for _, member := range r.state.Descriptor.Replicas {
-		if member.IsLearner || member.ID == r.state.Self {
-			continue
-		}
-		if other := r.getPeer(member.ID); other.receivedAt.IsZero() {
-			times = append(times, unknownTime)
-		} else {
-			times = append(times, other.time.Add(time.Since(other.receivedAt)))
-		}
+// ReadQuorumTime returns a time that the clocks of a majority of the voters have reached, so that a wrong minority
+// expires nothing early. It returns zero while Config.IsExpirySuspended.
+func (l *Leader) ReadQuorumTime(ctx context.Context) (core.Timestamp, error) {
+	now, err := l.replica.readEarliestTime(ctx)
+	if isSuspended := l.replica.store.config.IsExpirySuspended; isSuspended != nil && isSuspended() {
+		return 0, err
 	}
-	slices.Sort(times)
-	return times[len(times)/2]
+	return now, err
+}
+
+func (r *replica) readEarliestTime(ctx context.Context) (core.Timestamp, error) {
+	if !r.refreshClockReports(ctx) {
+		return 0, fmt.Errorf("%w: no majority of shard %s has reported its time", core.ErrUnavailable, r.id)
+	}
+	return callReplica(ctx, r, func() core.Timestamp {
+		if r.leadership == nil {
+			return 0
+		}
+		return r.advanceClock().earliest
+	})
+}
+
+// attachEstimate gives the router the time of a namespace leader.
+func (r *replica) attachEstimate(reply *response) {
+	if r.machine.Kind == Namespace && reply.Results != nil {
+		estimate := r.estimateTime()
+		reply.LikelyTime, reply.LatestTime = estimate.likely, estimate.latest
+	}
+}
+
+// leaderEstimate has the times in the answer of a namespace leader.
+type leaderEstimate struct{ likely, latest timeSample }
+
+// recordEstimate keeps the times of received, whose request was sent at sentAt.
+func (r *Router) recordEstimate(received *response, sentAt time.Time) {
+	if received.LatestTime != 0 {
+		r.estimate.Store(&leaderEstimate{
+			likely: newTimeSample(received.LikelyTime), latest: timeSample{time: received.LatestTime, takenAt: sentAt},
+		})
+	}
+}
+
+// EstimateTime returns the likely time, and a time that a majority of the clocks has not passed. Both advance by the
+// monotonic clock from the last answer of any namespace leader, and are zero before the first.
+func (r *Router) EstimateTime() (likely, latest core.Timestamp) {
+	estimate := r.estimate.Load()
+	if estimate == nil {
+		return 0, 0
+	}
+	return estimate.likely.extrapolateTime(), estimate.latest.extrapolateTime()
 }

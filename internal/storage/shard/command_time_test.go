@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
 var timeCommand = NewCommand[codec.Empty, core.Timestamp](Namespace, 6)
@@ -70,7 +68,9 @@ func measureTimeError(
 		r := c.findLeader("a").replica
 		_, err := callReplica(c.Context(), r, func() bool {
 			silent, isVoter := r.state.Descriptor.FindReplica(3)
-			r.getPeer(silent.ID).receivedAt = time.Time{}
+			r.clock.mu.Lock()
+			defer r.clock.mu.Unlock()
+			delete(r.clock.reports, silent.ID)
 			return isVoter
 		})
 		require.NoError(c, err)
@@ -86,9 +86,5 @@ func TestSlowLeaderBesideAnUnheardVoterStartsNoAgeEarly(t *testing.T) {
 }
 
 func TestFastLeaderBesideAnUnheardVoterKeepsTheOrder(t *testing.T) {
-	var violation error
-	if lead := measureTimeError(t, timeCommand, time.Hour); lead > 2*time.Second {
-		violation = fmt.Errorf("the ordering time is %s ahead", lead)
-	}
-	knownbug.Expect(t, violation)
+	require.Less(t, measureTimeError(t, timeCommand, time.Hour).Abs(), 2*time.Second)
 }

@@ -99,6 +99,8 @@ type state struct {
 	Sum         datedSum
 	// ExpiryGaps are the exceptions from ExpiryFloor, in order (expiry_gap.go). The slice is immutable.
 	ExpiryGaps []expiryGap
+	// OrderingTime is that of the last applied command (command_time.go).
+	OrderingTime core.Timestamp
 }
 
 // datedSum is a shard's part of the sum of its kind (change_sum.go).
@@ -199,6 +201,10 @@ type message struct {
 	RejectHint uint64
 	Context    []byte
 	Entries    []entry
+
+	// EchoedTime is the Time of the recipient's last message, and ShardTime is the sender's likely time (clock.go).
+	EchoedTime core.Timestamp
+	ShardTime  core.Timestamp
 }
 
 // request carries operations with one code to a shard's leader. With none, it asks who leads.
@@ -236,6 +242,9 @@ type response struct {
 	LeaderTerm uint64
 	// LeaderTime answers a request with a CallerTime.
 	LeaderTime *writeTime
+	// LikelyTime and LatestTime (clock.go) accompany the Results of a namespace shard.
+	LikelyTime core.Timestamp
+	LatestTime core.Timestamp
 }
 
 // writeTime is a time on a leader's monotonic clock. Only times with the same Origin are comparable.

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -32,11 +30,8 @@ type outboundMessage struct {
 
 // peer is what a replica has learned from another one, which its descriptor may not list yet.
 type peer struct {
-	node   core.NodeID
-	vector peerVector
-	// time is the peer's wall-clock time in its last message, which arrived at receivedAt.
-	time              core.Timestamp
-	receivedAt        time.Time
+	node              core.NodeID
+	vector            peerVector
 	isSendingSnapshot bool
 	// hasSnapshot means that the peer may have installed a snapshot that Raft does not know of.
 	hasSnapshot bool
@@ -90,7 +85,8 @@ func (r *replica) receiveMessage(from rpc.Process, received *message) {
 		return
 	}
 	sender := r.getPeer(received.From)
-	sender.node, sender.time, sender.receivedAt = from.Node, received.Time, time.Now()
+	sender.node = from.Node
+	r.recordTimes(received)
 	switch {
 	case received.Signal == signalWake:
 		r.markActive()
@@ -203,10 +199,12 @@ func (r *replica) findNode(id ReplicaID) core.NodeID {
 }
 
 func (r *replica) newMessage(to ReplicaID) outboundMessage {
-	return outboundMessage{r.findNode(to), &message{
+	sent := &message{
 		Shard: r.id, From: r.state.Self, To: to, Generation: r.state.Descriptor.Generation,
-		Time: core.NewTimestamp(r.store.config.Clock()), IsIdle: r.isIdle.Load(), Replicated: r.replicatedIndex,
-	}}
+		IsIdle: r.isIdle.Load(), Replicated: r.replicatedIndex,
+	}
+	r.attachTimes(sent)
+	return outboundMessage{r.findNode(to), sent}
 }
 
 func (r *replica) broadcastSignal(sent signal) {

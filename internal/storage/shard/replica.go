@@ -34,6 +34,7 @@ type replica struct {
 	load    loadSampler
 	backlog outboxBacklog
 	table   writeBackTable
+	clock   shardClock
 	// term is hardState.Term. It rises before any message of a term is sent, which view does not.
 	term atomic.Uint64
 	// descriptorIndex is the index of the last change of the descriptor that the replica has proposed.
@@ -69,8 +70,6 @@ type replica struct {
 	results           resultFilter
 	checkpoint        checkpointProgress
 	setting           settingCache
-	// maxMedianTime is the highest median of the voters' clocks at any proposal of this replica.
-	maxMedianTime core.Timestamp
 	// hasRows holds the answers of Transaction.MayHaveRows.
 	hasRows map[Table]bool
 	// peakRowCount is the highest row count since the last split or requested compaction.

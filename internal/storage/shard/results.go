@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
@@ -136,7 +135,7 @@ func pruneResults(ctx context.Context, leader *Leader) {
 	epochs, retention := store.endpoint.Epochs(), store.config.ResultRetention
 	retainedEpochs := max(uint64(retention/epochs.Interval()), 1)
 	for core.Sleep(ctx, retention/4) {
-		now, err := leader.ReadQuorumTime(ctx)
+		now, err := leader.replica.readEarliestTime(ctx)
 		if err != nil {
 			continue
 		}
@@ -155,31 +154,4 @@ func pruneResults(ctx context.Context, leader *Leader) {
 		}
 		leader.LogFailure(ctx, "prune results", err)
 	}
-}
-
-// ReadQuorumTime returns a time that the clocks of a majority of the voters have reached. Whatever
-// expires by it is not expired early by one clock that jumps ahead.
-func (l *Leader) ReadQuorumTime(ctx context.Context) (core.Timestamp, error) {
-	return callReplica(ctx, l.replica, l.replica.computeQuorumTime)
-}
-
-// estimatePeerTime advances the time in a peer's last message by the local monotonic clock, for at most the
-// interval between two heartbeats of an idle shard.
-func (r *replica) estimatePeerTime(id ReplicaID) core.Timestamp {
-	other, maxAge := r.getPeer(id), maxIdlePeriod*idleTickDivisor*r.store.config.TickInterval
-	if other.receivedAt.IsZero() {
-		return 0
-	}
-	return other.time + core.Timestamp(min(time.Since(other.receivedAt), maxAge).Milliseconds())
-}
-
-func (r *replica) computeQuorumTime() core.Timestamp {
-	times := []core.Timestamp{core.NewTimestamp(r.store.config.Clock())}
-	for _, member := range r.state.Descriptor.Replicas {
-		if !member.IsLearner && member.ID != r.state.Self {
-			times = append(times, r.estimatePeerTime(member.ID))
-		}
-	}
-	slices.Sort(times)
-	return max(times[(len(times)-1)/2], 0)
 }

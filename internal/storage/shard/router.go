@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ var errNoLeader = errors.New("no replica accepts requests as the leader")
 type Router struct {
 	endpoint *rpc.Endpoint
 	shards   *Map
+	estimate atomic.Pointer[leaderEstimate]
 
 	mu      sync.Mutex
 	watches map[watchedLeader]*leaderWatch
@@ -196,6 +198,7 @@ func (r *Router) sendAttempt(
 		target.recordLeaderTerm(received.LeaderTerm)
 	}
 	r.followRedirect(target, received)
+	r.recordEstimate(received, start)
 	if received.Term != nil && !r.confirmTerm(round, received.Term) {
 		target.readIndexEnd.Store(new(time.Now().Add(readIndexPeriod)))
 		return calls, errUnconfirmedTerm

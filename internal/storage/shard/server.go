@@ -36,6 +36,7 @@ func (s *Store) serveRequest(ctx context.Context, received *request) (*response,
 				return nil, err
 			}
 		}
+		r.attachEstimate(reply)
 		latest := r.view.Load()
 		reply.Leader, reply.LeaderTerm = latest.leader, latest.term
 	}
@@ -79,7 +80,7 @@ func (r *replica) executeCommands(ctx context.Context, submitted *submission) bo
 	if r.machine.handlers[submitted.operations[0].Code].waitsForOutbox {
 		r.backlog.waitForCapacity(ctx, r.store.config.MaxOutboxRows)
 	}
-	if !r.submitCommands(ctx, submitted) {
+	if !r.refreshClockReports(ctx) || !r.submitCommands(ctx, submitted) {
 		return false
 	}
 	r.machine.checkSuccesses(submitted.operations, submitted.results)

@@ -43,6 +43,8 @@ type Config struct {
 	OnFatal func(error)
 	// HasCurrentMembers reports whether Members has been brought up to date since the start.
 	HasCurrentMembers func() bool
+	// IsExpirySuspended, if not nil, returns true while nothing may be deleted for its age.
+	IsExpirySuspended func() bool
 	// NewObserver, if not nil, is called for each replica that is loaded.
 	NewObserver func() Observer
 
@@ -82,6 +84,8 @@ type Store struct {
 	recoveredRanges []Descriptor
 	// areOnlyVotersConfirmed is set by the operator. See only_voter.go.
 	areOnlyVotersConfirmed atomic.Bool
+	// lastClockSample belongs to runTicker.
+	lastClockSample timeSample
 	// activated signals that a replica has started, or is no longer idle.
 	activated chan struct{}
 	// remnantAdded wakes runRemnantReleases.

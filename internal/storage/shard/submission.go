@@ -48,6 +48,8 @@ type leadership struct {
 	// resizeIndex is the index of the last split or merge proposed.
 	resizeIndex uint64
 	writes      recentWrites
+	// lastOrderingTime is that of the last entry proposed, or zero.
+	lastOrderingTime timeSample
 
 	queuedReads  []*submission
 	readRounds   []readRound

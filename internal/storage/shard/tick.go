@@ -69,6 +69,7 @@ func (s *Store) tickActiveReplicas() (hasAny bool) {
 // for each round, however many it leads. A follower assumes that its leader has the longest period.
 func (s *Store) tickIdleReplicas(round int) {
 	replicas := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool { return !r.isIdle.Load() })
+	s.wakeAfterClockStep(replicas)
 	leaderCount := 0
 	for _, r := range replicas {
 		if r.view.Load().isLeader {

@@ -30,8 +30,7 @@ type Transaction struct {
 // core.ErrContentMissing. It is empty if there was none.
 func (t *Transaction) GetMissedRequest() []byte { return t.missedRequest }
 
-// Time returns the leader's wall-clock time when it proposed the command, or the time of a majority
-// of the voters if that was later.
+// Time returns a time that the clocks of a majority of the voters had not passed when the command was proposed.
 func (t *Transaction) Time() core.Timestamp { return t.time }
 
 // Counters returns the shard's counters, for the command to update.
