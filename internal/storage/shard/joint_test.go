@@ -19,15 +19,20 @@ func runJointCluster(t *testing.T, test func(c *testCluster)) {
 	runCluster(t, 4, 3, func(c *testCluster) {
 		c.moveLeader("", 1)
 		c.incrementCounter("a", 1)
-		leader := c.findLeader("")
-		require.NoError(c, leader.AddLearner(c.Context(), leader.GetStatus().Descriptor.Generation, 4))
-		time.Sleep(2 * time.Second)
-		descriptor := leader.GetStatus().Descriptor
-		outgoing, _ := descriptor.FindReplica(3)
-		learner, _ := descriptor.FindReplica(4)
-		require.NoError(c, leader.SwapVoter(c.Context(), descriptor.Generation, outgoing, learner))
+		c.enterJoint()
 		test(c)
 	})
+}
+
+func (c *testCluster) enterJoint() {
+	c.Helper()
+	leader := c.findLeader("")
+	require.NoError(c, leader.AddLearner(c.Context(), leader.GetStatus().Descriptor.Generation, 4))
+	time.Sleep(2 * time.Second)
+	descriptor := leader.GetStatus().Descriptor
+	outgoing, _ := descriptor.FindReplica(3)
+	learner, _ := descriptor.FindReplica(4)
+	require.NoError(c, leader.SwapVoter(c.Context(), descriptor.Generation, outgoing, learner))
 }
 
 func (c *testCluster) leaveJoint(key Key, leader core.NodeID) {
