@@ -15,4 +15,7 @@ the control leader logs, says to keep one side and to empty the nodes of the oth
 their own. Admitting them would supersede the other side's replicas. Nor can it exit by itself: the two sides are symmetric, so a rule that evicts
 one lets a mistaken side evict the right one. Only the operator can choose.
 
-**Test.** `TestNewMemberAdoptsNothingFromAConflictingRecovery`.
+**The member's own log** said only that it reached nobody, because it discarded the responses of the nodes that it holds to be lost. It now compares their
+declarations too, and logs the same error while it has no control leader. It needs one of them in `--join` for that.
+
+**Tests.** `TestNewMemberAdoptsNothingFromAConflictingRecovery` and `TestMemberOfAMistakenRecoveryLogsTheRemedyAndRejoinsEmpty`.

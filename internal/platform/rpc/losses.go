@@ -95,11 +95,9 @@ func (l *Losses) mergeFrom(peer core.NodeID, declarations []Loss) {
 				return other.Node == loss.Node && other.DeclaredBy != 0 && !l.Contains(other.DeclaredBy)
 			})
 	}
-	switch {
-	case l.Contains(peer):
-	case slices.ContainsFunc(declarations, isConflict):
+	if slices.ContainsFunc(declarations, isConflict) {
 		current.conflicting.Store(peer, struct{}{})
-	default:
+	} else if !l.Contains(peer) {
 		l.AddDeclarations(declarations)
 	}
 }
@@ -125,7 +123,7 @@ func (l *Losses) getDigest() uint64 { return l.current.Load().digest }
 // still called, because its response may show that the conflict has ended.
 func (e *Endpoint) checkPeer(peer core.NodeID) error {
 	if _, isConflicting := e.losses.current.Load().conflicting.Load(peer); isConflicting {
-		return fmt.Errorf("node %s: %w", peer, ErrConflictingLosses)
+		return errors.Join(e.checkLosses(peer), fmt.Errorf("node %s: %w", peer, ErrConflictingLosses))
 	}
 	return e.checkLosses(peer)
 }

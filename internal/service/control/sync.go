@@ -41,6 +41,9 @@ func (s *Service) runPeerSyncs(ctx context.Context, replicas *shard.Store) {
 			case <-ctx.Done():
 			}
 		}
+		if errors.Is(err, rpc.ErrConflictingLosses) {
+			warning.Do(func() { s.config.Logger.Warn("a member cannot rejoin", "error", err) })
+		}
 		// The first node of a new cluster may answer before it has published the control shard.
 		if _, isKnown := s.mirror.shards.Lookup(shard.Control, ""); isKnown && s.syncedAt.Load() != nil {
 			delay = s.heartbeatInterval
