@@ -12,3 +12,11 @@
 | Seed 4547 has no directed test. | It has one. | `TestForcedRecoveryAsksAVoterThatALaggingSurvivorLacks` |
 | About ten tests wait out handovers. | Now covered | They count work that a handover repeats. `TestHandoversFailNoRequest` hands over every shard every 30 ms, while three nodes save the same new contents, overwrite and read. |
 | A `declare-lost` of a paused node once took 259 s. | Not reproduced | That run kept no log. Ten runs on real processes, with the paused node as the first endpoint, took 2 to 8 s. The command calls only nodes that have answered within 5 s, so its 2-minute timeouts need a second failure. |
+| The boot ID check covers blobs, and not voters. | [Real, and fixed](bugs/rebooted-machine-got-two-voters.md) | A drain gave both containers of a rebooted machine a voter of the namespace shard. |
+| A leader that has not heard of a `declare-lost` counts the lost node's copy when it trims or encodes. | No further loss | A repair first probes every listed blob, and the response of any informed holder carries the losses: `TestRepairCountsNoCopyThatAHolderKnowsToBeLost`. If none answers, or the declaration comes after the probes, the lost node has just confirmed its copy, so the result is that of a repair before the loss. Repair then covers late listings on removed nodes. |
+| `fsck`'s `missing_blobs` start no repair. | [Real, and fixed](bugs/fsck-started-no-repair.md) | The next run, a minute later, had the same findings. |
+| A lost lease keeps `content_lost` set after a complete restore. | The status is true. | No backup has a blob without a manifest, so its repository still lists lost bytes, for at most 24 hours. `fsck` names the repository and digest, and a `DELETE` of the blob clears it: `TestDeleteRemovesTheLeaseOfALostBlob`. |
+| Continuous drain changes suppress merges. | Only a delay | A merge needs a minute under one leader. With another node drained every 10 s, four empty shards remained for 400 s, and were one a minute after the last change. No request waits for a merge. |
+| A member that took part in a mistaken `declare-lost` must be emptied. | [Inherent](bugs/conflicting-recovery-evicted-the-cluster.md) | Its shards are a fork. Its own log now names the remedy. |
+| A swap of voters is unsafe with an old disk, a snapshot, a merge or a forced recovery. | Refuted | `joint_recovery_test.go` covers those, with each set of two or three lost nodes at each step. A report names the joint descriptor before anything can commit without the old voters, since the append of the second change carries the commit of the first. |
+| `TestNodeIDSurvivesAPowerCutBeforeTheJoin` cannot fail. | It can. | It fails if the ID is not stored at the first start. It passes if only that write lacks its fsync, rightly: the fsync of the incarnation covers the same log before the node serves. |

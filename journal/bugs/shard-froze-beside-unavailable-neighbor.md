@@ -18,3 +18,7 @@ message that the right shard sends before it stops. If no answer comes, it canno
 or it committed the merge, acknowledged writes to those keys, and was then cut off. Serving in the first case means serving in the second, which forks
 the keys. A further round only moves that message. The outcome equals that of a merge that completed just before the neighbor failed: the keys are
 unavailable exactly as long as the shard that takes them. `TestFrozenShardServesAfterItsNeighborLosesItsQuorum` is expected to fail.
+
+**Second reading.** The argument holds. Moving the right shard to the hosts of the left one first, as other stores do, only hides the case: the same failure then takes
+its own quorum. Nor can it serve reads, which would be stale in the second case. `TestFrozenShardServesOnceItsNeighborIsRecovered` shows that its rows return after
+the neighbor's restart, after its forced recovery, and after its range is abandoned.
