@@ -9,4 +9,7 @@
 **Fix.** It queues the repair of each content that lacks a listed blob, with one batch for each page of entries. If a shard refuses that, the report
 still completes, and the audit finds the rest.
 
+**First version.** Every run queued repairs. The simulation and many tests poll that check until the cluster has converged, so it would have hidden a broken audit.
+Only the operator's command queues them now.
+
 **Test.** `TestMissingBlobIsRepairedAfterTheCheck`.

@@ -2,7 +2,7 @@
 // directions (link and ref, ref and entry, entry and blob), page by page, so its memory does not
 // grow with the data.
 //
-// A run only marks damaged blobs as corrupt, as a failed read does, and requests the repair of missing ones.
+// A run only marks damaged blobs as corrupt, as a failed read does, and may request the repair of missing ones.
 // Shard leaders also audit the metadata by themselves (task.go).
 package fsck
 
@@ -57,7 +57,17 @@ func (c *Checker) Close() { c.group.Close() }
 // Run audits the cluster. With verifyBytes, every node also rereads and hashes all its blobs. It
 // fails if a shard is unavailable.
 func (c *Checker) Run(ctx context.Context, verifyBytes bool) (*Report, error) {
-	a := &audit{Checker: c, report: &Report{Problems: map[string]Finding{}}, verifyBytes: verifyBytes}
+	return c.runAudit(ctx, &audit{verifyBytes: verifyBytes})
+}
+
+// RunAndRepair is Run that also queues the repair of missing blobs. A test that polls it could not tell whether the
+// cluster converges unaided.
+func (c *Checker) RunAndRepair(ctx context.Context, verifyBytes bool) (*Report, error) {
+	return c.runAudit(ctx, &audit{verifyBytes: verifyBytes, requestsRepairs: true})
+}
+
+func (c *Checker) runAudit(ctx context.Context, a *audit) (*Report, error) {
+	a.Checker, a.report = c, &Report{Problems: map[string]Finding{}}
 	for _, check := range []func(context.Context) error{a.checkNodes, a.checkLinks, a.checkEntries, a.checkBacklog} {
 		if err := check(ctx); err != nil {
 			return nil, fmt.Errorf("fsck: %w", err)
@@ -80,8 +90,8 @@ type audit struct {
 	// topology is renewed for each page of entries.
 	topology *redundancy.Topology
 	// incomplete has the contents of the current page that lack a listed blob.
-	incomplete       []core.Fingerprint
-	hasFailedRequest bool
+	incomplete      []core.Fingerprint
+	requestsRepairs bool
 }
 
 func (a *audit) checkLinks(ctx context.Context) error {

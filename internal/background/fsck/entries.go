@@ -132,8 +132,8 @@ func (a *audit) checkBlobs(
 // requestRepairs empties a.incomplete. A node cannot mark a blob that its catalog lacks, so only its next audit would
 // start the repair. A shard that refuses writes must not fail or delay the report, so a failure ends the requests.
 func (a *audit) requestRepairs(ctx context.Context) {
-	if len(a.incomplete) > 0 && !a.hasFailedRequest {
-		a.hasFailedRequest = a.index.RequestRepairs(ctx, a.incomplete) != nil
+	if len(a.incomplete) > 0 && a.requestsRepairs {
+		a.requestsRepairs = a.index.RequestRepairs(ctx, a.incomplete) == nil
 	}
 	a.incomplete = nil
 }

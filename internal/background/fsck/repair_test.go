@@ -17,7 +17,9 @@ func TestMissingBlobIsRepairedAfterTheCheck(t *testing.T) {
 		f := newFixture(t)
 		missing := blob.Key{Fingerprint: f.ref.Fingerprint, ID: f.entry.Replicas[0].Blob}
 		require.NoError(t, f.Nodes[0].Blobs.Delete([]blob.Key{missing}))
-		require.Contains(t, f.listProblems(), fsck.MissingBlobs)
+		report, err := f.Nodes[0].Fsck.RunAndRepair(t.Context(), false)
+		require.NoError(t, err)
+		require.Contains(t, report.Problems, string(fsck.MissingBlobs))
 		time.Sleep(time.Minute + 333*time.Millisecond)
 		require.Empty(t, f.listProblems())
 	})
