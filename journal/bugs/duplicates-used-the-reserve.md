@@ -23,7 +23,7 @@ independent test on real processes showed it to be worse. The node missed a log 
 did not, so deletes failed. It also missed the deletes that would have freed its space, and did not become ready after a restart.
 
 **What the exit costs.** On three real processes, one with 400 MiB, 68,000 paths with large attributes filled that node, and all were saved. It exited again
-at each start, also after all were deleted, because it must flush its write-ahead log first. With 64 MiB more it started, installed snapshots and had 350 MiB free.
+at each start, also after all were deleted, because it must flush its write-ahead log first. With 64 MiB more it started, installed snapshots and had 350 MiB free. An empty data directory also made the cluster healthy.
 Until then, the shards have two running voters, and wait if one of them restarts.
 
 **Considered again: a 507 once one voter that cannot move has reached its last reserve.** The node would stay up, and deletes would free it. But anything that
