@@ -44,6 +44,7 @@ func TestFrozenShardServesOnceItsNeighborIsRecovered(t *testing.T) {
 					c.crashNode(1)
 				}
 				c.recoverRanges(test.lost...)
+				c.requireCounter("z", 2) // The merge has ended, and can void no change of voters.
 				c.addMissingVoters("a")
 				c.incrementCounter("z", 1)
 				c.requireCounters(map[Key]counter{"a": test.expectedLeft, "z": 3})
