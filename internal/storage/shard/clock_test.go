@@ -39,6 +39,14 @@ func (c *testCluster) waitForRecoveredReplicas() {
 	}
 }
 
+// waitUntilServed also wakes an idle shard whose leader has crashed, which control would do otherwise.
+func (c *testCluster) waitUntilServed(key Key) {
+	c.waitUntil("the shard serves", func() bool {
+		_, err := c.readCounter(key)
+		return err == nil
+	})
+}
+
 // applyRandomClockFault keeps a majority of the nodes running, and a majority of the clocks correct.
 func (c *testCluster) applyRandomClockFault(random *rand.Rand, key Key) {
 	nodeCount, running := len(c.disks), slices.Sorted(maps.Keys(c.stores))
@@ -72,6 +80,7 @@ func (c *testCluster) applyRandomClockFault(random *rand.Rand, key Key) {
 		c.crashNode(node)
 		c.Log("restarted all nodes but", node)
 	case 4:
+		c.waitUntilServed(key)
 		c.moveLeader(key, running[random.IntN(len(running))])
 	case 5:
 		time.Sleep(time.Duration(random.IntN(70)) * time.Second)
@@ -99,10 +108,7 @@ func TestWrongMinorityOfClocksChangesNoOrderAndShortensNoAge(t *testing.T) {
 
 // checkTimes reads each time of the shard of key, in random order. It returns the ordering time.
 func (c *testCluster) checkTimes(random *rand.Rand, key Key, previous time.Time) (orderingTime time.Time) {
-	c.waitUntil("the shard serves", func() bool {
-		_, err := c.readCounter(key)
-		return err == nil
-	})
+	c.waitUntilServed(key)
 	_, latest := c.router.EstimateTime()
 	require.Less(c, time.Since(latest.Time()), maxTimeError, "a read would underestimate an age")
 	checks := []func(){
