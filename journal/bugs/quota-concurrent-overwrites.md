@@ -26,3 +26,6 @@ Unfinished uploads can hold as many bytes as all the objects that they replace.
   no save ended; otherwise the answer is 503 (`TestOverwritesOfOnePathRefuseNoOtherSave`).
 - A part within its object's size was exempt even beside the parts of deleted objects, so uploads had no bound. All uploads together
   must now fit the quota, or the usage if that is higher (`TestPartsOfDeletedObjectsCountAgainstFurtherParts`).
+- A save that fitted then got 503, in 2 of 300 concurrent overwrites of one path. Each poll made room for later saves too, which took it first.
+  After three polls, a save now has priority over the node's later ones that add bytes. They wait for up to its 20 polls, about 4 s
+  (`TestGrowingOverwritesStarveNoSaveThatFits`). A save that does not fit still gets 503 while its path changes during every poll.

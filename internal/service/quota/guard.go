@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -20,7 +21,7 @@ const (
 	// pollTimeout covers the collector's current round and its next.
 	pollTimeout = 2*measureTimeout + 400*time.Millisecond
 	// A save that fits only without the node's other saves is refused after maxPollCount polls and minContentionWait,
-	// if neither they nor the file that it replaces have changed.
+	// if neither they nor the file that it replaces have changed. If they have, it gets priority over later saves.
 	maxPollCount      = 3
 	minContentionWait = 2 * time.Second
 	// maxContendedPollCount bounds all of its polls.
@@ -33,6 +34,7 @@ type Guard struct {
 	namespace    namespace.Client
 	listPolicies func() core.Policies
 	polls        *rounds
+	lastTicket   atomic.Uint64
 
 	mu       sync.Mutex
 	accounts map[core.Path]*account
@@ -52,10 +54,12 @@ func (c byteCounts) addBytes(path core.Path, byteCount int64) {
 
 // account is the node's estimate of the usage of a prefix.
 type account struct {
-	wasPolled        bool
+	hasMeasurement   bool
 	logical, uploads meter
 	// waiterCount counts the saves that wait for others. Meanwhile an overwrite reserves only its growth.
 	waiterCount int
+	// queue has the tickets of the waiters with priority, in ascending order.
+	queue []uint64
 }
 
 // meter estimates a number of bytes. It counts a save twice if that overlapped the last poll.
@@ -111,21 +115,22 @@ type Charge struct {
 }
 
 // Reserve makes room for a save, or returns core.ErrQuotaExceeded. It refuses only after a new measurement, so a
-// delete makes room at once. If the usage cannot be measured, the last figure applies.
+// delete makes room at once. If the usage cannot be measured, the last figure applies, and without one the error is
+// core.ErrUnavailable.
 func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error) {
 	if reservation, isReserved := g.TryReserve(charge); isReserved {
 		return reservation, nil
 	}
+	waiting := waiter{guard: g, ticket: g.lastTicket.Add(1)}
+	defer waiting.leaveAccounts()
 	var previousRef core.RefID
-	var awaited []*account
-	defer func() { g.addWaiter(-1, awaited...) }()
-	stablePollCount, previousFinishedCount, start := 0, 0, time.Now()
-	for pollCount := range maxContendedPollCount {
+	stablePollCount, previousFinishedCount, stableSince := 0, 0, time.Now()
+	for pollCount := 0; pollCount < maxContendedPollCount; {
 		replaced, err := g.measureReplaced(ctx, charge)
 		if err != nil {
 			return Reservation{}, err
 		}
-		reservation, refused := g.tryReserve(charge, replaced)
+		reservation, refused := g.tryReserve(charge, replaced, waiting.ticket)
 		if refused == nil {
 			return reservation, nil
 		}
@@ -133,19 +138,25 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 			return reservation, err
 		}
 		// If the path changed during the poll, the measurement may include another size than replaced.size.
-		if pollCount > 0 && (replaced.ref == previousRef || charge.Size > refused.policy.QuotaBytes) {
-			if refused.isMeasured || refused.finishedCount == previousFinishedCount {
-				stablePollCount++
-			}
-			isStable := stablePollCount >= maxPollCount && (refused.isMeasured || time.Since(start) >= minContentionWait)
+		isComparable := pollCount > 0 && !refused.isQueued &&
+			(replaced.ref == previousRef || charge.Size > refused.policy.QuotaBytes)
+		if isComparable && (refused.isMeasured || refused.finishedCount == previousFinishedCount) {
+			stablePollCount++
+			isStable := stablePollCount >= maxPollCount && (refused.isMeasured || time.Since(stableSince) >= minContentionWait)
 			// reserveWithinOwner may have counted a concurrent part twice.
 			if isStable || refused.isMeasured && charge.Size > replaced.ownerSize {
 				return Reservation{}, refused.buildError(ctx, charge.Size-replaced.size)
 			}
+		} else {
+			stablePollCount, stableSince = 0, time.Now()
 		}
 		if !refused.isMeasured {
-			awaited = append(awaited, refused.account)
-			g.addWaiter(1, refused.account)
+			waiting.joinAccount(refused.account)
+		}
+		if !refused.isQueued { // The saves before it in the queue have this limit too.
+			if pollCount++; pollCount > maxPollCount && charge.UploadOwner == "" && refused.hasMeasurement {
+				waiting.joinQueue(refused.account)
+			}
 		}
 		previousRef, previousFinishedCount = replaced.ref, refused.finishedCount
 		if err := g.polls.awaitRound(ctx); err != nil {
@@ -156,17 +167,9 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 		core.ErrUnavailable, charge.Path, maxContendedPollCount)
 }
 
-func (g *Guard) addWaiter(delta int, accounts ...*account) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, awaited := range accounts {
-		awaited.waiterCount += delta
-	}
-}
-
 // TryReserve is Reserve without a wait. It fails unless the save fits the node's present estimates.
 func (g *Guard) TryReserve(charge Charge) (_ Reservation, isReserved bool) {
-	reservation, refused := g.tryReserve(charge, replacement{})
+	reservation, refused := g.tryReserve(charge, replacement{}, noTicket)
 	return reservation, refused == nil
 }
 
@@ -203,7 +206,7 @@ func (g *Guard) reserveWithinOwner(
 	}
 	// The reservation precedes the measurement, so that a concurrent part is in at least one of the two sums.
 	replaced.isWithinOwner = true
-	reservation, refused := g.tryReserve(charge, replaced)
+	reservation, refused := g.tryReserve(charge, replaced, noTicket)
 	if refused != nil {
 		return Reservation{}, false, nil
 	}
@@ -250,12 +253,20 @@ type refusal struct {
 	logicalBytes, uploadBytes int64
 	// isMeasured means that the save does not fit even without the node's recent saves.
 	isMeasured bool
-	account    *account
+	// isQueued means that the save fits, but an earlier one has priority.
+	isQueued bool
+	// hasMeasurement is that of account.
+	hasMeasurement bool
+	account        *account
 	// finishedCount is that of the charged meter.
 	finishedCount int
 }
 
 func (r *refusal) buildError(ctx context.Context, growth int64) error {
+	if !r.hasMeasurement && !r.isMeasured {
+		return fmt.Errorf("%w: the usage of prefix %q is unknown, so its quota cannot be checked",
+			core.ErrUnavailable, r.policy.Prefix)
+	}
 	withoutUsage := fmt.Errorf("%w: prefix %q may hold at most %d bytes, which the save would exceed",
 		core.ErrQuotaExceeded, r.policy.Prefix, r.policy.QuotaBytes)
 	if !tracing.GetTrace(ctx).MayRead(r.policy.Prefix) {
@@ -270,9 +281,9 @@ func (r *refusal) buildError(ctx context.Context, growth int64) error {
 		core.ErrQuotaExceeded, r.policy.Prefix, r.logicalBytes, r.policy.QuotaBytes, uploads, growth)}
 }
 
-// tryReserve decides by the node's estimates, and refuses a prefix that was never polled. Uploads may exceed a
+// tryReserve decides by the node's estimates, and refuses a prefix that was never measured. Uploads may exceed a
 // quota, or a usage that is above it, by replaced.ownerSize.
-func (g *Guard) tryReserve(charge Charge, replaced replacement) (Reservation, *refusal) {
+func (g *Guard) tryReserve(charge Charge, replaced replacement, ticket uint64) (Reservation, *refusal) {
 	var quotas []*core.Policy
 	for policy := range g.listPolicies().Match(cmp.Or(charge.UploadOwner, charge.Path)) {
 		if policy.HasQuota() {
@@ -291,6 +302,7 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement) (Reservation, *r
 	reservation := Reservation{ReplacedSize: replaced.size, charge: charge, guard: g, byteCount: growth}
 	// The replaced file may be that of a save which has linked and still has its reservation.
 	supersededBytes := max(g.reservedByPath[charge.Path]-replaced.size, 0)
+	var queued *refusal
 	for _, policy := range quotas {
 		usage := g.getAccount(policy.Prefix)
 		charged, uploads := &usage.logical, meter{}
@@ -306,15 +318,21 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement) (Reservation, *r
 			}
 			return logicalBytes+otherBytes-replaced.ownerSize > policy.QuotaBytes-growth
 		}
-		if !usage.wasPolled || usage.waiterCount > 0 && !replaced.isResolved ||
+		if !usage.hasMeasurement || usage.waiterCount > 0 && !replaced.isResolved ||
 			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-supersededBytes) {
 			return Reservation{}, &refusal{
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
 				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
-				account:    usage, finishedCount: charged.finishedCount,
+				account:    usage, hasMeasurement: usage.hasMeasurement, finishedCount: charged.finishedCount,
 			}
 		}
+		if charge.UploadOwner == "" && len(usage.queue) > 0 && usage.queue[0] < ticket {
+			queued = &refusal{policy: policy, account: usage, isQueued: true}
+		}
 		reservation.meters = append(reservation.meters, charged)
+	}
+	if queued != nil {
+		return Reservation{}, queued
 	}
 	for _, charged := range reservation.meters {
 		charged.reserved += growth
@@ -342,31 +360,35 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	if len(accountsBefore) == 0 {
 		return
 	}
-	// The collector may not know of a new quota yet. The status reports an unavailable shard.
-	newTotals, _ := g.namespace.PollUsage(ctx, newQuotas)
+	// The collector may be unavailable, or not know of a new quota yet. The status reports an unavailable shard.
+	var newTotals map[core.Path]namespace.Usage
+	var directPoll sync.WaitGroup
+	directPoll.Go(func() { newTotals, _ = g.namespace.PollUsage(ctx, newQuotas) })
 	response, _ := measureQuery.Call(ctx, g.router, shard.Header{}, &codec.Empty{})
+	directPoll.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for prefix, before := range accountsBefore {
 		polled := g.accounts[prefix]
-		polled.wasPolled = true
 		if measured, isMeasured := response.BytesByPrefix[string(prefix)]; isMeasured {
+			polled.hasMeasurement = true
 			polled.logical.applyMeasurement(measured, before.logical)
 			polled.uploads.applyMeasurement(response.UploadBytesByPrefix[string(prefix)], before.uploads)
 		} else if total, isNew := newTotals[prefix]; isNew {
+			polled.hasMeasurement = true
 			polled.logical.measured, polled.uploads.measured = total.LogicalBytes, total.UploadBytes
 		}
 	}
 }
 
 // resetAccounts keeps an account for exactly the prefixes with a quota. It returns a copy of each, and
-// the quotas whose first poll a save is waiting for.
+// the quotas that an earlier poll or a save has found without a measurement.
 func (g *Guard) resetAccounts() (copies map[core.Path]account, newQuotas core.Policies) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	accounts, copies := map[core.Path]*account{}, map[core.Path]account{}
 	for _, policy := range g.listPolicies().Select((*core.Policy).HasQuota) {
-		if awaited := g.accounts[policy.Prefix]; awaited != nil && !awaited.wasPolled {
+		if awaited := g.accounts[policy.Prefix]; awaited != nil && !awaited.hasMeasurement {
 			newQuotas = append(newQuotas, policy)
 		}
 		accounts[policy.Prefix] = g.getAccount(policy.Prefix)

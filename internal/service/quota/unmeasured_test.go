@@ -1,0 +1,46 @@
+package quota_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/quota"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+func TestNodeThatStartsInAnOutageWaitsForAMeasurement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		first := cluster.Nodes[0]
+		setQuota(t, first, "team/", 100)
+		require.NoError(t, saveBytes(t, first, "team/old", 90))
+		cluster.StopNode(1)
+		cluster.StopNode(2)
+		time.Sleep(30 * time.Second) // The remaining node leads no shard.
+
+		guard := quota.NewGuard(first.Router, listTeamQuota)
+		ctx, cancel := context.WithCancel(t.Context())
+		var poller sync.WaitGroup
+		defer poller.Wait()
+		defer cancel()
+		poller.Go(func() { guard.Run(ctx) })
+		time.Sleep(10 * time.Second)
+		_, isReserved := guard.TryReserve(quota.Charge{Path: "team/new", Size: 11})
+		require.False(t, isReserved)
+
+		require.NoError(t, cluster.StartNode(1))
+		require.NoError(t, cluster.StartNode(2))
+		cluster.WaitUntilReady()
+		time.Sleep(15 * time.Second) // The shards elect leaders.
+		_, err := guard.Reserve(t.Context(), quota.Charge{Path: "team/new", Size: 11})
+		require.ErrorIs(t, err, core.ErrQuotaExceeded)
+		_, err = guard.Reserve(t.Context(), quota.Charge{Path: "team/new", Size: 10})
+		require.NoError(t, err)
+	})
+}
