@@ -49,6 +49,19 @@ func (f retainedRowFixture) trashVersion(path core.Path) {
 	require.NoError(f, f.client.UnlinkPaths(f.Context(), []core.Path{path}))
 }
 
+func (f retainedRowFixture) listTrash() (paths []core.Path) {
+	for cursor := (namespace.TrashCursor{}); ; {
+		page, next, err := f.client.ListTrash(f.Context(), "a", cursor)
+		require.NoError(f, err)
+		for _, trashed := range page {
+			paths = append(paths, trashed.File.Path)
+		}
+		if cursor = next; cursor == (namespace.TrashCursor{}) {
+			return paths
+		}
+	}
+}
+
 // requireSettled returns the number of namespace shards, which must then neither split nor merge.
 func (f retainedRowFixture) requireSettled() int {
 	time.Sleep(15 * time.Second)
@@ -60,11 +73,15 @@ func (f retainedRowFixture) requireSettled() int {
 
 func TestShardWithALargeTrashSplits(t *testing.T) {
 	runRetainedRowTest(t, func(f retainedRowFixture) {
+		var paths []core.Path
 		for index := range retainedRowCount {
-			f.trashVersion(core.Path(fmt.Sprint("a", index)))
+			paths = append(paths, core.Path(fmt.Sprint("a", index)))
+			f.trashVersion(paths[index])
 		}
 		require.GreaterOrEqual(f, f.requireSettled(), retainedRowCount/retainedSplitRows)
+		require.ElementsMatch(f, paths, f.listTrash(), "each entry is in exactly one shard")
 		time.Sleep(retainedRowLifetime)
+		require.Empty(f, f.listTrash())
 		require.Equal(f, 1, f.requireSettled(), "the shards merge once the trash is empty")
 	})
 }
