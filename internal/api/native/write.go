@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"strings"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/wire"
@@ -120,7 +122,8 @@ func (w *preparedWrite) buildLink() volume.LinkRequest {
 	return link
 }
 
-// chooseCopyTarget keeps the content type and the metadata of source, each unless the request sets it.
+// chooseCopyTarget keeps the content type, the user metadata and each stored header of source, unless the request
+// sets it.
 func (w *preparedWrite) chooseCopyTarget(source core.File) (volume.Target, error) {
 	chosen := w.target
 	if w.size != core.UnknownSize && w.size != source.Size {
@@ -132,6 +135,13 @@ func (w *preparedWrite) chooseCopyTarget(source core.File) (volume.Target, error
 	}
 	if chosen.Attributes.Metadata == nil {
 		chosen.Attributes.Metadata = source.Attributes.Metadata
+		return chosen, nil
+	}
+	chosen.Attributes.Metadata = maps.Clone(chosen.Attributes.Metadata) // Another attempt may read another source.
+	for key, value := range source.Attributes.Metadata {
+		if _, isSet := chosen.Attributes.Metadata[key]; !isSet && !strings.HasPrefix(key, storedMetadataPrefix) {
+			chosen.Attributes.Metadata[key] = value
+		}
 	}
 	return chosen, nil
 }
