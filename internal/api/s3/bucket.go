@@ -30,10 +30,8 @@ var unreachableBuckets = []string{"", "-", "v1", "v2"}
 
 // createBucket succeeds for an existing bucket, as S3 does in us-east-1. It ignores the location.
 func (c *call) createBucket() error {
-	if _, err := netip.ParseAddr(c.bucket); err == nil || len(c.bucket) < 3 || len(c.bucket) > 63 ||
-		!bucketNamePattern.MatchString(c.bucket) {
-		return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters",
-			c.bucket)
+	if err := c.validateBucketName(); err != nil {
+		return err
 	}
 	if c.request.ContentLength != 0 { // An upload whose URL lacks a key must not be acknowledged.
 		var configuration struct {
@@ -51,6 +49,18 @@ func (c *call) createBucket() error {
 	}
 	c.writer.Header().Set("Location", "/"+c.bucket)
 	return nil
+}
+
+// validateBucketName accepts any name of a bucket that exists, because a save creates one without this check.
+func (c *call) validateBucketName() error {
+	if _, err := netip.ParseAddr(c.bucket); err != nil && len(c.bucket) >= 3 && len(c.bucket) <= 63 &&
+		bucketNamePattern.MatchString(c.bucket) {
+		return nil
+	}
+	if err := c.checkBucketExists(); err == nil || api.IsTransient(err) {
+		return err
+	}
+	return invalidBucketName.errorf("bucket name %.80q is not a lower-case DNS name of 3 to 63 characters", c.bucket)
 }
 
 // deleteBucket removes only markers, so an object that is saved concurrently keeps the bucket.
