@@ -144,7 +144,7 @@ build on the 32-core VM. *No tier* is 9292a2e with `HotReadRate` raised to 10⁹
 
 All three builds fell behind. The nodes asked for 17 to 35 cores, and the VM's host withheld about five during the two later runs, so these runs do
 not rank the builds. Each had one phase in which over 1% of the deletes failed. The tool did not yet print their error, so the cause is not
-known; the shared SSD was nearly full. Eight nodes at 1.25 saves a second for each disk, with `-ssd-size 4G` on an 8-core VM, moved 6 to
+known; the shared SSD was nearly full, but the generator [probably had no file left](verdicts-writes.md). Eight nodes at 1.25 saves a second for each disk, with `-ssd-size 4G` on an 8-core VM, moved 6 to
 8 MB for each save through three phases without a failure.
 
 SeaweedFS ended with a read-only file system while it encoded this pool, probably because the disk images had filled their memory.
