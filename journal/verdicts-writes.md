@@ -10,7 +10,7 @@ All are a model's. Those without a test come from reading the code.
 | Keyed 412s of saves fill a low reserve | Refuted: the reserve refuses a save before its condition is checked. Failed deletes [did](bugs/refusals-under-a-low-reserve.md). |
 | A duplicate counts the copy of a node that was declared lost | The link names its confirmers, and its leader withholds the acknowledgement if one was removed (`checkConfirmers`). Not reproduced. |
 | Admission omits socket buffers | True, but bounded, and unchanged. With 3,000 stalled uploads, `ss -m` showed at most 127 KiB in a socket and 325 MiB in all. That was gone within 25 s, since a queued request gets 429 after 10 s. `--max-connections` bounds the sum, to 2 GiB by default. Charging it to the queue would refuse all but 1,800 of 5,000 simultaneous uploads at once. A node under a memory cap was not tested. |
-| Over 1% of deletes failed beside a nearly full SSD | Not reproduced: all 4,490 deletes succeeded on three nodes that were full to their reserve, beside 11,857 refused saves, half of them while each node was paused half of the time. The likely cause is the load generator. It fails a delete itself when it has no file left (`errNothingToDelete`). It had 1,400 in reserve, and returns a saved file only after 10 s and the end of its reads. At 60 deletes a second, one read of 13 s exhausts that, and two of those builds had a p99 above 20 s. The runs kept no error to confirm it. |
+| Over 1% of deletes failed beside a nearly full SSD | Not reproduced: all 4,490 deletes succeeded on three nodes that were full to their reserve, beside 11,857 refused saves. For 2,203 of those deletes, each node was paused half of the time. The likely cause is the load generator. It fails a delete itself when it has no file left (`errNothingToDelete`). It had 1,400 in reserve, and returns a saved file only after 10 s and the end of its reads. At 60 deletes a second, one read of 13 s exhausts that, and two of those builds had a p99 above 20 s. The runs kept no error to confirm it. |
 | Repeats across the upgrade from e20d869 differ | True in details that format 3 did not record: `deduplicated` is false, and a copy reports the attributes of the repeat. The status, hash and size are the first attempt's. A move's unfinished delete gets 424, which keeps the source. |
 | A repeated keyed copy gets its recorded 404 although the source now exists | The checker that reports this is wrong. The manual of e20d869 says that a repeat gets the first result "even if the source of a copy has changed since", so the read dates from the first attempt. |
 | `du` counts no directory markers | The checker expects the behavior of e20d869, which another independent test [reported as a bug](bugs/marker-counts.md). That manual promises "files and logical bytes"; markers have no bytes, and `put -r` never counted them. The changelog has the step. |
