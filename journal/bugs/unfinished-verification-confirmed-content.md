@@ -10,8 +10,8 @@ corrupt blobs after 15 s. A host also dropped a verification that had been queue
 **Fix.** A save then asks for the bytes, and the `HEAD` of a blob misses. Callers that can wait get 1 s more for each MiB: a native save by
 hash, and the `HEAD` of a manifest, which ends with 503. Each probe restarts the queue's timeout.
 
-A link after a long verification may be fenced, so its save does not hash again. Two cases still link after the timeout, because blobs were
-just hashed on arrival: the save has waited for their upload, or the entry lists 8 replicas that await a trim.
+A link after a long verification may be fenced, so its save does not hash again. Two exceptions to the timeout were
+[a bug of their own](save-linked-to-unverified-replicas.md).
 
 **Cost.** An S3 client and a batch of hashes upload a duplicate whose hosts need over 15 s. A native save by hash and a writer's
 `HEAD` of a manifest last as long as the hashing. Docker, containerd and BuildKit are exempt from the latter: their pulls would time out, and

@@ -58,10 +58,10 @@ func (r *Repairer) verifyRemaining(ctx context.Context, remaining core.Content) 
 	}
 	for _, results := range r.config.Content.VerifyAll(ctx, blobs, 1, timeout) {
 		for _, verified := range results {
-			switch node := verified.Replicas[0].Node; {
-			case verified.Presence[0] == core.Missing:
+			switch node := verified.Replicas[0].Node; verified.Presence[0] {
+			case core.Missing:
 				return fmt.Errorf("%w: the blob on node %s is damaged", core.ErrPrecondition, node)
-			case verified.Presence[0] == core.Unknown || verified.IsUnverified:
+			case core.Unknown:
 				return fmt.Errorf("%w: node %s has not verified its blob", core.ErrUnavailable, node)
 			}
 		}

@@ -102,6 +102,12 @@ type save struct {
 	entry       index.Entry
 	claimAnswer index.ClaimAnswer
 	probed      redundancy.ProbeResult
+	// firstListing is the content as the index leader first listed it during this save. It has no blobs after a miss, and
+	// is valid only with hasFirstListing.
+	firstListing    core.Content
+	hasFirstListing bool
+	// awaitsVerification means that the save can neither link nor seal before the hosts have hashed their blobs.
+	awaitsVerification bool
 	// isVerified means that a long verification has passed. Its link may be fenced, and so would that of another.
 	isVerified bool
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
@@ -176,15 +182,25 @@ func (s *save) acceptLookup(answer index.ClaimAnswer) step {
 	case answer.Err != nil:
 		return s.fail(answer.Err)
 	case answer.Entry != nil:
+		s.recordListing(*answer.Entry)
 		return s.acceptEntry(*answer.Entry, nil)
 	case answer.IsHeld:
+		s.recordListing(index.Entry{})
 		return stepAwaitClaim
 	case s.source == bytesInBody || s.source == bytesStaged || s.acceptsStaleMiss:
+		s.recordListing(index.Entry{})
 		return s.handleMiss()
 	}
 	// The miss may come from a deposed leader. With a body that costs only an upload, but this save
 	// reports it to a client.
 	return stepRefresh
+}
+
+// recordListing keeps the first answer of the index leader. An entry from the cache would predate the save.
+func (s *save) recordListing(entry index.Entry) {
+	if !s.hasFirstListing {
+		s.firstListing, s.hasFirstListing = entry.ToContent(s.claim.Fingerprint), true
+	}
 }
 
 func (s *save) handleMiss() step {
@@ -227,22 +243,24 @@ func (s *save) acceptRenewal(answer index.Answer) step {
 // acceptProbe precedes the link, because that is a write too: it may replace a good file, and is
 // acknowledged as surviving the loss of any host.
 func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
-	s.probed = probed
-	needsBytes := probed.IsUnverified && !s.hasRecentBlobs()
-	switch {
-	case needsBytes && s.source != bytesStaged:
-		return unconfirmed
-	case needsBytes || !probed.IsDurable(s.config.Members):
-		return stepRecheck
+	if s.probed = probed; len(probed.Unverified) > 0 {
+		s.probed = probed.AcceptUnverified(s.isTrusted)
 	}
-	s.isVerified = s.allowsLongVerification()
-	return s.prepareStoredLink(probed.SelectLocations(core.Present))
+	switch {
+	case s.probed.IsDurable(s.config.Members):
+		s.isVerified = s.allowsLongVerification()
+		return s.prepareStoredLink(s.probed.SelectLocations(core.Present))
+	case len(s.probed.Unverified) == 0:
+	case s.source == bytesOnRequest || s.source == bytesInBody && !s.probed.HasMaxReplicas():
+		return unconfirmed
+	}
+	return stepRecheck
 }
 
-// hasRecentBlobs reports whether the entry lists blobs that were hashed on arrival during this save, or since the last
-// trim. Those need no verification.
-func (s *save) hasRecentBlobs() bool {
-	return s.runCounts[stepSeal]+s.runCounts[stepAwaitSeal]+s.runCounts[stepAwaitClaim] > 0 || s.probed.HasMaxReplicas()
+// isTrusted reports whether the save may link to a blob whose verification has timed out. One that the index has
+// listed during the save was hashed on arrival, and is no older than one that the save could seal.
+func (s *save) isTrusted(blob redundancy.UnverifiedBlob) bool {
+	return s.hasFirstListing && !slices.Contains(s.firstListing.ListLocations(), s.probed.ListLocations()[blob.Index])
 }
 
 // allowsLongVerification reports whether the timeout of stepProbe grows with the size. A client that would wait without
@@ -250,10 +268,11 @@ func (s *save) hasRecentBlobs() bool {
 func (s *save) allowsLongVerification() bool {
 	mayWait := s.claim.Claimant != "" && s.claim.MaxWait == 0 ||
 		s.maxVerificationWait > 0 && s.runCounts[stepAwaitClaim] == 0
-	return s.source == bytesOnRequest && mayWait && probe.EstimateMaxReadDuration(s.size) > 0
+	return (s.source == bytesOnRequest && mayWait || s.awaitsVerification) && probe.EstimateMaxReadDuration(s.size) > 0
 }
 
 func (s *save) acceptRecheck(current index.Answer) step {
+	s.recordListing(current.Entry)
 	switch {
 	case errors.Is(current.Err, core.ErrContentMissing):
 		return stepLookUp // to take the claim
@@ -261,6 +280,13 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return s.acceptEntry(current.Entry, current.Err)
 	case s.probed.CombinePresence() == core.Present && isAuxiliary(s.job.ctx):
 		return s.prepareStoredLink(s.probed.SelectLocations(core.Present))
+	case s.probed.HasMaxReplicas() && len(s.probed.Unverified) > 0:
+		if s.awaitsVerification {
+			return s.fail(fmt.Errorf("%w: %s has %d replicas, which their hosts have not verified in time",
+				core.ErrUnavailable, s.claim.Fingerprint, len(s.probed.Replicas)))
+		}
+		s.awaitsVerification = true
+		return s.acceptEntry(current.Entry, nil)
 	case s.probed.HasMaxReplicas():
 	case s.source == bytesStaged:
 		coverage.Mark("duplicate upload healed its content")

@@ -14,6 +14,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 func delayBlobReads(config *node.Config, delay time.Duration, isSlow func() bool) {
@@ -28,6 +29,7 @@ func delayBlobReads(config *node.Config, delay time.Duration, isSlow func() bool
 // runWithSlowReplicas stores data, and calls test while each read of a blob takes readDelay. coordinator has no replica.
 func runWithSlowReplicas(
 	t *testing.T, data []byte, isCorrupt bool, readDelay time.Duration, test func(c testCluster, coordinator int),
+	options ...nodetest.Option,
 ) {
 	var isSlow atomic.Bool
 	runCluster(t, func(c testCluster) {
@@ -39,7 +41,7 @@ func runWithSlowReplicas(
 		isSlow.Store(true)
 		defer isSlow.Store(false)
 		test(c, others[0])
-	}, disableScrubber, func(config *node.Config) { delayBlobReads(config, readDelay, isSlow.Load) })
+	}, append(options, disableScrubber, func(config *node.Config) { delayBlobReads(config, readDelay, isSlow.Load) })...)
 }
 
 func TestUnfinishedVerificationConfirmsNothing(t *testing.T) {

@@ -21,10 +21,30 @@ type ProbeResult struct {
 	core.Content
 	// Presence has the answer for each of Content.ListLocations.
 	Presence []core.Presence
-	// IsUnverified means that a host, which was asked to read its blob, has only confirmed that it exists.
-	IsUnverified bool
+	// Unverified has the blobs that their hosts were still hashing when the probe ended. They are core.Unknown.
+	Unverified []UnverifiedBlob
 	// StoredSize is that of a replica, or zero if it is unknown.
 	StoredSize int64
+}
+
+// UnverifiedBlob is a blob of which its host has confirmed only that it exists.
+type UnverifiedBlob struct {
+	// Index is that of the blob in Content.ListLocations.
+	Index int
+}
+
+// AcceptUnverified returns r in which the unverified blobs that isTrusted selects are core.Present.
+func (r ProbeResult) AcceptUnverified(isTrusted func(UnverifiedBlob) bool) ProbeResult {
+	accepted := r
+	accepted.Presence, accepted.Unverified = slices.Clone(r.Presence), nil
+	for _, blob := range r.Unverified {
+		if isTrusted(blob) {
+			accepted.Presence[blob.Index] = core.Present
+		} else {
+			accepted.Unverified = append(accepted.Unverified, blob)
+		}
+	}
+	return accepted
 }
 
 // NewProbeResult returns content with the answers that getPresence gives.

@@ -40,7 +40,7 @@ func TestStalledVerificationsLeaveTheirSlotsToOthers(t *testing.T) {
 			c.readDelay.Store(0)
 		}
 		verified := c.nodes[0].Verify(t.Context(), contents[0], 2, 5*time.Second)
-		require.False(t, verified.IsUnverified)
+		require.Empty(t, verified.Unverified)
 		require.Equal(t, []core.Presence{core.Present, core.Present}, verified.Presence)
 	})
 }

@@ -86,7 +86,7 @@ func (p *Prober) Verify(
 }
 
 // VerifyAll is ProbeAll in which, if timeout is not zero, each host hashes its blob before it confirms it. A blob
-// that is still being read after timeout is Present, and sets IsUnverified. A host that does not answer gets
+// that is still being read after timeout is Unknown, and listed in Unverified. A host that does not answer gets
 // SilenceTimeout.
 func (p *Prober) VerifyAll(
 	ctx context.Context, contents []core.Content, requiredHostCount int, timeout time.Duration,
@@ -195,18 +195,14 @@ func (r *round) isVerifying(probe *contentProbe, index int) bool {
 	return isPolled && r.waited < answeredAt+SilenceTimeout
 }
 
-// awaitsVerification reports whether a host is reading a blob of probe. After the timeout, it accepts such blobs.
-func (r *round) awaitsVerification(probe *contentProbe) bool {
+// listUnverified returns the blobs of probe that their hosts are reading.
+func (r *round) listUnverified(probe *contentProbe) (unverified []redundancy.UnverifiedBlob) {
 	for _, index := range probe.silent {
-		if !r.isVerifying(probe, index) {
-			continue
+		if r.isVerifying(probe, index) {
+			unverified = append(unverified, redundancy.UnverifiedBlob{Index: index})
 		}
-		if r.waited < r.verificationTimeout {
-			return true
-		}
-		probe.Presence[index], probe.IsUnverified = core.Present, true
 	}
-	return false
+	return unverified
 }
 
 func (r *round) recordAnswer(answer probeAnswer) {
@@ -232,10 +228,11 @@ func (r *round) recordAnswer(answer probeAnswer) {
 func (r *round) handleTick(waited time.Duration) {
 	isSuspicious := waited >= r.Endpoint.Silence().GetSuspicionDelay()
 	for position, probe := range r.listPending {
-		if r.awaitsVerification(probe) {
+		isVerifying := len(r.listUnverified(probe)) > 0
+		if isVerifying && waited < r.verificationTimeout {
 			continue
 		}
-		if probe.IsUnverified || r.verificationTimeout > 0 && waited >= SilenceTimeout {
+		if isVerifying || r.verificationTimeout > 0 && waited >= SilenceTimeout {
 			r.finishProbe(position)
 			continue
 		}
@@ -277,7 +274,8 @@ func (p *Prober) computeWaitLimit(node core.NodeID, size int64) time.Duration {
 }
 
 func (r *round) finishProbe(position int) {
-	r.probes[position].isFinished = true
+	probe := &r.probes[position]
+	probe.isFinished, probe.Unverified = true, r.listUnverified(probe)
 	r.finished = append(r.finished, position)
 	r.pendingCount--
 }
