@@ -22,8 +22,8 @@ a mount now wait for up to 50 s (`TestWriterHeadWaitsForASlowlyVerifiedLayer`, `
 
 The same test found that one hung read delayed a save for the whole timeout, and that the trim then always kept that replica and failed. A host now
 confirms no blob whose reading has stalled for 15 s, so repair replaces it (`TestReplicaWhoseVerificationHangsIsReplaced`). A third test found that
-16 such readings blocked all others. Up to 128 now give up their slots (`TestStalledVerificationsLeaveTheirSlotsToOthers`), and small blobs that are queued
-behind one count as stalled too (`TestSmallBlobsBehindAStalledOneAreNotAwaited`).
+16 such readings blocked all others. Up to 128 now give up their slots (`TestStalledVerificationsLeaveTheirSlotsToOthers`). Up to 31 small blobs
+that were queued behind one then counted as stalled too, for as long as it hung. They now move to another goroutine (`TestSmallBlobsBehindAStalledOneAreVerified`).
 
 **Open.** Beyond that, or beyond 15 s for Docker, containerd and BuildKit, all pushers still upload (`TestContainerdUploadsNoSlowlyVerifiedLayer`). The surplus is
 trimmed. A claim would not help, because its waiters give up after 25 s. Only an old verdict could answer in time, and that could discard the last intact bytes.

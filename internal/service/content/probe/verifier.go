@@ -64,6 +64,8 @@ type sequence struct {
 	lastProgress atomic.Pointer[time.Time]
 	// queueTimer ends the wait for the slot. Each probe resets it.
 	queueTimer *time.Timer
+	// unread has the members whose reading has not begun. verifier.mu guards it.
+	unread []*verification
 }
 
 func newVerifier(local *blobrpc.Host) *verifier {
@@ -144,7 +146,7 @@ func (v *verifier) startVerifications(request *probeRequest, presence []core.Pre
 // startSequence requires mu.
 func (v *verifier) startSequence(members []*verification, slots *semaphore.Weighted) {
 	queueCtx, cancel := context.WithCancel(v.Group.Context())
-	started := &sequence{queueTimer: time.AfterFunc(verificationQueueTimeout, cancel)}
+	started := &sequence{queueTimer: time.AfterFunc(verificationQueueTimeout, cancel), unread: members}
 	for _, member := range members {
 		member.sequence = started
 	}
@@ -152,7 +154,7 @@ func (v *verifier) startSequence(members []*verification, slots *semaphore.Weigh
 		defer cancel()
 		defer started.queueTimer.Stop()
 		if slots.Acquire(queueCtx, 1) == nil {
-			v.readBlobs(started, members, sync.OnceFunc(func() { slots.Release(1) }))
+			v.readBlobs(started, slots)
 			return
 		}
 		for _, member := range members {
@@ -161,13 +163,15 @@ func (v *verifier) startSequence(members []*verification, slots *semaphore.Weigh
 	})
 }
 
-// readBlobs outlasts its callers, so that damage is marked for repair however large a blob is. It calls releaseSlot
-// when it ends, or earlier if it stalls.
-func (v *verifier) readBlobs(current *sequence, members []*verification, releaseSlot func()) {
+// readBlobs outlasts its callers, so that damage is marked for repair however large a blob is. It releases one of slots
+// when it ends, or earlier if it stalls. A stall also passes the unread blobs to a new sequence.
+func (v *verifier) readBlobs(current *sequence, slots *semaphore.Weighted) {
+	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
 	defer releaseSlot()
 	finished := make(chan struct{})
 	defer close(finished)
 	stallTimer := time.AfterFunc(verificationStallTimeout, func() {
+		v.requeueUnread(current, slots)
 		if v.stalledSlots.TryAcquire(1) {
 			releaseSlot()
 			<-finished
@@ -182,8 +186,27 @@ func (v *verifier) readBlobs(current *sequence, members []*verification, release
 		}
 	}
 	recordProgress()
-	for _, member := range members {
+	for member := v.takeUnread(current); member != nil; member = v.takeUnread(current) {
 		v.recordVerdict(member, classifyError(v.Store.VerifyBlob(v.Group.Context(), member.key, recordProgress)))
+	}
+}
+
+// takeUnread returns the next member of current, or nil.
+func (v *verifier) takeUnread(current *sequence) (next *verification) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(current.unread) > 0 {
+		next, current.unread = current.unread[0], current.unread[1:]
+	}
+	return next
+}
+
+func (v *verifier) requeueUnread(stalled *sequence, slots *semaphore.Weighted) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(stalled.unread) > 0 {
+		v.startSequence(stalled.unread, slots)
+		stalled.unread = nil
 	}
 }
 
