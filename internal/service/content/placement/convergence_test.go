@@ -70,18 +70,31 @@ func newSpaceModel(t *testing.T, seed uint64) *spaceModel {
 		m.publishSpace()
 		content := &modelContent{Content: core.Content{Size: 200_000 << m.random.IntN(9)}, mounts: map[core.NodeID]int{}}
 		content.storedSize = content.Size >> (5 * m.random.IntN(2))
-		content.scheme = m.topology.ChooseScheme(redundancy.Class{StoredSize: redundancy.RoundSize(content.storedSize)})
-		if m.executePlan(content, redundancy.Plan{}) {
+		if m.placeContent(content) {
 			m.contents = append(m.contents, content)
-		} else if content.scheme.IsCoded() {
-			size := core.BlobSize{StoredBytes: redundancy.RoundSize(content.storedSize)}
-			size.IsSmall = content.Size <= spaceModelBlockSize
-			_, err := m.placer.ChooseNodes(content.scheme, size, nil, nil)
-			require.NoError(t, err, "the planner has chosen a code that fits no content of the class")
+		} else {
+			require.False(t, content.scheme.IsCoded(), "the planner has chosen a code that cannot be placed")
 		}
 	}
 	m.publishSpace()
 	return m
+}
+
+// placeContent chooses a scheme as a repair does: by the class, and by the exact size if that code lacks space.
+func (m *spaceModel) placeContent(content *modelContent) bool {
+	class := redundancy.Class{StoredSize: redundancy.RoundSize(content.storedSize)}
+	content.scheme = m.topology.ChooseScheme(class)
+	if isPlaced := m.executePlan(content, redundancy.Plan{}); isPlaced || !content.scheme.IsCoded() {
+		return isPlaced
+	}
+	smallest := core.BlobSize{StoredBytes: class.StoredSize, IsSmall: content.Size <= spaceModelBlockSize}
+	_, err := m.placer.ChooseNodes(content.scheme, smallest, nil, nil)
+	require.NoError(m.t, err, "the planner has chosen a code that fits no content of the class")
+	plan := redundancy.Plan{Action: redundancy.Encode, Scheme: content.scheme}
+	narrower, exists := m.topology.ChooseNarrowerScheme(class, content.storedSize, plan)
+	require.True(m.t, exists, "the planner keeps a code that cannot be placed")
+	content.scheme = narrower
+	return m.executePlan(content, redundancy.Plan{})
 }
 
 func (m *spaceModel) publishSpace() {
