@@ -25,10 +25,17 @@ confirms no blob whose reading has stalled for 15 s, so repair replaces it (`Tes
 16 such readings blocked all others. Up to 128 now give up their slots (`TestStalledVerificationsLeaveTheirSlotsToOthers`). Up to 31 small blobs
 that were queued behind one then counted as stalled too, for as long as it hung. They now move to another goroutine (`TestSmallBlobsBehindAStalledOneAreVerified`).
 
-**Open.** Beyond that, or beyond 15 s for Docker, containerd and BuildKit, all pushers still upload (`TestContainerdUploadsNoSlowlyVerifiedLayer`). The surplus is
-trimmed. A claim would not help, because its waiters give up after 25 s. Only an old verdict could answer in time, and that could discard the last intact bytes.
+**Recent verdicts.** Beyond 50 s, or 15 s for Docker, containerd and BuildKit, every wave of pushers still uploaded. A host now remembers for a minute
+that a verification of 10 s or more found a blob intact. Each request still starts or joins a new one, and only a registry `HEAD` or mount that times out on
+it uses the old verdict (`TestSlowVerificationConfirmsLaterRegistryChecks`, `TestUseOfARecentVerdictRepeatsTheVerification`, `TestRecentVerdictConfirmsNoOtherSave`).
 
-**Rejected.** A 404 for an unverified manifest would fail pulls. Cached verdicts would hide later damage. Repeating the probe of 15 s does not
+The cost is a longer window for unnoticed damage. It was one reading, and is now up to two readings and a minute. A push is skipped wrongly only if so many
+blobs are damaged within that window that the content is lost. Damage to fewer is repaired when the new verification ends.
+
+**Open.** The pushers whose `HEAD` times out before the first verification ends still upload (`TestContainerdUploadsNoSlowlyVerifiedLayer`). The surplus is
+trimmed. A claim would not help, because its waiters give up after 25 s. Any answer but a miss would rest on a verdict of unbounded age.
+
+**Rejected.** A 404 for an unverified manifest would fail pulls. Verdicts without a short lifetime would hide later damage. Repeating the probe of 15 s does not
 end, because the hosts finish in different rounds.
 
 **Tests.** `TestUnfinishedVerificationConfirmsNothing`, `TestSaveByHashWaitsForALongVerification`, `TestWriterHeadConfirmsNoLargeCorruptImage`,

@@ -258,8 +258,12 @@ func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
 }
 
 // isTrusted reports whether the save may link to a blob whose verification has timed out. One that the index has
-// listed during the save was hashed on arrival, and is no older than one that the save could seal.
+// listed during the save was hashed on arrival, and is no older than one that the save could seal. A recent verdict
+// serves only a client that limits its wait, and has not sent its bytes.
 func (s *save) isTrusted(blob redundancy.UnverifiedBlob) bool {
+	if blob.HasRecentVerdict && s.maxVerificationWait > 0 {
+		return true
+	}
 	return s.hasFirstListing && !slices.Contains(s.firstListing.ListLocations(), s.probed.ListLocations()[blob.Index])
 }
 

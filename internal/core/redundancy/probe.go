@@ -31,6 +31,9 @@ type ProbeResult struct {
 type UnverifiedBlob struct {
 	// Index is that of the blob in Content.ListLocations.
 	Index int
+	// HasRecentVerdict means that the previous verification was slow, found the blob intact, and ended within a minute
+	// before this one began.
+	HasRecentVerdict bool
 }
 
 // AcceptUnverified returns r in which the unverified blobs that isTrusted selects are core.Present.

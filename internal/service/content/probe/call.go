@@ -69,7 +69,7 @@ type probeAnswer struct {
 	position, index int
 	presence        core.Presence
 	// isUnverified means that the host is still reading the blob, and must be asked again.
-	isUnverified bool
+	isUnverified, hasRecentVerdict bool
 }
 
 func (p *Prober) getBatchTimeout(queue probeQueue) time.Duration {
@@ -108,6 +108,7 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 			rank, _ := slices.BinarySearchFunc(keys, waiter.key, blob.Key.Compare)
 			answer.presence = response.Presence[rank]
 			_, answer.isUnverified = slices.BinarySearch(response.Unverified, rank)
+			_, answer.hasRecentVerdict = slices.BinarySearch(response.RecentlyVerified, rank)
 		}
 		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
 		if answer.presence == core.Present && !isRegistered {

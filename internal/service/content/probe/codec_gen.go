@@ -97,8 +97,8 @@ func (z *probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
 	for za0001 := range z.Presence {
 		o, err = z.Presence[za0001].MarshalMsg(o)
@@ -113,6 +113,10 @@ func (z *probeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.Unverified[za0002])
 	}
 	o = msgp.AppendString(o, z.BootID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecentlyVerified)))
+	for za0003 := range z.RecentlyVerified {
+		o = msgp.AppendInt(o, z.RecentlyVerified[za0003])
+	}
 	return
 }
 
@@ -183,6 +187,27 @@ func (z *probeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentlyVerified")
+			return
+		}
+		if cap(z.RecentlyVerified) >= int(zb0004) {
+			z.RecentlyVerified = (z.RecentlyVerified)[:zb0004]
+		} else {
+			z.RecentlyVerified = make([]int, zb0004)
+		}
+		for za0003 := range z.RecentlyVerified {
+			z.RecentlyVerified[za0003], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecentlyVerified", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -201,6 +226,6 @@ func (z *probeResponse) Msgsize() (s int) {
 	for za0001 := range z.Presence {
 		s += z.Presence[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Host) + msgp.ArrayHeaderSize + (len(z.Unverified) * (msgp.IntSize)) + msgp.StringPrefixSize + len(z.BootID)
+	s += msgp.StringPrefixSize + len(z.Host) + msgp.ArrayHeaderSize + (len(z.Unverified) * (msgp.IntSize)) + msgp.StringPrefixSize + len(z.BootID) + msgp.ArrayHeaderSize + (len(z.RecentlyVerified) * (msgp.IntSize))
 	return
 }

@@ -23,4 +23,6 @@ type probeResponse struct {
 	Unverified []int
 	// BootID is the blobrpc.Host.BootID of the node that answers.
 	BootID string
+	// RecentlyVerified has those of Unverified that have redundancy.UnverifiedBlob.HasRecentVerdict.
+	RecentlyVerified []int
 }

@@ -31,11 +31,17 @@ type contentProbe struct {
 	locations []core.Location
 	// silent holds the indexes of the locations without an answer.
 	silent []int
-	// unverified holds, for each location that its host is still reading, the round's time of the last such answer.
-	unverified map[int]time.Duration
+	// unverified holds, for each location that its host is still reading, the last such answer.
+	unverified map[int]unverifiedAnswer
 	// hostCount is the number of hosts whose failure would lose the Present blobs, or zero if they are not readable.
 	hostCount  int
 	isFinished bool
+}
+
+type unverifiedAnswer struct {
+	// answeredAt is a value of round.waited.
+	answeredAt       time.Duration
+	hasRecentVerdict bool
 }
 
 // round is one call of ProbeAll.
@@ -177,29 +183,23 @@ func (r *round) newWaiter(position, index int) (probeQueue, probeWaiter) {
 
 // pollVerification asks again for a blob that its host is still reading. The answers to repeated probes arrive
 // together, and cause one poll.
-func (r *round) pollVerification(position, index int) {
-	probe := &r.probes[position]
-	if answeredAt, isPolled := probe.unverified[index]; isPolled && answeredAt == r.waited {
+func (r *round) pollVerification(answer probeAnswer) {
+	probe := &r.probes[answer.position]
+	if last, isPolled := probe.unverified[answer.index]; isPolled && last.answeredAt == r.waited {
 		return
 	}
 	if probe.unverified == nil {
-		probe.unverified = map[int]time.Duration{}
+		probe.unverified = map[int]unverifiedAnswer{}
 	}
-	probe.unverified[index] = r.waited
-	r.queue.Add(r.newWaiter(position, index))
+	probe.unverified[answer.index] = unverifiedAnswer{answeredAt: r.waited, hasRecentVerdict: answer.hasRecentVerdict}
+	r.queue.Add(r.newWaiter(answer.position, answer.index))
 }
 
-// isVerifying reports whether the host of the blob at index has recently answered that it is reading it.
-func (r *round) isVerifying(probe *contentProbe, index int) bool {
-	answeredAt, isPolled := probe.unverified[index]
-	return isPolled && r.waited < answeredAt+SilenceTimeout
-}
-
-// listUnverified returns the blobs of probe that their hosts are reading.
+// listUnverified returns the blobs of probe whose hosts have recently answered that they are reading them.
 func (r *round) listUnverified(probe *contentProbe) (unverified []redundancy.UnverifiedBlob) {
 	for _, index := range probe.silent {
-		if r.isVerifying(probe, index) {
-			unverified = append(unverified, redundancy.UnverifiedBlob{Index: index})
+		if last, isPolled := probe.unverified[index]; isPolled && r.waited < last.answeredAt+SilenceTimeout {
+			unverified = append(unverified, redundancy.UnverifiedBlob{Index: index, HasRecentVerdict: last.hasRecentVerdict})
 		}
 	}
 	return unverified
@@ -212,7 +212,7 @@ func (r *round) recordAnswer(answer probeAnswer) {
 		return
 	}
 	if answer.isUnverified {
-		r.pollVerification(answer.position, answer.index)
+		r.pollVerification(answer)
 		return
 	}
 	probe.silent, probe.Presence[answer.index] = slices.Delete(probe.silent, rank, rank+1), answer.presence
