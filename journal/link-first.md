@@ -17,7 +17,7 @@ found little. The new order links first, and the index learns of the ref through
 
 Routine requests lag by the reclaim delay, at most 12 epochs, and are rounded to half of that. By default
 the floors then rise once a minute, and a lookup stays usable for a minute. The price is that an orphaned
-blob waits 2 to 3 minutes instead of 30 s.
+blob waited 2 to 3 minutes instead of 30 s, until it [got its own request](bugs/orphaned-blobs-outlast-the-documented-time.md).
 
 ## A read that finds no entry
 

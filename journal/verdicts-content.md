@@ -14,7 +14,9 @@ Each came from reading the code or from one unexplained run. Runs are on real pr
 | Each restart of a host restarts an encoding. | True, and no bug | By the code, only a restart of its encoder or of a target does. The replicas stay listed meanwhile, and the promised time counts from a healthy cluster. |
 | A read differed from its file during an encoding. | Not reproduced | 541 slow reads of 30 files were right, while the files were encoded and all 8 nodes were paused a quarter of the time. Each block is hashed before it is sent. |
 | 40 fragments stayed on the SSDs. | Not reproduced | With twelve files of 40 MB on 8 hosts, the SSDs had no blob file 35 s after the last save. |
-| Pending blobs remained 90 s after a storm. | They go with the watermark | After 5,000 saves on paused nodes, 14 blobs that no entry listed went between 140 and 150 s. Rule 2 forbids an earlier removal: a link may still name them. |
+| Pending blobs remained 90 s after a storm. | [Fixed](bugs/orphaned-blobs-outlast-the-documented-time.md) | After 5,000 saves on paused nodes, 14 blobs that no entry listed went between 140 and 150 s. |
+| A save still links after its verification has timed out, if it waited for an upload or the entry lists 8 replicas. | [Fixed](bugs/save-linked-to-unverified-replicas.md) | Both cases were reproduced in tests, with corrupt replicas. |
+| One hung small blob blocks 31 other verifications. | [Fixed](bugs/unfinished-verification-confirmed-content.md) | In a test with one hung read on each of two hosts, none of the other 62 blobs was confirmed. |
 
 ## Gaps in the tests
 

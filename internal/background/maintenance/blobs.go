@@ -86,7 +86,8 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 // selectBelowWatermark returns those of the unlisted blobs that no link can bring to the index anymore.
 // A pending blob that is not due yet comes up again. For any other it returns an error.
 func (s *Service) selectBelowWatermark(ctx context.Context, unlisted []blob.Info) (selected []blob.Info, err error) {
-	dueEpoch := s.config.Watermark.GetDueEpoch()
+	// An unlisted blob is rare, so it may raise the watermark ahead of the routine. The saves that this fences retry.
+	dueEpoch := max(s.config.Watermark.GetDueEpoch(), s.getResolveEpoch())
 	var lastEpoch core.Epoch
 	for _, info := range unlisted {
 		if info.Epoch < dueEpoch {

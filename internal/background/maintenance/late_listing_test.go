@@ -18,7 +18,10 @@ import (
 // Node 0 has lost its blob in a restore. Its fence and its audits have missed the Commit, whose epoch was far ahead.
 func TestSurvivorOfALateCommitRequestsARepair(t *testing.T) {
 	for name, delayCommit := range map[string]func(*nodetest.Cluster) error{
-		"running": func(*nodetest.Cluster) error {
+		"running": func(cluster *nodetest.Cluster) error {
+			for _, other := range []int{0, 2} { // Node 1 would otherwise fence the Commit.
+				cluster.Network.SetBlocked(cluster.Addresses[1], cluster.Addresses[other], true)
+			}
 			time.Sleep(90 * time.Second)
 			return nil
 		},
@@ -46,6 +49,7 @@ func TestSurvivorOfALateCommitRequestsARepair(t *testing.T) {
 				})
 				require.NoError(t, err)
 				require.Equal(t, index.Listed, outcome)
+				cluster.Network.Heal()
 				time.Sleep(time.Minute)
 				entry, err := client.Lookup(t.Context(), key.Fingerprint)
 				require.NoError(t, err)

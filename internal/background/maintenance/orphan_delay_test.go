@@ -2,7 +2,6 @@ package maintenance_test
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -25,12 +23,6 @@ func TestBlobOfAFailedSaveIsRemovedWithinHalfAMinute(t *testing.T) {
 		require.NoError(t, err)
 		start := time.Now()
 		waitForBlobCount(t, cluster, 0)
-		elapsed := time.Since(start)
-		require.Less(t, elapsed, 4*time.Minute)
-		var violation error
-		if elapsed > 30*time.Second {
-			violation = fmt.Errorf("the blob was removed after %v", elapsed)
-		}
-		knownbug.Expect(t, violation)
+		require.LessOrEqual(t, time.Since(start), 30*time.Second)
 	})
 }

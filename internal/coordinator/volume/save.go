@@ -108,7 +108,7 @@ type save struct {
 	hasFirstListing bool
 	// awaitsVerification means that the save can neither link nor seal before the hosts have hashed their blobs.
 	awaitsVerification bool
-	// isVerified means that a long verification has passed. Its link may be fenced, and so would that of another.
+	// isVerified means that a verification has passed. Its link may be fenced, and so might that of another.
 	isVerified bool
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
 	reservation *quota.Reservation
@@ -248,7 +248,7 @@ func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
 	}
 	switch {
 	case s.probed.IsDurable(s.config.Members):
-		s.isVerified = s.allowsLongVerification()
+		s.isVerified = true
 		return s.prepareStoredLink(s.probed.SelectLocations(core.Present))
 	case len(s.probed.Unverified) == 0:
 	case s.source == bytesOnRequest || s.source == bytesInBody && !s.probed.HasMaxReplicas():
