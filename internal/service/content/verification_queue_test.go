@@ -11,9 +11,9 @@ import (
 
 func TestAwaitedVerificationStaysQueued(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
-		contents := make([]core.Content, 17) // one more than a host reads at once
+		contents := make([]core.Content, 257) // one more than a host starts at once
 		for index := range contents {
-			contents[index] = c.saveData(c.generateData(largeSize))
+			contents[index] = c.saveData(c.generateData(4 * testBlockSize))
 		}
 		c.readDelay.Store(int64(2 * time.Second))
 		time.AfterFunc(65*time.Second, func() { c.readDelay.Store(0) })

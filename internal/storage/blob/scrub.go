@@ -155,8 +155,6 @@ func (m *mount) verifyBlocks(
 		return err
 	}
 	defer reader.Close()
-	scratch := buffer.New(m.config.BlockSize)
-	defer scratch.Release()
 	for index := range reader.layout.CountBlocks() {
 		load := disk.Load{Priority: priority, IsSequential: true}
 		if priority == disk.Background {
@@ -165,7 +163,9 @@ func (m *mount) verifyBlocks(
 		if err := reader.prefetchBlock(ctx, index, load); err != nil {
 			return err
 		}
+		scratch := buffer.New(m.config.BlockSize) // for one block, since afterRead may wait long
 		encoded, err := reader.ReadBlock(index, scratch.Data)
+		scratch.Release()
 		if err != nil {
 			return err
 		}

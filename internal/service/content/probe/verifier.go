@@ -17,6 +17,10 @@ import (
 const (
 	// maxConcurrentVerifications applies to small and to large blobs separately, since only the latter wait for disks.
 	maxConcurrentVerifications = 16
+	// maxStartedVerifications bounds those that take turns in these slots, for readingTimeSlice each. A short one then
+	// does not wait for the end of long ones. Each holds an open file.
+	maxStartedVerifications = 256
+	readingTimeSlice        = 250 * time.Millisecond
 	// maxStalledVerifications bounds the stalled readings that leave their slots to others. Each holds a thread.
 	maxStalledVerifications = 128
 	// smallSequenceLength is the number of small blobs that one goroutine reads.
@@ -45,13 +49,24 @@ func EstimateMaxReadDuration(size int64) time.Duration {
 // verifier reads blobs for the probes that ask for it. All that ask for a blob meanwhile share one reading.
 type verifier struct {
 	*blobrpc.Host
-	smallSlots, largeSlots, stalledSlots *semaphore.Weighted
+	smallSlots, largeSlots slotPool
+	stalledSlots           *semaphore.Weighted
 
 	mu      sync.Mutex
 	running map[blob.Key]*verification
 	// recent has the slow verifications that have found their blobs intact within recentVerdictLifetime.
 	recent map[blob.Key]*verification
 }
+
+// slotPool admits sequences in the order of their arrival. One that reads has a slot of both kinds.
+type slotPool struct{ started, reading *semaphore.Weighted }
+
+func newSlotPool() slotPool {
+	return slotPool{semaphore.NewWeighted(maxStartedVerifications), semaphore.NewWeighted(maxConcurrentVerifications)}
+}
+
+// acquireReading needs no context, because the holders end with the node.
+func (p slotPool) acquireReading() { _ = p.reading.Acquire(context.Background(), 1) }
 
 type verification struct {
 	key       blob.Key
@@ -69,7 +84,7 @@ type verification struct {
 
 // sequence is the state of the verifications that one goroutine performs in one slot.
 type sequence struct {
-	// lastProgress is when it got its slot or finished a block. It is nil in the queue.
+	// lastProgress is when it got its slot or finished a block. It is nil while it waits for a slot.
 	lastProgress atomic.Pointer[time.Time]
 	// queueTimer ends the wait for the slot. Each probe resets it.
 	queueTimer *time.Timer
@@ -80,9 +95,7 @@ type sequence struct {
 func newVerifier(local *blobrpc.Host) *verifier {
 	return &verifier{
 		Host: local, running: map[blob.Key]*verification{}, recent: map[blob.Key]*verification{},
-		smallSlots:   semaphore.NewWeighted(maxConcurrentVerifications),
-		largeSlots:   semaphore.NewWeighted(maxConcurrentVerifications),
-		stalledSlots: semaphore.NewWeighted(maxStalledVerifications),
+		smallSlots: newSlotPool(), largeSlots: newSlotPool(), stalledSlots: semaphore.NewWeighted(maxStalledVerifications),
 	}
 }
 
@@ -159,7 +172,7 @@ func (v *verifier) startVerifications(request *probeRequest, presence []core.Pre
 }
 
 // startSequence requires mu.
-func (v *verifier) startSequence(members []*verification, slots *semaphore.Weighted) {
+func (v *verifier) startSequence(members []*verification, slots slotPool) {
 	queueCtx, cancel := context.WithCancel(v.Group.Context())
 	started := &sequence{queueTimer: time.AfterFunc(verificationQueueTimeout, cancel), unread: members}
 	for _, member := range members {
@@ -168,7 +181,7 @@ func (v *verifier) startSequence(members []*verification, slots *semaphore.Weigh
 	v.Group.Go(func() {
 		defer cancel()
 		defer started.queueTimer.Stop()
-		if slots.Acquire(queueCtx, 1) == nil {
+		if slots.started.Acquire(queueCtx, 1) == nil {
 			v.readBlobs(started, slots)
 			return
 		}
@@ -178,27 +191,38 @@ func (v *verifier) startSequence(members []*verification, slots *semaphore.Weigh
 	})
 }
 
-// readBlobs outlasts its callers, so that damage is marked for repair however large a blob is. It releases one of slots
+// readBlobs outlasts its callers, so that damage is marked for repair however large a blob is. It releases its slots
 // when it ends, or earlier if it stalls. A stall also passes the unread blobs to a new sequence.
-func (v *verifier) readBlobs(current *sequence, slots *semaphore.Weighted) {
-	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
-	defer releaseSlot()
+func (v *verifier) readBlobs(current *sequence, slots slotPool) {
+	slots.acquireReading()
+	sliceStart := time.Now()
+	releaseSlots := sync.OnceFunc(func() {
+		slots.reading.Release(1)
+		slots.started.Release(1)
+	})
+	defer releaseSlots()
 	finished := make(chan struct{})
 	defer close(finished)
 	stallTimer := time.AfterFunc(verificationStallTimeout, func() {
 		v.requeueUnread(current, slots)
 		if v.stalledSlots.TryAcquire(1) {
-			releaseSlot()
+			releaseSlots()
 			<-finished
 			v.stalledSlots.Release(1)
 		}
 	})
 	defer stallTimer.Stop()
 	recordProgress := func() {
-		current.lastProgress.Store(new(time.Now()))
-		if stallTimer.Stop() { // It must fire only once.
+		if stallTimer.Stop() { // It must fire only once, and may then have released the slots.
+			if time.Since(sliceStart) >= readingTimeSlice {
+				current.lastProgress.Store(nil)
+				slots.reading.Release(1)
+				slots.acquireReading()
+				sliceStart = time.Now()
+			}
 			stallTimer.Reset(verificationStallTimeout)
 		}
+		current.lastProgress.Store(new(time.Now()))
 	}
 	recordProgress()
 	for member := v.takeUnread(current); member != nil; member = v.takeUnread(current) {
@@ -216,7 +240,7 @@ func (v *verifier) takeUnread(current *sequence) (next *verification) {
 	return next
 }
 
-func (v *verifier) requeueUnread(stalled *sequence, slots *semaphore.Weighted) {
+func (v *verifier) requeueUnread(stalled *sequence, slots slotPool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(stalled.unread) > 0 {
