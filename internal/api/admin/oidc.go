@@ -56,6 +56,9 @@ func (h *Handler) addOIDCRule(r *http.Request) (any, error) {
 	if err := cmp.Or(auth.ValidateName(request.Name), err, ruleErr); err != nil {
 		return nil, err
 	}
+	if slices.Contains([]string{".", "..", "/"}, request.Name) {
+		return nil, fmt.Errorf("%w: name %q is no URL segment, so it could not remove the rule", core.ErrInvalid, request.Name)
+	}
 	if err := oidc.CheckIssuer(r.Context(), rule.Issuer); err != nil {
 		return nil, err
 	}
