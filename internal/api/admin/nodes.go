@@ -88,5 +88,5 @@ func (h *Handler) runFsck(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.config.Fsck.Run(r.Context(), verifyBytes)
+	return h.config.Fsck.RunAndRepair(r.Context(), verifyBytes)
 }
