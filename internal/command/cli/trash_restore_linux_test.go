@@ -65,3 +65,9 @@ func TestTrashRestoreContinuesAfterAnIndexWithoutItsChild(t *testing.T) {
 	requireFailure(t, "trash restore -r --parallel 1 team", "could not restore 1 path")
 	require.Len(t, queries, 1)
 }
+
+func TestTrashRestoreContinuesAfterAnIncompleteImage(t *testing.T) {
+	queries := serveTrashWithError(t, http.StatusServiceUnavailable, "outcome_unknown")
+	requireFailure(t, "trash restore -r --parallel 1 team", "could not restore 1 path")
+	require.Len(t, queries, 1)
+}
