@@ -7,7 +7,7 @@
   rule only with the cluster's enclosing rule, and not with the backup's.
 - **Fix:** A removed rule that keeps all that the enclosing ones keep is restored. If each may delete something that the other keeps,
   the restore applies neither: before any data, it sets a rule on the nested prefix that deletes nothing, and reports it. It does the
-  same for a new rule that must wait for the data, or is left out.
+  same for a new rule that must wait for the data, or is left out, and for a `--prefix` that inherits such a rule.
 - **Cost:** Nothing expires under that prefix until the operator runs the printed command or `retention rm`.
 - **Failed attempts:** Setting the rule if the data was beyond both ages [deleted other data](old-backup-restored-removed-rule.md).
   Exit status 1 with the command left the operator one age to act.

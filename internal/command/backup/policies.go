@@ -68,8 +68,14 @@ func (k policyKind) selectPolicies(policies []policy, prefix string) (selected [
 	if len(inherited) == 0 {
 		return selected
 	}
-	inherited["prefix"], _ = json.Marshal(prefix) // never fails for a string
-	return slices.Insert(selected, 0, inherited)
+	return slices.Insert(selected, 0, inherited.withPrefix(prefix))
+}
+
+// withPrefix returns a copy of p, which must not be nil, for another prefix.
+func (p policy) withPrefix(prefix string) policy {
+	moved := maps.Clone(p)
+	moved["prefix"], _ = json.Marshal(prefix) // never fails for a string
+	return moved
 }
 
 func (p policy) getPrefix() string { return p.getField("prefix") }

@@ -22,8 +22,11 @@ type policyPlan struct {
 	beforeData, afterData []plannedPolicy
 	// existing holds the cluster's policies at the time of the plan, and the suspensions that the restore has set.
 	existing map[policyKind][]policy
-	// selected holds the backup's policies for the prefix of the restore.
+	// scope is the prefix of the restore, and selected holds the backup's policies for it.
+	scope    string
 	selected map[policyKind][]policy
+	// inheritedRule is the backup's rule for scope if that has a shorter prefix, and so is not restored.
+	inheritedRule policy
 	// omitted holds the policies without which the rules that they limit must not be set.
 	omitted []plannedPolicy
 }
@@ -43,7 +46,11 @@ type plannedPolicy struct {
 func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *policyPlan, err error) {
 	scope := max(r.Prefix, summary.Prefix) // one starts with the other
 	selected, existing := map[policyKind][]policy{}, map[policyKind][]policy{}
-	plan = &policyPlan{existing: existing, selected: selected}
+	plan = &policyPlan{existing: existing, scope: scope, selected: selected}
+	rule := findEnclosing(summary.Policies[ruleKind.name], policy{}.withPrefix(scope), "max_age")
+	if rule.getPrefix() != scope && r.isAdmin && !r.mode.SkipsPolicies {
+		plan.inheritedRule = rule
+	}
 	for _, kind := range policyKinds {
 		policies := kind.selectPolicies(removeUsage(summary.Policies[kind.name]), scope)
 		switch {
@@ -55,7 +62,7 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 				len(policies), kind.name))
 		}
 	}
-	if len(selected) == 0 {
+	if len(selected) == 0 && plan.inheritedRule == nil {
 		return plan, nil
 	}
 	for _, kind := range policyKinds {

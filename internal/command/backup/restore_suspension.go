@@ -41,26 +41,48 @@ func (plan *policyPlan) mayEnclose(outer, rule policy) bool {
 		strings.HasPrefix(outer.getPrefix(), enclosing.getPrefix())
 }
 
-// suspendRetention sets the suspensions that the rules of plan.afterData need, and adds them to plan.existing.
+// suspendRetention sets the suspensions that the rules of plan.afterData and plan.inheritedRule need.
 func (r *restorer) suspendRetention(ctx context.Context, plan *policyPlan) error {
 	for _, p := range plan.afterData {
 		if !plan.needsSuspension(p) {
 			continue
 		}
-		current, err := ruleKind.fetchPolicies(ctx, r.remote)
-		if findSamePrefix(current, p.policy) != nil { // It was set since the plan.
-			continue
+		if err := r.setSuspension(ctx, plan, p.policy); err != nil {
+			return err
 		}
-		suspension := newSuspension(p.policy)
-		if err == nil {
-			err = r.remote.CallJSON(ctx, http.MethodPut, ruleKind.route+"?"+suspension.formatQuery(), nil, nil)
-		}
-		if err != nil {
-			return fmt.Errorf("suspend retention under %q before its data is restored: %w", p.getPrefix(), err)
-		}
-		plan.existing[ruleKind] = append(plan.existing[ruleKind], suspension)
-		slices.SortFunc(plan.existing[ruleKind], comparePrefixes)
 	}
+	if plan.inheritedRule == nil {
+		return nil
+	}
+	scoped := plannedPolicy{policy: plan.inheritedRule.withPrefix(plan.scope), kind: ruleKind}
+	enclosing := findEnclosing(plan.existing[ruleKind], scoped.policy, "max_age")
+	if len(enclosing.getPrefix()) >= len(plan.inheritedRule.getPrefix()) || !plan.needsSuspension(scoped) {
+		return nil
+	}
+	if err := r.setSuspension(ctx, plan, scoped.policy); err != nil {
+		return err
+	}
+	r.OnWarning(fmt.Errorf("%q: the cluster lacks the retention rule that this prefix inherits in the backup%s%s",
+		plan.scope, plan.formatSuspensionNote(scoped),
+		plannedPolicy{policy: plan.inheritedRule, kind: ruleKind}.formatCommandHint()))
+	return nil
+}
+
+// setSuspension adds the suspension of rule to the cluster and to plan.existing, unless that prefix has gained a rule.
+func (r *restorer) setSuspension(ctx context.Context, plan *policyPlan, rule policy) error {
+	current, err := ruleKind.fetchPolicies(ctx, r.remote)
+	if findSamePrefix(current, rule) != nil {
+		return nil
+	}
+	suspension := newSuspension(rule)
+	if err == nil {
+		err = r.remote.CallJSON(ctx, http.MethodPut, ruleKind.route+"?"+suspension.formatQuery(), nil, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("suspend retention under %q before its data is restored: %w", rule.getPrefix(), err)
+	}
+	plan.existing[ruleKind] = append(plan.existing[ruleKind], suspension)
+	slices.SortFunc(plan.existing[ruleKind], comparePrefixes)
 	return nil
 }
 

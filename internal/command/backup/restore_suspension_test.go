@@ -107,3 +107,22 @@ func TestRestoreWritesNoDataIfItCannotSuspendRetention(t *testing.T) {
 	require.Error(t, proxied.restoreLatest(options, RestoreMode{}))
 	require.Empty(t, cluster.readState().files)
 }
+
+func TestPrefixBelowAnAbsentRuleIsSuspended(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.saveFile("team/a/1/file", "1")
+	cluster.setPolicies("retention?prefix=team/a/&max_age=1y", "retention?prefix=team/&max_age=2h")
+	options, warnings := newOptions(directoryStore{t.TempDir()})
+	cluster.createBackup(options)
+	options.Prefix = "team/a/1/"
+	requireRules := func(mode RestoreMode, expected ...string) {
+		require.NoError(t, cluster.restoreLatest(options, mode))
+		require.Equal(t, expected, cluster.listRules())
+	}
+	cluster.setPolicies("retention?prefix=team/a/&max_age=1d")
+	requireRules(RestoreMode{}, "team/ 2h", "team/a/ 1d")
+	cluster.deleteResources("/v1/retention?prefix=team/a/")
+	requireRules(RestoreMode{SkipsPolicies: true}, "team/ 2h")
+	requireRules(RestoreMode{}, "team/ 2h", "team/a/1/ 100y")
+	require.Regexp(t, `"team/a/1/".*retention is suspended.*'team/a/' 1y\n`, warnings.String())
+}
