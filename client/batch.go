@@ -46,6 +46,8 @@ type batchWrite struct {
 	headers map[string]string
 	// isHashDeclared means that SHA256 comes from the caller, and so applies to whatever bytes are sent.
 	isHashDeclared bool
+	// hasOtherHash means that the content differs from the declared hash, and so must not be saved by that.
+	hasOtherHash bool
 }
 
 // BatchResult is the outcome of one write. A delete has no SaveResult.
@@ -134,6 +136,7 @@ func (w *batchWrite) setContent(data []byte) {
 	if w.Data, w.Size, w.Proof = data, int64(len(data)), computed.proof; !w.isHashDeclared {
 		w.SHA256 = computed.sha256
 	}
+	w.hasOtherHash = !strings.EqualFold(w.SHA256, computed.sha256)
 }
 
 // estimateSize returns an upper bound for the encoding of the write with its content.

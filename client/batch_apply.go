@@ -39,14 +39,13 @@ func (c *Client) ApplyBatch(ctx context.Context, batch *Batch) ([]BatchResult, e
 		client: c, writes: batch.writes, results: make([]BatchResult, len(batch.writes)), isIndivisible: batch.hasCopy,
 		maxRequestSize: fullBatchSize,
 	}
-	indexes := make([]int, len(batch.writes))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	if batch.contentSize > maxSingleRequestSize && !batch.hasCopy {
-		run.unlinked = indexes
-	} else {
-		run.unsent = indexes
+	sendsHashesFirst := batch.contentSize > maxSingleRequestSize && !batch.hasCopy
+	for index := range batch.writes {
+		if sendsHashesFirst && !batch.writes[index].hasOtherHash {
+			run.unlinked = append(run.unlinked, index)
+		} else {
+			run.unsent = append(run.unsent, index)
+		}
 	}
 	err := c.runWrite(wire.Put, batch.encodedSize, func(write *writeState) error { return run.sendWrites(ctx, write) })
 	for _, index := range append(run.unlinked, run.unsent...) {

@@ -52,7 +52,9 @@ func TestProofOfPossession(t *testing.T) {
 	t.Run("duplicates are not sent", func(t *testing.T) {
 		job := deriveClient(counting)
 		for _, content := range [][]byte{small, large} {
-			for _, options := range []*WriteOptions{nil, {SHA256: formatSHA256(content)}} {
+			for _, options := range []*WriteOptions{
+				nil, {SHA256: formatSHA256(content)}, {SHA256: formatSHA256(content), TrustsSHA256: true},
+			} {
 				for _, source := range []io.Reader{bytes.NewReader(content), bytes.NewBuffer(content)} {
 					result, err := job.Put(ctx, "job/copy", source, options)
 					require.NoError(t, err)
@@ -94,7 +96,8 @@ func TestProofOfPossession(t *testing.T) {
 			require.ErrorIs(t, err, ErrForbidden)
 		}
 		otherBytes := bytes.NewReader(pool[1 : len(small)+1])
-		_, err := job.Put(ctx, "job/declared", otherBytes, &WriteOptions{SHA256: formatSHA256(small)})
+		options := &WriteOptions{SHA256: formatSHA256(small), TrustsSHA256: true} // so that the server decides
+		_, err := job.Put(ctx, "job/declared", otherBytes, options)
 		require.ErrorIs(t, err, ErrHashMismatch)
 	})
 }

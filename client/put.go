@@ -35,6 +35,7 @@ func (c *Client) Put(
 	defer body.removeSpool()
 	if options != nil {
 		body.sha256, body.onProgress = options.SHA256, options.OnProgress
+		body.needsVerification = options.SHA256 != "" && !options.TrustsSHA256
 	}
 	if err = body.loadSource(ctx, source); err == nil {
 		err = c.runWrite(wire.Put, body.size, func(write *writeState) error {
@@ -58,7 +59,8 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 			return err
 		}
 	}
-	if body.sha256 == "" {
+	// The server verifies an upload, but sees no bytes of a save by hash.
+	if body.sha256 == "" || body.needsVerification && body.size > maxSingleRequestSize {
 		if err := body.computeHash(ctx); err != nil {
 			return err
 		}
@@ -78,7 +80,7 @@ func (c *Client) saveBody(ctx context.Context, body *putBody, result *SaveResult
 	return err
 }
 
-// linkBody saves body by hash. With a declared hash, it reads body for a proof only if the token needs one.
+// linkBody saves body by hash. With a trusted hash, it reads body for a proof only if the token needs one.
 func (c *Client) linkBody(ctx context.Context, body *putBody, result *SaveResult, newRequest func() *request) error {
 	sendLink := func() error {
 		link := newRequest()
@@ -120,6 +122,9 @@ type putBody struct {
 	section *io.SectionReader
 	size    int64
 	contentHash
+	// needsVerification means that sha256 is declared, and not trusted.
+	needsVerification bool
+
 	spool      *os.File
 	onProgress func(int64)
 	// buffer holds data. mayBeInUse means that the transport may still read it for an abandoned attempt.
@@ -156,10 +161,14 @@ func (b *putBody) loadSource(ctx context.Context, source io.Reader) (err error) 
 	return err
 }
 
-// computeHash keeps a declared hash, which the server must still compare with the bytes.
+// computeHash keeps a declared hash. It compares that with the bytes if b.needsVerification.
 func (b *putBody) computeHash(ctx context.Context) error {
 	section := cmp.Or(b.section, io.NewSectionReader(bytes.NewReader(b.data), 0, b.size))
 	computed, err := hashSection(ctx, section, b.size)
+	if err == nil && b.needsVerification && !strings.EqualFold(b.sha256, computed.sha256) {
+		return fmt.Errorf("%w: the input has the SHA-256 %s, and not the declared %.64q",
+			ErrHashMismatch, computed.sha256, b.sha256)
+	}
 	b.sha256, b.proof = cmp.Or(b.sha256, computed.sha256), computed.proof
 	return err
 }

@@ -39,8 +39,11 @@ type WriteOptions struct {
 	IfMatch string
 	// IfNoneMatch requires that the path lacks this SHA-256, or for "*" that it does not exist.
 	IfNoneMatch string
-	// SHA256, if known, spares Put a pass over its input. The server verifies it.
+	// SHA256, if not empty, is the expected hash of the input. A save of other bytes fails with ErrHashMismatch.
 	SHA256 string
+	// TrustsSHA256 spares Put a pass over its input. If the cluster has the content that SHA256 names, Put may then
+	// save that as Link does, whatever the input is. Bytes that are sent are still verified.
+	TrustsSHA256 bool
 	// OnProgress, if not nil, receives the offset that an upload of more than 1 MiB has reached.
 	// Calls may be concurrent, and a retry starts again at zero.
 	OnProgress func(offset int64)

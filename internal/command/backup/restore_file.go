@@ -26,7 +26,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *client.File) error {
 func (r *restorer) buildOptions(file *client.File) *client.WriteOptions {
 	options := &client.WriteOptions{
 		SHA256: file.SHA256, Modified: file.Modified, Created: file.Created, RankTime: file.RankTime,
-		IfNoneMatch: "*", Metadata: map[string]string{}, Headers: map[string]string{},
+		TrustsSHA256: true, IfNoneMatch: "*", Metadata: map[string]string{}, Headers: map[string]string{},
 	}
 	// An old backup has no Latin1Headers, but only a conversion can have made its attributes exceed the limit.
 	isConverted := len(file.Latin1Headers) == 0 && measureAttributes(file) > core.MaxAttributesSize

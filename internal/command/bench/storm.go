@@ -41,7 +41,7 @@ func (r *run) newKnownContent(size int64) (*knownContent, error) {
 
 func (k *knownContent) saveDuplicate(ctx context.Context, r *run, f file) error {
 	countUpload := sync.OnceFunc(func() { k.uploadCount.Add(1) })
-	options := client.WriteOptions{SHA256: k.sha256, OnProgress: func(int64) { countUpload() }}
+	options := client.WriteOptions{SHA256: k.sha256, TrustsSHA256: true, OnProgress: func(int64) { countUpload() }}
 	err := k.store.putWithOptions(ctx, r.formatPath(f), r.generator.openContent(f), &options)
 	if err == nil {
 		k.saved.pushFile(f)
