@@ -40,9 +40,20 @@ func parseExclusions(command *cli.Command) (parsed exclusions, _ error) {
 	return parsed, nil
 }
 
+// trimPattern removes what Git ignores in a line of .gitignore: a byte order mark, the line ending, and trailing
+// spaces without a backslash.
+func trimPattern(pattern string) string {
+	line := strings.TrimRight(strings.TrimPrefix(pattern, "\ufeff"), "\r\n")
+	trimmed := strings.TrimRight(line, " ")
+	if backslashCount := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); backslashCount%2 == 1 && trimmed != line {
+		return trimmed + " "
+	}
+	return trimmed
+}
+
 // parsePattern expands the braces first, because each alternative is anchored by its own slashes.
 func parsePattern(pattern string) (parsed exclusions, _ error) {
-	alternatives, err := expandBraces(pattern)
+	alternatives, err := expandBraces(trimPattern(pattern))
 	if err != nil {
 		return nil, err
 	}
