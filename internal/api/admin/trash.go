@@ -97,14 +97,14 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 		Path: file.Path, Attributes: file.Attributes, Precondition: core.Precondition{MustNotExist: needsAbsence},
 		Created: file.GetFirstWrite(), FallbackTrashAge: fallbackTrashAge,
 	}
-	switch current, err := h.namespace.Resolve(ctx, file.Path); {
+	switch current, err := h.resolveStored(ctx, file.Path); {
 	case errors.Is(err, core.ErrNotFound):
 		target.Modified = file.GetRankTime()
 	case err != nil:
 		return nil, err
 	case needsAbsence:
 		return nil, fmt.Errorf("%w: the path exists", core.ErrPrecondition)
-	case keepsRestored && current.File.IsFromTrash:
+	case keepsRestored && current.IsFromTrash:
 		return nil, fmt.Errorf("%w: the path was already restored from the trash", core.ErrPrecondition)
 	}
 	if file.Path.IsHidden() {
@@ -117,6 +117,17 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 	}
 	_ = h.config.Volume.PurgeTrashed(ctx, file.Path, file.Ref) // the entry expires in any case
 	return nil, nil
+}
+
+// resolveStored returns core.ErrNotFound also for a manifest that an unfinished push or restore has only reserved.
+func (h *Handler) resolveStored(ctx context.Context, path core.Path) (core.File, error) {
+	current, err := h.namespace.Resolve(ctx, path)
+	if err != nil {
+		return core.File{}, err
+	} else if oci.IsReservation(current.File) {
+		return core.File{}, core.ErrNotFound
+	}
+	return current.File, nil
 }
 
 // findTrashed takes the parameter path as that of a file, or else as the reference of an image.
@@ -181,7 +192,7 @@ func (h *Handler) purgeNamed(ctx context.Context, name core.Path) (int, error) {
 	if !isManifest {
 		return purgePath(imagePath)
 	}
-	_, err = h.namespace.Resolve(ctx, imagePath)
+	_, err = h.resolveStored(ctx, imagePath)
 	if api.IgnoreNotFound(err) != nil {
 		return 0, err
 	}

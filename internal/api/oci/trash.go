@@ -59,6 +59,9 @@ func RestoreImage(
 	return r.qualifyError(err)
 }
 
+// IsReservation reports whether file only holds the path of a manifest for a push, which may have been abandoned.
+func IsReservation(file core.File) bool { return file.Path.IsHidden() && isPlaceholder(file) }
+
 // restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
 func (r *restoration) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	file, err := r.ensureStored(ctx, manifestDigest)
@@ -120,6 +123,7 @@ func (r repository) purgeVersions(ctx context.Context, file core.File, versions 
 	if len(versions) == 0 {
 		return nil
 	}
+	ctx = context.WithoutCancel(ctx) // Once a version is purged, nothing leads to its pins.
 	memory := admission.NewReservation(ctx)
 	defer memory.Release()
 	g, err := r.loadGeneration(ctx, file, &memory)
