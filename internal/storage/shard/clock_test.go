@@ -94,6 +94,7 @@ func TestWrongMinorityOfClocksChangesNoOrderAndShortensNoAge(t *testing.T) {
 			runCluster(t, nodeCount, nodeCount, func(c *testCluster) {
 				require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
 				c.waitForRecoveredReplicas()
+				time.Sleep(5 * time.Second) // The router learns of both shards.
 				var previous time.Time
 				for range 40 {
 					key := []Key{"a", "z"}[random.IntN(2)]
