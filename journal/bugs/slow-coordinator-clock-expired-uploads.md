@@ -7,7 +7,8 @@
 **Cause.** The coordinator computed the expiry of a lease, session or marker by its own clock. The shard enforces it by a majority's.
 
 **Fix.** The link carries the coordinator's time. If that is over 15 minutes behind the command's, the expiry moves by the difference.
+A smaller lag still shortened the lifetime, so the registry adds the distance between its clock and the namespace's, up to 20 minutes.
 
 **Cost.** One field in the command and one in its result. A node whose clock is ahead still keeps such links for longer.
 
-**Test.** `TestSlowCoordinatorClockShortensNoLifetime`.
+**Tests.** `TestSlowCoordinatorClockShortensNoLifetime`, `TestFrontEndWithASlightlySlowClockShortensNoLease`.

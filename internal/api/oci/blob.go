@@ -25,7 +25,7 @@ func (r repository) getLeasePath(blobDigest digest.Digest) core.Path {
 func (r repository) newLeaseTarget(blobDigest digest.Digest, precondition core.Precondition) volume.Target {
 	return volume.Target{
 		Path:         r.getLeasePath(blobDigest),
-		Attributes:   core.Attributes{Expires: computeExpiry(leaseLifetime)},
+		Attributes:   core.Attributes{Expires: r.computeLeaseExpiry(leaseLifetime)},
 		Precondition: precondition,
 	}
 }

@@ -36,3 +36,16 @@ func TestHeadRenewsThroughAFrontEndWithASlowClock(t *testing.T) {
 		}
 	})
 }
+
+func TestFrontEndWithASlightlySlowClockShortensNoLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readClusterClock := func() time.Time { return time.Now().Add(10 * time.Minute) }
+		cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Clock = readClusterClock })
+		c := testClient{t: t, cluster: cluster, requestCount: &atomic.Int64{}}
+		image := prepareImage(c.withVolume(cluster.Nodes[0].Volume).withToken(auth.AllGrants), "app")
+		r := repository{image.getVolume(), "app"}
+		lease, err := r.volume.Stat(t.Context(), r.getLeasePath(digest.FromBytes(image.layer)))
+		require.NoError(t, err)
+		require.WithinDuration(t, readClusterClock().Add(leaseLifetime), lease.Attributes.Expires.Time(), time.Second)
+	})
+}

@@ -59,7 +59,7 @@ type upload struct {
 }
 
 func (r repository) newUpload(claims map[string]string) *upload {
-	return &upload{repository: r, id: rand.Text(), expires: computeExpiry(uploadLifetime), claims: claims}
+	return &upload{repository: r, id: rand.Text(), expires: r.computeLeaseExpiry(uploadLifetime), claims: claims}
 }
 
 // getSessionPath returns the session's path, which is also the prefix of its chunks.
@@ -170,7 +170,7 @@ func (u *upload) putWholeBlob(ctx context.Context, blobDigest digest.Digest, bod
 	}
 	_, err = u.putRenewingClaims(ctx, volume.PutRequest{
 		Target: volume.Target{Path: u.getLeasePath(blobDigest)}, Body: body, Size: size, Fingerprint: fingerprint,
-		AmendAttributes: func(attributes *core.Attributes) { attributes.Expires = computeExpiry(leaseLifetime) },
+		AmendAttributes: func(attributes *core.Attributes) { attributes.Expires = u.computeLeaseExpiry(leaseLifetime) },
 	})
 	return err
 }
