@@ -203,8 +203,10 @@ func (r *replica) advanceClock() timeEstimate {
 		// After a restart, each shard has only the time of its own last command. Their files are ranked together.
 		estimate.likely = estimate.earliest
 		for _, other := range r.store.listReplicas() {
-			if likely := other.getLikelyTime(); likely <= estimate.latest.Add(maxOrderingLead) {
-				estimate.likely = max(estimate.likely, min(likely, estimate.latest))
+			for _, reached := range []core.Timestamp{other.getLikelyTime(), other.view.Load().state.OrderingTime} {
+				if reached <= estimate.latest.Add(maxOrderingLead) {
+					estimate.likely = max(estimate.likely, min(reached, estimate.latest))
+				}
 			}
 		}
 	}

@@ -78,6 +78,9 @@ func (c *testCluster) applyRandomClockFault(random *rand.Rand, key Key) {
 		}
 		c.waitForRecoveredReplicas()
 		c.crashNode(node)
+		c.waitUntilServed("a")
+		c.waitUntilServed("z")
+		time.Sleep(maxTimeError) // The followers apply the last commands.
 		c.Log("restarted all nodes but", node)
 	case 4:
 		c.waitUntilServed(key)

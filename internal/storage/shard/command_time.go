@@ -24,6 +24,9 @@ func (t *Transaction) OrderingTime() core.Timestamp { return t.time - t.clockLea
 func (r *replica) setProposalTime(proposed *proposal) {
 	estimate, last := r.advanceClock(), r.leadership.lastOrderingTime
 	orderingTime, previous := estimate.likely, cmp.Or(last.time, r.state.OrderingTime)
+	if last.time == 0 && !estimate.isPrecise() {
+		orderingTime++ // It may be the time of another command, from which a restart has continued.
+	}
 	if orderingTime < previous && previous <= estimate.latest.Add(maxOrderingLead) {
 		if orderingTime = previous; time.Since(last.takenAt) >= orderingStepInterval {
 			orderingTime++
