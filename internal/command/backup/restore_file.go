@@ -75,8 +75,9 @@ func measureAttributes(file *client.File) int {
 }
 
 // resolvePrecondition returns saveErr, unless the save may have found an existing path. That is a success if it equals
-// file. A quota can refuse a save before its precondition is checked.
+// file and has its bytes. A quota can refuse a save before its precondition is checked.
 func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, saveErr error) error {
+	lastErr := errUnstable
 	for range maxReadAttempts {
 		isOverQuota := errors.Is(saveErr, client.ErrQuotaExceeded)
 		if !isOverQuota && !errors.Is(saveErr, client.ErrPrecondition) {
@@ -88,8 +89,15 @@ func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, s
 		case errors.Is(err, client.ErrNotFound) && isOverQuota:
 			return saveErr
 		case errors.Is(err, client.ErrNotFound): // deleted since the save
-		case err != nil || difference == "":
+		case err != nil:
 			return err
+		case difference == "":
+			if err = r.confirmContent(ctx, file); !isLost(err) {
+				return err
+			} else if isOverQuota {
+				return fmt.Errorf("the cluster has lost its content: %w", saveErr)
+			}
+			lastErr = fmt.Errorf("%w, and the restore could not replace it: %s", client.ErrCorrupt, err.Error())
 		case !r.mode.Overwrites:
 			return fmt.Errorf("%w: its %s differs", errDiffers, difference)
 		default:
@@ -97,7 +105,32 @@ func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, s
 		}
 		saveErr = r.saveFile(ctx, file, options)
 	}
-	return errUnstable
+	if saveErr == nil {
+		return nil
+	}
+	return lastErr
+}
+
+// confirmContent returns an error that isLost accepts if the cluster lacks the bytes of the existing file.
+// A refused save replaces lost bytes, but its answer does not tell whether that has succeeded.
+func (r *restorer) confirmContent(ctx context.Context, file *client.File) error {
+	if r.canLink { // A save by hash has the hosts verify their copies before it checks the precondition.
+		switch _, err := r.remote.Link(ctx, file.Path, file.SHA256, r.buildOptions(file)); {
+		case errors.Is(err, client.ErrPrecondition):
+			return nil
+		case errors.Is(err, client.ErrContentMissing), !IsRefusal(err):
+			return err
+		}
+	}
+	reader, err := r.remote.Get(ctx, file.Path, nil)
+	if err == nil {
+		defer reader.Close()
+		_, err = io.Copy(io.Discard, reader)
+	}
+	if errors.Is(err, client.ErrNotFound) { // The path was deleted after it had been compared.
+		return nil
+	}
+	return err
 }
 
 // findDifference ignores what this run would not restore.
