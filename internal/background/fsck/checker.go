@@ -89,6 +89,8 @@ type audit struct {
 	isReachable map[core.NodeID]bool
 	// topology is renewed for each page of entries.
 	topology *redundancy.Topology
+	// isHeldAnywhere has those blobs of the current page's unreadable contents that are intact on any node.
+	isHeldAnywhere map[core.BlobID]bool
 	// incomplete has the contents of the current page that lack a listed blob.
 	incomplete      []core.Fingerprint
 	requestsRepairs bool

@@ -24,7 +24,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.topology = a.config.GetTopology()
+		a.topology, a.isHeldAnywhere = a.config.GetTopology(), map[core.BlobID]bool{}
 		probed, isIntact, err := a.probeEntries(ctx, entries)
 		if err != nil {
 			return err
@@ -72,6 +72,9 @@ func (a *audit) probeEntries(
 			return !slices.ContainsFunc(probed[fingerprint].ListLocations(),
 				func(location core.Location) bool { return !isIntact[location.Blob] })
 		})
+		if err := a.findInheritedBlobs(ctx, incomplete, probed, isIntact); err != nil {
+			return nil, nil, err
+		}
 		pending = nil
 		for position, current := range a.index.LookupAll(ctx, incomplete) {
 			fingerprint := incomplete[position]
@@ -85,6 +88,41 @@ func (a *audit) probeEntries(
 		}
 	}
 	return probed, isIntact, nil
+}
+
+// findInheritedBlobs asks all nodes for the blobs of those candidates that are unreadable, and sets a.isHeldAnywhere. A node
+// that has lost its metadata keeps the blobs of its former ID, and replaces them only some minutes after its start.
+func (a *audit) findInheritedBlobs(
+	ctx context.Context, candidates []core.Fingerprint, entries map[core.Fingerprint]*index.Entry,
+	isIntact map[core.BlobID]bool,
+) error {
+	var keys []blob.Key
+	for _, fingerprint := range candidates {
+		if content := entries[fingerprint].ToContent(fingerprint); !isReadable(content, isIntact) {
+			for _, location := range content.ListLocations() {
+				keys = append(keys, blob.Key{Fingerprint: fingerprint, ID: location.Blob})
+			}
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	keysByNode := map[core.NodeID][]blob.Key{}
+	for node := range a.isReachable {
+		keysByNode[node] = keys
+	}
+	found, err := a.findIntactBlobs(ctx, keysByNode)
+	maps.Copy(a.isHeldAnywhere, found)
+	return err
+}
+
+func isReadable(content core.Content, isIntact map[core.BlobID]bool) bool {
+	return core.Present == redundancy.NewProbeResult(content, func(location core.Location) core.Presence {
+		if isIntact[location.Blob] {
+			return core.Present
+		}
+		return core.Missing
+	}).CombinePresence()
 }
 
 func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64) {
@@ -122,11 +160,15 @@ func (a *audit) checkBlobs(
 		report.recordProblem(MissingBlobs, 1, "blob %s of SHA-256 %s on node %s",
 			location.Blob, fingerprint, location.Node)
 	}
-	if probed.CombinePresence() != core.Present {
+	switch {
+	case probed.CombinePresence() == core.Present:
+		a.checkRedundancy(probed, a.topology.ChooseScheme(entry.GetClass()))
+	case isReadable(probed.Content, a.isHeldAnywhere):
+		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a new node has adopted its blobs",
+			fingerprint)
+	default:
 		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)
-		return
 	}
-	a.checkRedundancy(probed, a.topology.ChooseScheme(entry.GetClass()))
 }
 
 // requestRepairs empties a.incomplete. A node cannot mark a blob that its catalog lacks, so only its next audit would
