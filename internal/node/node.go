@@ -85,6 +85,7 @@ func Open(config Config) (*Node, error) {
 	n.startHealthMonitor()
 	n.startLoop(n.advanceEpochs)
 	n.startLoop(n.trackLosses)
+	n.startLoop(n.trackClusterTime)
 	n.startLoop(n.quotas.Run)
 	n.startLoop(n.Volume.SendQueuedReads)
 	n.startLoop(n.wakeOrphanedShards)
@@ -111,7 +112,7 @@ func (n *Node) openControl() error {
 	if err != nil {
 		return err
 	}
-	if n.Mirror, err = control.OpenMirror(n.db, shards, c.Clock); err != nil {
+	if n.Mirror, err = control.OpenMirror(n.db, shards, n.readClusterTime); err != nil {
 		return err
 	}
 	n.Endpoint = rpc.NewEndpoint(stored.Node, c.Transport, n.Mirror, epochs)
@@ -176,7 +177,7 @@ func (n *Node) openServices() (err error) {
 		c.Logger, c.OnFatal
 	c.Shard.HasCurrentMembers, c.Shard.IsExpirySuspended = n.Control.HasLeader, n.Control.IsReclaimSuspended
 	c.Shard.Machines = n.buildMachines()
-	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks())
+	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks(), []shard.Task{startShardTime})
 	if n.Shards, err = shard.Open(c.Shard); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -21,7 +20,8 @@ func (h *Handler) deriveToken(r *http.Request) (any, error) {
 		return nil, err
 	}
 	caller := getToken(r)
-	terms := auth.Terms{Name: cmp.Or(request.Name, caller.Name), Expires: core.NewTimestamp(time.Now().Add(lifetime))}
+	terms := auth.Terms{Name: cmp.Or(request.Name, caller.Name)}
+	terms.Expires = core.NewTimestamp(h.config.Mirror.ReadClock().Add(lifetime))
 	if err := auth.ValidateName(terms.Name); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/prometheus/common/model"
@@ -63,7 +62,7 @@ func (h *Handler) addOIDCRule(r *http.Request) (any, error) {
 		return nil, err
 	}
 	token := auth.NewToken(request.Name, grants)
-	token.Created, token.Rule = core.NewTimestamp(time.Now()), rule
+	token.Created, token.Rule = core.NewTimestamp(h.config.Mirror.ReadClock()), rule
 	h.config.Logger.Info("adding OIDC rule", "token", getToken(r).ID, "target", token.ID, "name", token.Name,
 		"issuer", rule.Issuer, "claims", fmt.Sprintf("%q", rule.Conditions), "allow", fmt.Sprintf("%q", rule.Templates))
 	return describeOIDCRule(&token), h.config.Control.IssueToken(r.Context(), getToken(r).GetStoredID(), token)
@@ -119,7 +118,7 @@ func (h *Handler) exchangeToken(r *http.Request) (any, error) {
 		lifetime = min(lifetime, requested)
 	}
 	terms := auth.Terms{Name: cmp.Or(formatSubject(claims), source.Name)}
-	terms.Expires = core.NewTimestamp(time.Now().Add(lifetime))
+	terms.Expires = core.NewTimestamp(h.config.Mirror.ReadClock().Add(lifetime))
 	if terms.Scopes, err = source.Rule.ExpandScopes(claims); err != nil {
 		return nil, fmt.Errorf("OIDC rule %q: %w", source.Name, err)
 	}

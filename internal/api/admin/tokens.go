@@ -17,7 +17,7 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 	if err := decodeBody(r, &request); err != nil {
 		return nil, err
 	}
-	token, err := buildToken(request, time.Now())
+	token, err := buildToken(request, h.config.Mirror.ReadClock())
 	if err != nil {
 		return nil, err
 	}

@@ -38,3 +38,6 @@ func (s *Service) removeExpiredTokens(ctx context.Context, leader *shard.Leader)
 	}
 	return nil
 }
+
+// ReadClock returns the time by which tokens expire.
+func (m *Mirror) ReadClock() time.Time { return m.clock() }

@@ -1,0 +1,57 @@
+package admin_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
+)
+
+const deriveRequest = `POST /v1/token/derive {"ttl": "5m", "allow": ["read:a/"]}`
+
+func TestOneWrongClockChangesNoTokenExpiry(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		nodeCount := 0
+		runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+			token := auth.NewToken("expiring", auth.AllGrants)
+			token.Expires = core.NewTimestamp(time.Now().Add(10 * time.Minute))
+			require.NoError(t, f.Nodes[1].Control.CreateToken(t.Context(), token))
+			time.Sleep(time.Minute)
+			f.bearer = token.FormatBearer()
+			f.requireCode(http.StatusOK, "GET /v1/tokens")
+
+			f.StopNode(1)
+			f.StopNode(2)
+			f.requireCode(http.StatusOK, deriveRequest)
+			time.Sleep(10 * time.Minute)
+			f.requireCode(http.StatusUnauthorized, deriveRequest)
+		}, func(config *node.Config) {
+			if nodeCount++; nodeCount == 1 {
+				config.Clock = func() time.Time { return time.Now().Add(offset) }
+			}
+		})
+	}
+}
+
+func TestTokenLifetimesStartAtTheTimeOfTheMajority(t *testing.T) {
+	var offset atomic.Int64
+	readClusterClock := func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute)
+		offset.Store(int64(time.Hour)) // time.Now, which the front end has, stays behind.
+		time.Sleep(10 * time.Second)
+		for _, line := range []string{
+			deriveRequest, `POST /v1/tokens {"name": "a", "grants": ["read"], "expires_in": "5m"}`,
+		} {
+			require.WithinDuration(t, readClusterClock().Add(5*time.Minute), fetchJSON[schema.Token](f, line).Expires,
+				2*time.Second, line)
+		}
+	}, func(config *node.Config) { config.Clock = readClusterClock })
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
+)
+
+const (
+	// maxClockError is the difference from the namespace's time up to which the local clock counts as correct.
+	maxClockError      = time.Second
+	clockCheckInterval = 5 * time.Second
+)
+
+// readClusterTime returns the local time, unless the last answer of a namespace leader contradicts it. It never waits.
+func (n *Node) readClusterTime() time.Time {
+	now, _ := n.checkClock()
+	return now
+}
+
+// checkClock is readClusterTime that also reports whether the namespace has confirmed the local clock.
+func (n *Node) checkClock() (now time.Time, isConfirmed bool) {
+	now = n.config.Clock()
+	switch likely, _ := n.Router.EstimateTime(); {
+	case likely == 0:
+		return now, false
+	case now.Sub(likely.Time()).Abs() > maxClockError:
+		return likely.Time(), false
+	}
+	return now, true
+}
+
+// trackClusterTime asks the namespace for its time while the local clock is not confirmed. A node that refuses all tokens
+// might otherwise get no further answer.
+func (n *Node) trackClusterTime(ctx context.Context) {
+	for core.Sleep(ctx, core.ComputeTickDelay(clockCheckInterval)) {
+		if _, isConfirmed := n.checkClock(); !isConfirmed {
+			_, _ = namespace.NewClient(n.Router).ReadTime(ctx, "") // The next check repeats it.
+		}
+	}
+}
+
+// startShardTime is a Task. After a restart, a leader would otherwise answer with the time of its last command.
+func startShardTime(ctx context.Context, leader *shard.Leader) {
+	_, _ = leader.ReadQuorumTime(ctx) // It fails only with the leadership.
+}
