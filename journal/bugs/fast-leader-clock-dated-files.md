@@ -21,8 +21,12 @@ agreement. Messages and the shard's state carry it to the next leader.
 3. For the start of an age, a silent voter's clock kept running. A fast leader that had never heard one voter still misranked its files, and
    so did one that had once seen most clocks ahead, because its bound never fell.
 
+A model's independent test of the fix found two more cases. A leader that was paused for over a minute had no reports left, trusted its own
+clock, and deleted new files. A write between the answers of two followers did not wait for the second, and so expired late.
+
 **Cost.** Two fields in each message and each response, and one in each log entry and in the state. While a clock is wrong, a write to an
-idle shard takes one more round trip, or up to 100 ms more if a voter is also silent. Only in that last case do files still expire late.
+idle shard takes one more round trip, or up to 100 ms more if a voter is silent and not yet suspected. Files still expire late only
+beside a silent voter.
 The first write after a restart of all voters takes that round trip too.
 
 **Tests.** `TestWrongMinorityOfClocksChangesNoOrderAndShortensNoAge` draws leaders, crashes, restarts and offsets from seeds. Single

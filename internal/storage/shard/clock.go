@@ -110,6 +110,7 @@ func (r *replica) setLikelyTime(likely core.Timestamp) {
 
 // clockRange bounds what the clock of a voter shows now, unless that was stepped after its report.
 type clockRange struct {
+	voter            ReplicaID
 	minTime, maxTime core.Timestamp
 	isFresh          bool
 }
@@ -126,12 +127,12 @@ func (r *replica) appendClockRanges(ranges []clockRange, current *state, now cor
 		switch report, isKnown := r.clock.reports[member.ID]; {
 		case member.IsLearner:
 		case member.ID == current.Self:
-			ranges = append(ranges, clockRange{minTime: now, maxTime: now, isFresh: true})
+			ranges = append(ranges, clockRange{voter: member.ID, minTime: now, maxTime: now, isFresh: true})
 		case isKnown && report.echoedTime != 0 && time.Since(report.takenAt) < maxReportTicks*r.store.config.TickInterval:
 			// The time since the echo includes the delay of both messages, and any step of the local clock.
 			minTime := report.extrapolateTime()
 			ranges = append(ranges, clockRange{
-				minTime: minTime, maxTime: max(minTime, report.time+now-report.echoedTime),
+				voter: member.ID, minTime: minTime, maxTime: max(minTime, report.time+now-report.echoedTime),
 				isFresh: max(time.Since(report.takenAt), computeDistance(now, report.echoedTime)) < maxFreshReportAge,
 			})
 		}
@@ -150,7 +151,10 @@ func (r *replica) estimateTime() timeEstimate {
 		minTime, maxTime = min(minTime, known.minTime), max(maxTime, known.maxTime)
 		isUnanimous = isUnanimous && known.agreesWith(now)
 	}
-	if isUnanimous = isUnanimous && len(ranges) > voterCount/2; !isUnanimous {
+	if len(ranges) <= voterCount/2 { // After a long pause, only the likely time can contradict the local clock.
+		minTime, maxTime, isUnanimous = min(minTime, cmp.Or(likely, now)), max(maxTime, likely), false
+	}
+	if !isUnanimous {
 		ranges = slices.DeleteFunc(ranges, func(known clockRange) bool { return !known.isFresh })
 	}
 	estimate := timeEstimate{
@@ -181,19 +185,29 @@ func (r *replica) estimateTime() timeEstimate {
 func (r *replica) refreshClockReports(ctx context.Context) bool {
 	// A new leader also needs the ordering time of its predecessor's last command.
 	current, estimate := r.view.Load(), r.estimateTime()
-	if estimate.isUnanimous || estimate.hasQuorum && current.state.Applied.Term == current.term {
+	if estimate.isUnanimous {
 		return true
 	}
-	if !r.runSubmission(ctx, &submission{}) {
+	if (!estimate.hasQuorum || current.state.Applied.Term != current.term) && !r.runSubmission(ctx, &submission{}) {
 		return false
 	}
 	// The first majority to answer may include a wrong clock.
-	for start := time.Now(); !r.estimateTime().isPrecise() && time.Since(start) < r.store.config.TickInterval; {
+	for start := time.Now(); r.needsFurtherReport() && time.Since(start) < r.store.config.TickInterval; {
 		if !core.Sleep(ctx, reportPollInterval) {
 			return false
 		}
 	}
 	return true
+}
+
+// needsFurtherReport reports whether the estimate is imprecise, and a voter that is alive has no fresh report.
+func (r *replica) needsFurtherReport() bool {
+	current := &r.view.Load().state
+	ranges := r.appendClockRanges(nil, current, core.NewTimestamp(r.store.config.Clock()))
+	return slices.ContainsFunc(current.Descriptor.Replicas, func(member Replica) bool {
+		isFresh := func(known clockRange) bool { return known.voter == member.ID && known.isFresh }
+		return !member.IsLearner && r.store.isAlive(member.Node) && !slices.ContainsFunc(ranges, isFresh)
+	}) && !r.estimateTime().isPrecise()
 }
 
 // advanceClock is estimateTime after refreshClockReports. It makes the likely time continue from the result.

@@ -173,3 +173,40 @@ func TestIdleFollowersReportTheirCorrectedClocks(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderWithoutReportsDoesNotTrustItsOwnClock(t *testing.T) {
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		runCluster(t, 3, 3, func(c *testCluster) {
+			c.moveLeader("a", 1)
+			c.callTimeCommand(timeCommand, "a")
+			r := c.findLeader("a").replica
+			c.setClockOffsets(map[core.NodeID]time.Duration{1: offset})
+			estimate, err := callReplica(c.Context(), r, func() timeEstimate {
+				r.clock.mu.Lock()
+				clear(r.clock.reports) // A long pause after refreshClockReports has this effect.
+				r.clock.mu.Unlock()
+				return r.advanceClock()
+			})
+			require.NoError(c, err)
+			require.Less(c, time.Until(estimate.earliest.Time()), maxTimeError, "files expire early")
+			require.Less(c, time.Since(estimate.latest.Time()), maxTimeError, "an age starts early")
+			require.Less(c, time.Until(estimate.likely.Time()).Abs(), maxTimeError)
+		})
+	}
+}
+
+func TestCommandBetweenTwoReportsStartsNoAgeLate(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.moveLeader("a", 1)
+		c.setClockOffsets(map[core.NodeID]time.Duration{2: time.Hour})
+		c.setLinkBlocked(1, 3, true)
+		time.Sleep(2 * maxFreshReportAge)
+		c.callTimeCommand(timeCommand, "a") // Only the wrong follower has a fresh report.
+		r := c.findLeader("a").replica
+		time.AfterFunc(20*time.Millisecond, func() {
+			c.setLinkBlocked(1, 3, false)
+			r.runSubmission(c.Context(), &submission{})
+		})
+		require.Less(c, time.Until(c.callTimeCommand(ageStartCommand, "a")).Abs(), maxTimeError)
+	})
+}

@@ -39,7 +39,7 @@ func (r *replica) setProposalTime(proposed *proposal) {
 }
 
 // ReadQuorumTime returns a time that the clocks of a majority of the voters have reached, so that a wrong minority
-// expires nothing early. It returns zero while Config.IsExpirySuspended.
+// expires nothing early. It returns zero without their reports, and while Config.IsExpirySuspended.
 func (l *Leader) ReadQuorumTime(ctx context.Context) (core.Timestamp, error) {
 	now, err := l.replica.readEarliestTime(ctx)
 	if isSuspended := l.replica.store.config.IsExpirySuspended; isSuspended != nil && isSuspended() {
@@ -56,7 +56,11 @@ func (r *replica) readEarliestTime(ctx context.Context) (core.Timestamp, error) 
 		if r.leadership == nil {
 			return 0
 		}
-		return r.advanceClock().earliest
+		estimate := r.advanceClock()
+		if !estimate.hasQuorum { // The process was paused, or the reports were slow.
+			return 0
+		}
+		return estimate.earliest
 	})
 }
 
