@@ -17,6 +17,7 @@ const (
 
 // readClusterTime returns the local time, unless the last answer of a namespace leader contradicts it. It never waits.
 func (n *Node) readClusterTime() time.Time {
+	n.wasClockRead.Store(true)
 	now, _ := n.checkClock()
 	return now
 }
@@ -33,11 +34,11 @@ func (n *Node) checkClock() (now time.Time, isConfirmed bool) {
 	return now, true
 }
 
-// trackClusterTime asks the namespace for its time while the local clock is not confirmed. A node that refuses all tokens
-// might otherwise get no further answer.
+// trackClusterTime asks the namespace for its time while the local clock is in use or not confirmed. A node that refuses
+// all tokens might otherwise get no further answer.
 func (n *Node) trackClusterTime(ctx context.Context) {
 	for core.Sleep(ctx, core.ComputeTickDelay(clockCheckInterval)) {
-		if _, isConfirmed := n.checkClock(); !isConfirmed {
+		if _, isConfirmed := n.checkClock(); n.wasClockRead.Swap(false) || !isConfirmed {
 			_, _ = namespace.NewClient(n.Router).ReadTime(ctx, "") // The next check repeats it.
 		}
 	}

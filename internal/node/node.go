@@ -59,6 +59,8 @@ type Node struct {
 	// hasStarted is set once the checks that only a starting node makes have passed.
 	hasStarted atomic.Bool
 	isDraining atomic.Bool
+	// wasClockRead is set by readClusterTime.
+	wasClockRead atomic.Bool
 }
 
 // Open starts the node in config.Directory, which it creates if necessary. An empty node then waits

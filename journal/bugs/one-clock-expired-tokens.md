@@ -8,7 +8,7 @@ expiry from that clock too.
 **Fix.** A node uses the time in its last answer from a namespace leader, if its own clock differs by over 1 s. Authentication still waits
 for no other node.
 
-**Cost.** One query after a start, and one every 5 s while the clock is wrong. After all clocks are stepped, tokens follow within about 10 s.
+**Cost.** One query after a start, and one every 5 s while the node checks tokens or its clock is wrong. After all clocks are stepped, tokens follow within about 10 s.
 
 **Limits.** For the first 5 s after a start, or until a namespace shard answers, the node has only its own clock. That clock also still
 judges the dates of S3 signatures, presigned URLs and OIDC tokens.

@@ -25,6 +25,8 @@ func TestOneWrongClockChangesNoTokenExpiry(t *testing.T) {
 			require.NoError(t, f.Nodes[1].Control.CreateToken(t.Context(), token))
 			time.Sleep(time.Minute)
 			f.bearer = token.FormatBearer()
+			f.sendRequest("GET /v1/tokens") // The node may last have asked while it was the only voter.
+			time.Sleep(10 * time.Second)
 			f.requireCode(http.StatusOK, "GET /v1/tokens")
 
 			f.StopNode(1)
