@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +77,9 @@ func (a *application) applyProposal(data []byte) []result {
 	a.Decode(data, &proposed)
 	a.time, a.clockLead, a.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
 	a.state.logEpoch(proposed.Epoch)
-	a.state.OrderingTime = cmp.Or(a.OrderingTime(), a.state.OrderingTime)
+	if proposed.IsOrdered {
+		a.state.OrderingTime = a.OrderingTime()
+	}
 	results := make([]result, len(proposed.Operations))
 	a.runBatch(func() {
 		for index := range proposed.Operations {

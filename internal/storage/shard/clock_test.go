@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -48,7 +49,7 @@ func (c *testCluster) waitUntilServed(key Key) {
 }
 
 // applyRandomClockFault keeps a majority of the nodes running, and a majority of the clocks correct.
-func (c *testCluster) applyRandomClockFault(random *rand.Rand, key Key) {
+func (c *testCluster) applyRandomClockFault(random *rand.Rand, key Key, lastTimes map[Key]time.Time) {
 	nodeCount, running := len(c.disks), slices.Sorted(maps.Keys(c.stores))
 	switch node := core.NodeID(1 + random.IntN(nodeCount)); random.IntN(6) {
 	case 0, 1:
@@ -78,10 +79,12 @@ func (c *testCluster) applyRandomClockFault(random *rand.Rand, key Key) {
 		}
 		c.waitForRecoveredReplicas()
 		c.crashNode(node)
+		c.Log("restarted all nodes but", node)
+		// A shard keeps its own order at once, and that with the others once their followers have applied their logs.
+		lastTimes[key] = c.checkTimes(random, key, lastTimes[key])
 		c.waitUntilServed("a")
 		c.waitUntilServed("z")
-		time.Sleep(maxTimeError) // The followers apply the last commands.
-		c.Log("restarted all nodes but", node)
+		time.Sleep(maxTimeError)
 	case 4:
 		c.waitUntilServed(key)
 		c.moveLeader(key, running[random.IntN(len(running))])
@@ -98,11 +101,12 @@ func TestWrongMinorityOfClocksChangesNoOrderAndShortensNoAge(t *testing.T) {
 				require.NoError(c, c.findLeader("").Split(c.Context(), "m"))
 				c.waitForRecoveredReplicas()
 				time.Sleep(5 * time.Second) // The router learns of both shards.
-				var previous time.Time
+				lastTimes := map[Key]time.Time{"a": {}, "z": {}}
 				for range 40 {
 					key := []Key{"a", "z"}[random.IntN(2)]
-					c.applyRandomClockFault(random, key)
-					previous = c.checkTimes(random, key, previous)
+					c.applyRandomClockFault(random, key, lastTimes)
+					previous := slices.MaxFunc(slices.Collect(maps.Values(lastTimes)), time.Time.Compare)
+					lastTimes[key] = c.checkTimes(random, key, previous)
 					time.Sleep(maxTimeError)
 				}
 			})
@@ -199,14 +203,31 @@ func TestCommandBetweenTwoReportsStartsNoAgeLate(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		c.moveLeader("a", 1)
 		c.setClockOffsets(map[core.NodeID]time.Duration{2: time.Hour})
-		c.setLinkBlocked(1, 3, true)
-		time.Sleep(2 * maxFreshReportAge)
-		c.callTimeCommand(timeCommand, "a") // Only the wrong follower has a fresh report.
+		c.callTimeCommand(timeCommand, "a")
 		r := c.findLeader("a").replica
-		time.AfterFunc(20*time.Millisecond, func() {
-			c.setLinkBlocked(1, 3, false)
-			r.runSubmission(c.Context(), &submission{})
-		})
+		synctest.Wait()
+		delayed, _ := r.view.Load().state.Descriptor.FindReplica(3)
+		r.clock.mu.Lock()
+		delete(r.clock.reports, delayed.ID) // Only the wrong follower has answered so far.
+		r.clock.mu.Unlock()
+		time.AfterFunc(20*time.Millisecond, func() { r.runSubmission(c.Context(), &submission{}) })
 		require.Less(c, time.Until(c.callTimeCommand(ageStartCommand, "a")).Abs(), maxTimeError)
+	})
+}
+
+func TestEntryOfAnEarlierReleaseSetsNoOrderingTime(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.moveLeader("a", 1)
+		c.callTimeCommand(timeCommand, "a")
+		c.moveLeader("a", 2)
+		r := c.findLeader("a").replica
+		r.postFunction(func() { // Format 3 has the time of the leader's clock.
+			fastTime := core.NewTimestamp(time.Now().Add(time.Hour))
+			r.trackProposal(nil, r.raft.Propose(codec.Encode(&proposal{Time: fastTime, IsSummed: true})) == nil)
+		})
+		c.crashNode(3)
+		c.setClockOffsets(map[core.NodeID]time.Duration{1: time.Hour})
+		time.Sleep(5 * time.Second)
+		require.Less(c, time.Until(c.callTimeCommand(timeCommand, "a")).Abs(), maxTimeError)
 	})
 }

@@ -1942,8 +1942,8 @@ func (z *plannedRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
@@ -1968,6 +1968,7 @@ func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ClockLead")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsOrdered)
 	return
 }
 
@@ -2033,6 +2034,14 @@ func (z *proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOrdered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOrdered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2051,7 +2060,7 @@ func (z *proposal) Msgsize() (s int) {
 	for za0001 := range z.Operations {
 		s += z.Operations[za0001].Msgsize()
 	}
-	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize()
+	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize() + msgp.BoolSize
 	return
 }
 

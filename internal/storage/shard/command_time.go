@@ -32,7 +32,7 @@ func (r *replica) setProposalTime(proposed *proposal) {
 			orderingTime++
 		}
 	}
-	r.leadership.lastOrderingTime, proposed.Time = newTimeSample(orderingTime), orderingTime
+	r.leadership.lastOrderingTime, proposed.Time, proposed.IsOrdered = newTimeSample(orderingTime), orderingTime, true
 	if estimate.latest > orderingTime.Add(clockTolerance) {
 		proposed.Time, proposed.ClockLead = estimate.latest, estimate.latest-orderingTime
 	}

@@ -140,6 +140,8 @@ type proposal struct {
 	IsSummed bool
 	// ClockLead is how far Time may be ahead of the clocks of a majority (command_time.go).
 	ClockLead core.Timestamp
+	// IsOrdered is false before format 4, in which Time may be that of one fast clock.
+	IsOrdered bool
 }
 
 type operation struct {
