@@ -13,6 +13,7 @@ import (
 // buildMachines returns the state machine of each kind of shard, with the work of its leaders.
 func (n *Node) buildMachines() []*shard.Machine {
 	namespaceMachine := namespace.NewMachine(namespace.MachineConfig{
+		GetIndexGeneration:  n.getIndexGeneration,
 		Members:             n.Mirror,
 		GetPolicies:         n.Mirror.GetVersionedPolicies,
 		DeliverAcquisitions: n.Maintenance.DeliverAcquisitions,

@@ -9,6 +9,9 @@ with a lower epoch. As an index leader it could have reclaimed that link's conte
 
 **Fix.** A node forgets the value when it learns of a loss, and the collector when its leadership ends.
 
+A node can ask the lost side's collector again between learning of the loss and of the new shards, so it also forgets the value when its
+shard map shows that collector's replacement (`TestWatermarkIsForgottenWhenItsCollectorIsReplaced`; found by reading).
+
 **Cost.** One more round of reports if a node leads the first namespace shard again.
 
 **Test.** `TestWatermarkOfTheLostSideIsForgotten` failed 12 of 12 runs without either half.

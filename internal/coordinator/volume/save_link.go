@@ -9,6 +9,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/content"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // This file continues save.go with the decisions before and after the link.
@@ -28,6 +29,8 @@ func (s *save) acceptSeal(sealed content.Sealed) step {
 		return s.fail(sealed.Err)
 	}
 	s.entry = index.Entry{Size: s.size, Replicas: sealed.Blobs, LinkEpoch: sealed.Epoch, MD5: s.entry.MD5}
+	indexShard, _ := s.config.Router.Map().Lookup(shard.Index, index.EncodeKey(s.claim.Fingerprint))
+	s.entry.Generation = max(indexShard.Generation, 1) // The commit reaches that shard or a later one.
 	s.prepareLink(namespace.Evidence{Blobs: sealed.Blobs, IsSealed: true})
 	s.result.Deduplicated = false
 	return stepCommit
@@ -38,6 +41,7 @@ func (s *save) prepareLink(evidence namespace.Evidence) {
 	if s.entry.MD5.IsZero() && s.getMD5 != nil {
 		s.entry.MD5 = s.getMD5()
 	}
+	evidence.IndexGeneration = s.entry.Generation
 	file := core.File{
 		Fingerprint: s.claim.Fingerprint, Size: s.entry.Size, Ref: core.NewID[core.RefID](),
 		Attributes: s.target.Attributes, Modified: s.target.Modified, MD5: s.target.sourceMD5,

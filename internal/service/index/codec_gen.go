@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
@@ -53,6 +53,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.StoredSize)
 	o = msgp.AppendUint64(o, z.ClassPartition)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -203,6 +204,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -227,7 +236,7 @@ func (z *Entry) Msgsize() (s int) {
 	} else {
 		s += z.Encoding.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

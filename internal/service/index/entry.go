@@ -50,7 +50,7 @@ func setEntry(tx *shard.Transaction, key shard.Key, entry *Entry) {
 // lag behind it.
 func lookUpEntry(reader *shard.Reader, key shard.Key) (Entry, bool) {
 	entry, exists := getEntry(reader, key)
-	entry.LinkEpoch = reader.LoggedEpoch()
+	entry.LinkEpoch, entry.Generation = reader.LoggedEpoch(), reader.Descriptor().Generation
 	if entry.RefCount == 0 {
 		entry.LinkEpoch = min(entry.LinkEpoch, entry.ReleaseEpoch)
 	}

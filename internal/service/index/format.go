@@ -98,6 +98,8 @@ type Entry struct {
 	StoredSize int64
 	// ClassPartition locates the entry's row in classTable, and is zero if it has none.
 	ClassPartition uint64
+	// Generation is set only in an answer, to that of the shard. LinkEpoch is void once a forced recovery has replaced it.
+	Generation uint64
 }
 
 // MD5Progress is the marshaled state of a crypto/md5 hash after the first Offset bytes of a content.

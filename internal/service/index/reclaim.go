@@ -38,7 +38,7 @@ func applyRenewEntry(tx *shard.Transaction, key shard.Key, _ *codec.Empty) (Entr
 		postponeReclaim(tx, key, &entry)
 		setEntry(tx, key, &entry)
 	}
-	entry.LinkEpoch = tx.LoggedEpoch()
+	entry.LinkEpoch, entry.Generation = tx.LoggedEpoch(), tx.Descriptor().Generation
 	return entry, nil
 }
 

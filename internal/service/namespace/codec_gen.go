@@ -251,8 +251,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -300,6 +300,7 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SenderTime")
 		return
 	}
+	o = msgp.AppendUint64(o, z.IndexGeneration)
 	return
 }
 
@@ -444,6 +445,14 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IndexGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IndexGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -466,7 +475,7 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
-	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.SenderTime.Msgsize()
+	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.SenderTime.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
 // Evidence is what a save knows of the durability of its content.
@@ -12,16 +13,26 @@ type Evidence struct {
 	Blobs []core.Location
 	// IsSealed means that the save has created Blobs, so the index may not list them yet.
 	IsSealed bool
+	// IndexGeneration, if nonzero, is at most that of the index shard which lists Blobs, or is asked to.
+	IndexGeneration uint64
 }
 
 func (r *linkRequest) setEvidence(evidence Evidence) {
 	if evidence.IsSealed {
 		r.Blobs = evidence.Blobs
 	}
+	r.IndexGeneration = evidence.IndexGeneration
 	r.Confirmers = make([]core.NodeID, len(evidence.Blobs))
 	for index, location := range evidence.Blobs {
 		r.Confirmers[index] = location.Node
 	}
+}
+
+// hasReplacedEvidence reports whether the link relies on an index shard that a forced recovery has replaced. The
+// replacement may lack the entry, and no epoch shows that.
+func (c MachineConfig) hasReplacedEvidence(request *linkRequest) bool {
+	return request.IndexGeneration != 0 &&
+		shard.IsReplacement(c.GetIndexGeneration(request.File.Fingerprint), request.IndexGeneration)
 }
 
 // checkConfirmers withholds the acknowledgement of a link that counts on a removed node. Such a node runs

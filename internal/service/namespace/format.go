@@ -74,6 +74,8 @@ type linkRequest struct {
 	FallbackTrashAge time.Duration
 	// SenderTime, if nonzero, is the time on the clock from which the coordinator computed File.Attributes.Expires.
 	SenderTime core.Timestamp
+	// IndexGeneration is that of Evidence. Only the leader reads it, before it proposes the command.
+	IndexGeneration uint64
 }
 
 // Origin is what only the attempt that applies knows about its link. The result keeps it for the other attempts.

@@ -15,6 +15,8 @@ type MachineConfig struct {
 	GetPolicies         PolicySource
 	DeliverAcquisitions shard.Delivery[Acquisition]
 	DeliverReleases     shard.Delivery[Release]
+	// GetIndexGeneration returns the newest known generation of the index shard of a content.
+	GetIndexGeneration func(core.Fingerprint) uint64
 }
 
 // NewMachine returns the namespace state machine.
@@ -36,6 +38,7 @@ func NewMachine(config MachineConfig) *shard.Machine {
 	retireCommand.Handle(machine, applyRetire)
 	linkCommand.Handle(machine, linkWriter{usage}.applyLink)
 	linkCommand.WaitForOutbox(machine)
+	linkCommand.FenceAfterRecovery(machine, config.hasReplacedEvidence)
 	linkCommand.CheckSuccess(machine, config.checkConfirmers)
 	unlinkCommand.Handle(machine, linkWriter{usage}.applyUnlink)
 	unlinkCommand.WaitForOutbox(machine)

@@ -24,21 +24,42 @@ type Tracker struct {
 	namespace namespace.Client
 	epochs    *core.EpochClock
 	lag       core.Epoch
-	// known is a value that the watermark has had. Reset replaces the variable, so that no earlier call can raise it.
-	known atomic.Pointer[atomic.Uint64]
+	shards    *shard.Map
+	// Reset replaces known, so that no earlier call can raise it.
+	known atomic.Pointer[knownWatermark]
+}
+
+// knownWatermark is a value that the watermark has had, by the first namespace shard of generation or a later one.
+type knownWatermark struct {
+	atomic.Uint64
+	generation uint64
 }
 
 // NewTracker returns a Tracker with a lag of 1 to MaxLag epochs.
 func NewTracker(router *shard.Router, lag core.Epoch) *Tracker {
 	t := &Tracker{
 		namespace: namespace.NewClient(router), epochs: router.Endpoint().Epochs(), lag: min(max(lag, 1), MaxLag),
+		shards: router.Map(),
 	}
 	t.Reset()
 	return t
 }
 
 // Reset forgets all past values of the watermark. They may come from shards that a forced recovery has replaced.
-func (t *Tracker) Reset() { t.known.Store(new(atomic.Uint64)) }
+func (t *Tracker) Reset() { t.known.Store(&knownWatermark{generation: t.getCollectorGeneration()}) }
+
+func (t *Tracker) getCollectorGeneration() uint64 {
+	collector, _ := t.shards.Lookup(shard.Namespace, "")
+	return collector.Generation
+}
+
+// getKnown forgets the values of a replaced collector, which a node can still ask after it has learned of the loss.
+func (t *Tracker) getKnown() *knownWatermark {
+	if shard.IsReplacement(t.getCollectorGeneration(), t.known.Load().generation) {
+		t.Reset()
+	}
+	return t.known.Load()
+}
 
 // IsRecent reports whether a link with epoch is unlikely to be fenced.
 func (t *Tracker) IsRecent(epoch core.Epoch) bool {
@@ -49,13 +70,13 @@ func (t *Tracker) IsRecent(epoch core.Epoch) bool {
 func (t *Tracker) GetDueEpoch() core.Epoch {
 	step := max(t.lag/2, 1)
 	lagging := max(t.epochs.Now(), t.lag) - t.lag
-	return max(lagging-lagging%step, core.Epoch(t.known.Load().Load()))
+	return max(lagging-lagging%step, core.Epoch(t.getKnown().Load()))
 }
 
 // WaitUntilAbove raises the watermark, and returns nil once it is above epoch. It waits for as long as
 // a namespace shard, or an index shard for which one has an acquisition, is unavailable.
 func (t *Tracker) WaitUntilAbove(ctx context.Context, epoch core.Epoch) error {
-	for known := t.known.Load(); core.Epoch(known.Load()) <= epoch; known = t.known.Load() {
+	for known := t.getKnown(); core.Epoch(known.Load()) <= epoch; known = t.getKnown() {
 		watermark, err := t.namespace.RaiseWatermark(ctx, max(epoch+1, t.GetDueEpoch()))
 		if err != nil {
 			return fmt.Errorf("raise the watermark above epoch %d: %w", epoch, err)

@@ -43,6 +43,8 @@ type handler struct {
 	allowsSingleVoter bool
 	// checkSuccess, if not nil, can replace the leader's answer to a command that has succeeded.
 	checkSuccess func(payload []byte) error
+	// isFenced, if not nil, keeps the leader from running a command (task_origin.go).
+	isFenced func(payload []byte) bool
 	// findImplied, if not nil, derives the result of a repeated command from the rows (implied_result.go).
 	findImplied func(reader *Reader, command *operation) (result, bool)
 	// impliesSuccess means that only a failure is recorded.

@@ -80,6 +80,7 @@ func (r *replica) executeCommands(ctx context.Context, submitted *submission) bo
 	if r.machine.handlers[submitted.operations[0].Code].waitsForOutbox {
 		r.backlog.waitForCapacity(ctx, r.store.config.MaxOutboxRows)
 	}
+	r.fenceCommands(submitted.operations)
 	if !r.refreshClockReports(ctx) || !r.submitCommands(ctx, submitted) {
 		return false
 	}

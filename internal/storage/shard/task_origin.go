@@ -1,6 +1,10 @@
 package shard
 
-import "context"
+import (
+	"context"
+
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
 
 // A shard that a forced recovery has replaced can keep a quorum on hosts that joined the lost side. Its tasks would
 // deliver the effects of that fork, such as the releases of its deletes, to the current shards. Each request of a Task
@@ -33,5 +37,29 @@ func (s *Store) findReplacement(origin *taskOrigin) (Descriptor, bool) {
 		return Descriptor{}, false
 	}
 	owner, _ := s.shards.Lookup(origin.Kind, origin.Start)
-	return owner, owner.Generation >= origin.Generation+minReplacementGap
+	return owner, IsReplacement(owner.Generation, origin.Generation)
+}
+
+// IsReplacement reports whether a forced recovery lies between two generations of the shards of one key.
+func IsReplacement(generation, earlierGeneration uint64) bool {
+	return generation >= earlierGeneration+minReplacementGap
+}
+
+// FenceAfterRecovery registers isFenced, which runs only on a leader that knows of a lost node. After true, the command
+// gets the result of an earlier attempt, or core.ErrFenced. It may depend on state outside the shard.
+func (c Command[Request, Response]) FenceAfterRecovery(machine *Machine, isFenced func(*Request) bool) {
+	machine.handlers[c.code].isFenced = func(payload []byte) bool {
+		var request Request
+		return codec.Decode(payload, codec.AsMessage(&request)) == nil && isFenced(&request)
+	}
+}
+
+func (r *replica) fenceCommands(commands []operation) {
+	isFenced := r.machine.handlers[commands[0].Code].isFenced
+	if isFenced == nil || len(r.store.endpoint.Losses().ListNodes()) == 0 {
+		return
+	}
+	for index := range commands {
+		commands[index].IsResultQuery = commands[index].IsResultQuery || isFenced(commands[index].Payload)
+	}
 }
