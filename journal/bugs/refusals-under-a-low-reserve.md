@@ -30,4 +30,7 @@ delete of the absent file with the tree's name. It now skips that delete, and ke
 **Cost.** Beyond the budget, one query for each delete. Refusals with keys of 7 days hold the budget for that long.
 
 **Tests.** `TestRecordedRefusalsLeaveTheReserveToDeletes`, `TestFailedDeletesLeaveTheReserveToOtherDeletes`,
-`TestTrashIsRestoredUnderALowReserve`, `TestRefusalIsFinalUnlessItsCodeSaysOtherwise`, `TestOutcomesOfInterleavedWrites`.
+`TestTrashIsRestoredUnderALowReserve`, `TestOutcomesOfInterleavedWrites`.
+
+**Open.** The code makes the answer true, but the repeat still does not get the first result. It applies at most once. In e20d869 that was true of every 507.
+`TestRefusalBeyondTheBudgetStaysRefused` checks both codes, and is expected to fail at the repeat.

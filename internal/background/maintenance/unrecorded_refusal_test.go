@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,9 +12,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
-func TestRefusalIsFinalUnlessItsCodeSaysOtherwise(t *testing.T) {
+func TestRefusalBeyondTheBudgetStaysRefused(t *testing.T) {
+	var violation error
 	runWithSpace(t, 3, nil, func(t *testing.T, c *spaceCluster) {
 		files, expires := c.Nodes[0].Volume, core.NewTimestamp(time.Now().Add(2*time.Hour))
 		buildTarget := func(key string) volume.Target {
@@ -37,9 +40,16 @@ func TestRefusalIsFinalUnlessItsCodeSaysOtherwise(t *testing.T) {
 		requireRefusal("late", "no_space_unrecorded")
 
 		c.setFreeBytes(capacityBytes/2, 0, 1, 2)
-		for key, expected := range map[string]error{"early": core.ErrNoSpace, "late": nil} {
+		repeatSave := func(key string) error {
 			_, err := files.Put(t.Context(), volume.PutRequest{Target: buildTarget(key), Body: strings.NewReader("")})
-			require.ErrorIs(t, err, expected, key)
+			return err
+		}
+		require.ErrorIs(t, repeatSave("early"), core.ErrNoSpace)
+		if err := repeatSave("late"); err == nil {
+			violation = errors.New("the repeat of a refused save succeeded")
+		} else {
+			require.ErrorIs(t, err, core.ErrNoSpace)
 		}
 	})
+	knownbug.Expect(t, violation)
 }
