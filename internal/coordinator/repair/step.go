@@ -191,7 +191,7 @@ func (s *step) addReplica(ctx context.Context, plan redundancy.Plan) (isDone boo
 	}
 	// The copy may have taken long, or found a source damaged, so verify again.
 	probed := s.verifyBlobs(ctx, extended, false)
-	return s.relistContent(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
+	return s.relistExtended(ctx, extended, s.GetTopology().PlanStep(probed, s.target, s.evacuated), epoch)
 }
 
 func (s *step) addFragments(ctx context.Context, source core.Content, plan redundancy.Plan) (isDone bool, _ error) {
@@ -211,7 +211,20 @@ func (s *step) addFragments(ctx context.Context, source core.Content, plan redun
 	if !topology.CanReplaceFragments(plan, added, probed) {
 		return false, fmt.Errorf("%w: distinct hosts did not confirm %d new fragments", core.ErrUnavailable, len(added))
 	}
-	return s.relistContent(ctx, extended, topology.PlanStep(probed, s.target, 0), epoch)
+	return s.relistExtended(ctx, extended, topology.PlanStep(probed, s.target, 0), epoch)
+}
+
+// relistExtended is relistContent after a step that has added blobs. If that would unlist more than were added, and keep
+// old ones that nobody has hashed, it leaves the surplus to a redundancy.Trim. Hashing now would outlast the new blobs.
+func (s *step) relistExtended(
+	ctx context.Context, extended core.Content, plan redundancy.Plan, epoch core.Epoch,
+) (isDone bool, _ error) {
+	listed, remaining := s.stored.ListLocations(), plan.TrimContent(extended).ListLocations()
+	keepsOldBlobs := len(core.SubtractLocations(remaining, listed)) < len(remaining)
+	if keepsOldBlobs && len(remaining) < len(listed) {
+		plan.Keep = nil
+	}
+	return s.relistContent(ctx, extended, plan, epoch)
 }
 
 // relistContent lists the blobs of verified, less those that the plan for them finds surplus.
