@@ -16,6 +16,8 @@ Each came from reading the code or from one unexplained run. Runs are on real pr
 | 40 fragments stayed on the SSDs. | Not reproduced | With twelve files of 40 MB on 8 hosts, the SSDs had no blob file 35 s after the last save. |
 | Pending blobs remained 90 s after a storm. | [Fixed](bugs/orphaned-blobs-outlast-the-documented-time.md) | After 5,000 saves on paused nodes, 14 blobs that no entry listed went between 140 and 150 s. |
 | A save still links after its verification has timed out, if it waited for an upload or the entry lists 8 replicas. | [Fixed](bugs/save-linked-to-unverified-replicas.md) | Both cases were reproduced in tests, with corrupt replicas. |
+| A repair's copy trims surplus blobs without a verification. | [Fixed](bugs/copy-trimmed-intact-surplus.md) | In a test, a corrupt replica stayed listed and the intact one beside it was dropped. |
+| A hung read under `--data` blocks the mover, the compressor or the scrubber. | [Fixed](bugs/hung-read-stopped-erasure.md) | Reproduced in tests for the mover and a verifying audit, whose reads the compressor and the scrubber share. By the code, a `Delete` waits for none of them. |
 | One hung small blob blocks 31 other verifications. | [Fixed](bugs/unfinished-verification-confirmed-content.md) | In a test with one hung read on each of two hosts, none of the other 62 blobs was confirmed. |
 
 ## Gaps in the tests

@@ -47,6 +47,8 @@ type mount struct {
 	// extentLock is held across an erasure or compaction, and on a disk across every change to an extent.
 	// It precedes segmentLog.lock and catalogLock.
 	extentLock ioLock
+	// stalledBlobs have a read of a timedFile that has timed out, and is still running.
+	stalledBlobs keySet
 	// garbageAdded wakes the collector.
 	garbageAdded chan struct{}
 	// queuedMoveCount is the number of files that the mover has yet to take. It may be too high until its next scan.

@@ -38,7 +38,7 @@ func (m *mount) openSource(b storedBlob) (reader *Reader, err error) {
 		err = m.checkCopy(b)
 	}
 	if err == nil {
-		reader, err = m.openCopy(b)
+		reader, err = m.openTimedCopy(b)
 	}
 	if isMissing(err) {
 		return nil, m.markMissing(b)

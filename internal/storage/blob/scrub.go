@@ -126,7 +126,12 @@ func (t *mountTable) VerifyBlob(ctx context.Context, key Key, recordProgress fun
 // verifyBlob reads every block of a blob, wherever it is now, and calls afterRead with the size of each.
 func (t *mountTable) verifyBlob(ctx context.Context, key Key, afterRead func(b storedBlob, size int) error) error {
 	_, err := t.accessBlob(key, func(m *mount, b storedBlob) error {
-		return m.verifyBlocks(ctx, b, disk.Background, func(size int) error { return afterRead(b, size) })
+		reader, err := m.openTimedCopy(b)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		return m.verifyReader(ctx, reader, disk.Background, func(size int) error { return afterRead(b, size) })
 	})
 	return err
 }
@@ -146,7 +151,6 @@ func (m *mount) hasIntactBlocks(ctx context.Context, b storedBlob) bool {
 	return m.verifyBlocks(ctx, b, disk.Background, func(int) error { return ctx.Err() }) == nil
 }
 
-// verifyBlocks expects, in the background, that the blobs after b are read next.
 func (m *mount) verifyBlocks(
 	ctx context.Context, b storedBlob, priority disk.Priority, afterRead func(size int) error,
 ) error {
@@ -155,6 +159,13 @@ func (m *mount) verifyBlocks(
 		return err
 	}
 	defer reader.Close()
+	return m.verifyReader(ctx, reader, priority, afterRead)
+}
+
+// verifyReader expects, in the background, that the blobs after that of reader are read next.
+func (m *mount) verifyReader(
+	ctx context.Context, reader *Reader, priority disk.Priority, afterRead func(size int) error,
+) error {
 	for index := range reader.layout.CountBlocks() {
 		load := disk.Load{Priority: priority, IsSequential: true}
 		if priority == disk.Background {

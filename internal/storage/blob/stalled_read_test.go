@@ -1,0 +1,78 @@
+package blob
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// hangReads blocks each read that starts in the first bytes of the blob of key, until resume is called.
+func (f *fixture) hangReads(key Key) (resume func()) {
+	path, offset := f.locateBlob(key)
+	resumed := make(chan struct{})
+	f.setInterceptor(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == path && op.Offset >= offset-headerSize && op.Offset <= offset {
+			<-resumed
+		}
+		return nil
+	})
+	return func() { close(resumed) }
+}
+
+// requireAuditEnds returns the error of an audit that must end within a minute.
+func (f *fixture) requireAuditEnds(verifiesBytes bool) error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.Audit(f.t.Context(), verifiesBytes)
+		result <- err
+	}()
+	time.Sleep(time.Minute)
+	require.Len(f.t, result, 1, "the audit has not returned")
+	return <-result
+}
+
+func TestHungReadOfACompactionStopsNoErasure(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := f.addBlobs(10, smallSize)
+		func() {
+			defer f.hangReads(keys[0])()
+			require.NoError(t, f.Delete(keys[1:]))
+			time.Sleep(time.Minute)
+			require.NoError(t, f.Delete([]Key{f.addBlob(smallSize)}))
+			time.Sleep(20 * time.Second)
+			require.Zero(t, f.GetUsage().GarbageBytes)
+			require.NoError(t, f.requireAuditEnds(false))
+		}()
+		f.requireErasure()
+		require.Equal(t, keys[:1], f.requireConsistent())
+	})
+}
+
+func TestHungReadOfAMoveStopsNoOtherMove(t *testing.T) {
+	runWithDisks(t, func(t *testing.T, f *fixture) {
+		keys := f.addBlobs(4, largeSize)
+		func() {
+			defer f.hangReads(keys[0])()
+			require.NoError(t, f.Confirm(keys))
+			time.Sleep(2 * time.Minute)
+			for index, key := range keys {
+				require.Equal(t, index == 0, f.isInDirectory(key, testDirectory))
+			}
+			require.NoError(t, f.requireAuditEnds(false))
+		}()
+		waitForDisks()
+		require.False(t, f.isInDirectory(keys[0], testDirectory))
+		f.requireReadable(keys...)
+	})
+}
+
+func TestHungReadFailsAVerifyingAuditAndMarksNothing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := f.addBlob(largeSize)
+		defer f.hangReads(key)()
+		require.ErrorContains(t, f.requireAuditEnds(true), "has not returned")
+		require.NoError(t, f.CheckPresence(key))
+	})
+}

@@ -1,0 +1,18 @@
+# One hung read stopped all erasure on a node
+
+**Found by** a model's independent test with a file system that hangs on one sector.
+
+**Symptom.** A compaction met a small blob whose read hung. Deleted files then stayed on that node, and `fsck` and its audits never returned.
+
+**Cause.** The compaction read without a timeout while it held the lock that erasure and audits need. The mover held a disk's lock in the same way,
+and the compressor, the scrubber and `fsck --verify` each blocked themselves.
+
+**Fix.** These reads under `--data` time out after 30 s, and the blob is avoided until the read returns. The collector then erases in place, the mover and the
+scrubber continue with other blobs, and a verifying audit fails with the blob's name. The blob is not marked as corrupt, because a compaction would
+then overwrite a copy that may be intact.
+
+**Cost.** A goroutine and a copy in memory for each such read. While a segment that is due has a hung blob, the node compacts none with it.
+
+**Limits.** The reads that open a file, such as that of a fragment's trailer, have no timeout. The hung blob is replaced only if a save verifies it.
+
+**Tests.** `TestHungReadOfACompactionStopsNoErasure`, `TestHungReadOfAMoveStopsNoOtherMove`, `TestHungReadFailsAVerifyingAuditAndMarksNothing`.
