@@ -43,7 +43,7 @@ func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
 }
 
 // RemoveMember removes a draining or dead member permanently. It fails with core.ErrPrecondition while
-// a shard or an index entry still lists a replica on it. It can be repeated.
+// a shard or an index entry still lists a replica on it, or it may have inherited blobs. It can be repeated.
 func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if err := n.Mirror.Refresh(ctx); err != nil {
 		return err
@@ -55,7 +55,7 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if member.Role == core.Removed {
 		return n.banFormerMember(ctx, id)
 	}
-	if err := n.checkUnreferenced(ctx, id); err != nil {
+	if err := n.checkRemovable(ctx, id); err != nil {
 		return err
 	}
 	if member.Role != core.Retiring {
@@ -109,6 +109,10 @@ func (n *Node) checkUnreferenced(ctx context.Context, id core.NodeID) error {
 			}
 		}
 	}
+	return n.checkBlobsUnlisted(ctx, id)
+}
+
+func (n *Node) checkBlobsUnlisted(ctx context.Context, id core.NodeID) error {
 	for blobs, err := range index.NewClient(n.Router).ListNodeBlobs(ctx, id) {
 		if err != nil {
 			return err
@@ -203,7 +207,7 @@ func (n *Node) removeRetiredMembers(ctx context.Context, members []core.Member) 
 		if !isRetiring(member) {
 			continue
 		}
-		err := n.checkUnreferenced(ctx, member.ID)
+		err := n.checkRemovable(ctx, member.ID)
 		if err == nil {
 			err = n.Control.SetRole(ctx, member.ID, core.Removed)
 		}

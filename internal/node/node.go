@@ -81,6 +81,7 @@ func Open(config Config) (*Node, error) {
 	checkLossMethod.Handle(n.Endpoint, n.serveCheckLoss)
 	clearLossMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveClearLoss))
 	refreshMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveRefresh))
+	checkAdoptionMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveCheckAdoption))
 	setDiskRoleMethod.Handle(n.Endpoint, core.GuardHandler(n.group, n.serveSetDiskRole))
 	locateMethod.Handle(n.Endpoint, n.locateProcess)
 	n.startLoop(func(ctx context.Context) { n.Control.Run(ctx, n.Shards) })

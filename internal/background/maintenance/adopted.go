@@ -3,7 +3,9 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,27 @@ import (
 
 // maxConcurrentAdoptions bounds the adopted blobs that are looked up or copied at a time.
 const maxConcurrentAdoptions = 16
+
+// CheckAdoption returns core.ErrPrecondition while the disks may hold an intact adopted blob that is not resolved.
+func (s *Service) CheckAdoption(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if s.config.Blobs.WaitForAdoption(ctx) != nil {
+		return fmt.Errorf("%w: node %s is still scanning its disks; retry later", core.ErrPrecondition, s.self)
+	}
+	isUnresolved := func(info blob.Info) bool { return info.Epoch == blob.UnknownEpoch && !info.Corrupt }
+	return VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
+		switch {
+		case !slices.ContainsFunc(infos, isUnresolved):
+			return nil
+		case s.config.IsReclaimSuspended():
+			return fmt.Errorf("%w: node %s has found blobs on its disks that may be the last copies; "+
+				"run `dedupvol recover resume` first", core.ErrPrecondition, s.self)
+		}
+		return fmt.Errorf("%w: node %s has found blobs on its disks that may be the last copies; "+
+			"retry when they have moved", core.ErrPrecondition, s.self)
+	})
+}
 
 // resolveAdoptedBlobs resolves the blobs that the store found on its disk without a catalog row. Their
 // epochs are lost, so the caller must have fenced the commands for all blobs sealed before this start.
@@ -65,9 +88,9 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 	return errors.Join(err, s.resolveBlobs(ctx, infos))
 }
 
-// replaceInheritedBlob handles a local blob that stored lists under another node: the ID that this
-// directory had before it lost its metadata. No reader looks for the blob here, but it may be the last
-// copy. It is therefore the source of new replicas, and is removed once the listed ones are durable (rule 9).
+// replaceInheritedBlob handles a local blob that stored omits, or lists under another node: the ID that this
+// directory had before it lost its metadata. No reader looks for the blob here, but it may be the
+// last copy. It is therefore the source of new replicas, and is removed once the listed ones are durable (rule 9).
 func (s *Service) replaceInheritedBlob(ctx context.Context, key blob.Key, stored core.Content) error {
 	for range redundancy.MinReplicaCount + 1 {
 		probed := repair.ProbeDurability(ctx, s.config.Content, stored)

@@ -1,0 +1,17 @@
+# `node remove` released a node that had the last copies of its former ID
+
+**Found by** a model's reading of the operator's procedures, and then by a test.
+
+**Symptom.** A node started with an empty `--data` and its old disks, and was drained. Its removal succeeded within the 3 minutes before it replaces those blobs.
+Files whose other replica was gone were lost with it.
+
+**Cause.** The removal asked only whether the index lists the node. It lists inherited blobs under the former ID.
+
+**Fix.** The command, and the last step of a removal, also ask the node whether it has an intact adopted blob that is unresolved. If it does not answer and is not
+dead, they wait while the index lists any dead or removed node.
+
+**Cost.** One call. Such a node can be removed from 3 minutes after its start, and not between `declare-lost` and `resume`.
+
+**Limit.** A dead node is removed without that check, since its disks are presumed gone.
+
+**Tests.** `TestRemovalWaitsForTheReplacementOfInheritedBlobs`, `TestRemovalIsRefusedWhileTheHolderOfInheritedBlobsRestarts`.
