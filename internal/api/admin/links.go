@@ -9,6 +9,14 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
+// listConfigurations returns the descriptors of all shards, and two for a joint one, whose quorum needs both.
+func (b *statusBuilder) listConfigurations() (configurations []shard.Descriptor) {
+	for _, descriptor := range b.descriptors {
+		configurations = append(configurations, descriptor.SplitConfigurations()...)
+	}
+	return configurations
+}
+
 // listReadyVoters returns the voters of descriptor that have reported, and are not recovering.
 func (b *statusBuilder) listReadyVoters(descriptor shard.Descriptor) (voters []core.NodeID) {
 	for _, replica := range descriptor.Replicas {

@@ -35,7 +35,7 @@ func (b *statusBuilder) addRedundancy(survey *control.Survey) {
 	health.SubtractHosts(len(uncertainHosts) + b.countCollocatedNodes())
 
 	shardTolerance := len(members)
-	for _, descriptor := range b.descriptors {
+	for _, descriptor := range b.listConfigurations() {
 		shardTolerance = min(shardTolerance, b.countToleratedFailures(descriptor))
 	}
 	if len(b.leaderless) > 0 {

@@ -56,7 +56,10 @@ func (h *Handler) checkStop(r *http.Request) (any, error) {
 		}
 	}
 
-	check.UnavailableShards = append(check.UnavailableShards, h.listShardsWithoutQuorum(r.Context(), status, canVote)...)
+	checkLinks := func(peersByNode map[core.NodeID][]core.NodeID) map[core.NodeID][]core.NodeID {
+		return h.config.Control.CheckLinks(r.Context(), peersByNode)
+	}
+	check.UnavailableShards = append(check.UnavailableShards, listShardsWithoutQuorum(status, canVote, checkLinks)...)
 	if len(check.UnavailableShards) > 0 {
 		return check, nil
 	}
@@ -118,11 +121,13 @@ func describeImpairment(node *schema.Node, report *control.Report) string {
 
 // listShardsWithoutQuorum returns the IDs of the shards in which no majority of the voters are in canVote, have caught
 // up and reach each other. It tests the links of each shard that lacks a voter.
-func (h *Handler) listShardsWithoutQuorum(
-	ctx context.Context, status *statusBuilder, canVote map[core.NodeID]bool,
+func listShardsWithoutQuorum(
+	status *statusBuilder, canVote map[core.NodeID]bool,
+	checkLinks func(peersByNode map[core.NodeID][]core.NodeID) map[core.NodeID][]core.NodeID,
 ) (ids []string) {
-	remaining, peersByNode := make([][]core.NodeID, len(status.descriptors)), map[core.NodeID][]core.NodeID{}
-	for position, descriptor := range status.descriptors {
+	configurations := status.listConfigurations()
+	remaining, peersByNode := make([][]core.NodeID, len(configurations)), map[core.NodeID][]core.NodeID{}
+	for position, descriptor := range configurations {
 		voters := slices.DeleteFunc(status.listReadyVoters(descriptor), func(id core.NodeID) bool { return !canVote[id] })
 		if remaining[position] = voters; len(voters) < descriptor.CountVoters() {
 			for _, voter := range voters {
@@ -130,13 +135,13 @@ func (h *Handler) listShardsWithoutQuorum(
 			}
 		}
 	}
-	for node, peers := range h.config.Control.CheckLinks(ctx, peersByNode) {
+	for node, peers := range checkLinks(peersByNode) {
 		status.unreachable[node] = slices.Concat(status.unreachable[node], peers)
 	}
-	for position, descriptor := range status.descriptors {
+	for position, descriptor := range configurations {
 		if 2*len(status.selectConnected(remaining[position])) <= descriptor.CountVoters() {
 			ids = append(ids, descriptor.ID.String())
 		}
 	}
-	return ids
+	return slices.Compact(ids)
 }

@@ -41,6 +41,19 @@ func (d *Descriptor) listConfigurations() [][]Replica {
 	})}
 }
 
+// SplitConfigurations returns one descriptor for each configuration of d, with only its voters.
+func (d *Descriptor) SplitConfigurations() (parts []Descriptor) {
+	for _, voters := range d.listConfigurations() {
+		part := *d
+		part.Replicas, part.Outgoing, part.Incoming = voters, 0, 0
+		for position := range voters {
+			voters[position].IsLearner = false
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
 // SwapVoter makes learner a voter in place of outgoing. No other change is accepted before RemoveReplica of outgoing.
 func (l *Leader) SwapVoter(ctx context.Context, generation uint64, outgoing, learner Replica) error {
 	learner.IsLearner = false
