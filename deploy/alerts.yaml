@@ -142,7 +142,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A forced recovery may have lost refs, so nothing is reclaimed.
-          action: Resolve what `dedupvol fsck` reports, then run `dedupvol recover resume`.
+          action: Check the tokens and policies, then run `dedupvol recover resume` and `dedupvol fsck`.
 
   - name: dedupvol-P5-converges-in-ten-minutes
     rules:

@@ -34,6 +34,12 @@ func (n *Node) ResumeReclamation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The reconciliation writes to the namespace, which accepts no command that only one host would store.
+	members, _ := n.Mirror.ListMembers()
+	isMember := func(member core.Member) bool { return member.Role != core.Removed }
+	if core.CountHosts(slices.Values(members), 2, isMember) < 2 {
+		return fmt.Errorf("%w: reclamation cannot resume on one host; add a second host first", core.ErrPrecondition)
+	}
 	if err := n.Maintenance.ReconcileRefs(ctx); err != nil {
 		return fmt.Errorf("reconcile the refs with the links: %w", err)
 	}

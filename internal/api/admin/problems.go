@@ -48,7 +48,7 @@ func (b *statusBuilder) diagnoseProblems() {
 	if b.ReclamationSuspended {
 		b.addProblem("reclamation_suspended",
 			"reclamation is suspended after a forced recovery, so deletes free no space",
-			"check the result with `dedupvol fsck`, then run `dedupvol recover resume`")
+			"check the tokens and policies, then run `dedupvol recover resume` and `dedupvol fsck`")
 	}
 	if len(b.failingCleanupHosts) > 0 {
 		b.addProblem("cleanup_failing", "unneeded bytes cannot be removed by "+formatHosts(b.failingCleanupHosts),

@@ -48,6 +48,7 @@ func New(config Config) *Checker {
 	}
 	auditMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveAudit))
 	presenceMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.servePresence))
+	replicasMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveReplicas))
 	return c
 }
 
@@ -91,6 +92,8 @@ type audit struct {
 	topology *redundancy.Topology
 	// isHeldAnywhere has those blobs of the current page's unreadable contents that are intact on any node.
 	isHeldAnywhere map[core.BlobID]bool
+	// hasReplicaAnywhere has those of the same contents of which a node has an intact replica, listed or not.
+	hasReplicaAnywhere map[core.Fingerprint]bool
 	// incomplete has the contents of the current page that lack a listed blob.
 	incomplete      []core.Fingerprint
 	requestsRepairs bool

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -25,6 +24,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 			return err
 		}
 		a.topology, a.isHeldAnywhere = a.config.GetTopology(), map[core.BlobID]bool{}
+		a.hasReplicaAnywhere = map[core.Fingerprint]bool{}
 		probed, isIntact, err := a.probeEntries(ctx, entries)
 		if err != nil {
 			return err
@@ -63,13 +63,16 @@ func (a *audit) probeEntries(
 					blob.Key{Fingerprint: fingerprint, ID: location.Blob})
 			}
 		}
-		found, err := a.findIntactBlobs(ctx, keysByNode)
+		found, err := a.collectKeys(ctx, presenceMethod, keysByNode)
 		if err != nil {
 			return nil, nil, err
 		}
-		maps.Copy(isIntact, found)
+		for _, key := range found {
+			isIntact[key.ID] = true
+		}
 		incomplete := slices.DeleteFunc(pending, func(fingerprint core.Fingerprint) bool {
-			return !slices.ContainsFunc(probed[fingerprint].ListLocations(),
+			locations := probed[fingerprint].ListLocations()
+			return len(locations) > 0 && !slices.ContainsFunc(locations,
 				func(location core.Location) bool { return !isIntact[location.Blob] })
 		})
 		if err := a.findInheritedBlobs(ctx, incomplete, probed, isIntact); err != nil {
@@ -90,29 +93,40 @@ func (a *audit) probeEntries(
 	return probed, isIntact, nil
 }
 
-// findInheritedBlobs asks all nodes for the blobs of those candidates that are unreadable, and sets a.isHeldAnywhere. A node
-// that has lost its metadata keeps the blobs of its former ID, and replaces them only some minutes after its start.
+// findInheritedBlobs asks all nodes for the blobs of those candidates that are unreadable, and sets a.isHeldAnywhere and
+// a.hasReplicaAnywhere. A node that has lost its metadata keeps the blobs of its former ID, and replaces them only some
+// minutes after its start. It replaces a replica that a forced recovery has unlisted once reclamation resumes.
 func (a *audit) findInheritedBlobs(
 	ctx context.Context, candidates []core.Fingerprint, entries map[core.Fingerprint]*index.Entry,
 	isIntact map[core.BlobID]bool,
 ) error {
-	var keys []blob.Key
+	var listed, unreadable []blob.Key
 	for _, fingerprint := range candidates {
 		if content := entries[fingerprint].ToContent(fingerprint); !isReadable(content, isIntact) {
+			unreadable = append(unreadable, blob.Key{Fingerprint: fingerprint})
 			for _, location := range content.ListLocations() {
-				keys = append(keys, blob.Key{Fingerprint: fingerprint, ID: location.Blob})
+				listed = append(listed, blob.Key{Fingerprint: fingerprint, ID: location.Blob})
 			}
 		}
 	}
-	if len(keys) == 0 {
+	if len(unreadable) == 0 {
 		return nil
 	}
-	keysByNode := map[core.NodeID][]blob.Key{}
+	listedByNode, unreadableByNode := map[core.NodeID][]blob.Key{}, map[core.NodeID][]blob.Key{}
 	for node := range a.isReachable {
-		keysByNode[node] = keys
+		listedByNode[node], unreadableByNode[node] = listed, unreadable
 	}
-	found, err := a.findIntactBlobs(ctx, keysByNode)
-	maps.Copy(a.isHeldAnywhere, found)
+	found, err := a.collectKeys(ctx, presenceMethod, listedByNode)
+	if err != nil {
+		return err
+	}
+	for _, key := range found {
+		a.isHeldAnywhere[key.ID] = true
+	}
+	found, err = a.collectKeys(ctx, replicasMethod, unreadableByNode)
+	for _, key := range found {
+		a.hasReplicaAnywhere[key.Fingerprint] = true
+	}
 	return err
 }
 
@@ -165,6 +179,9 @@ func (a *audit) checkBlobs(
 		a.checkRedundancy(probed, a.topology.ChooseScheme(entry.GetClass()))
 	case isReadable(probed.Content, a.isHeldAnywhere):
 		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a new node has adopted its blobs",
+			fingerprint)
+	case a.hasReplicaAnywhere[fingerprint]:
+		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a node has copied its unlisted replica",
 			fingerprint)
 	default:
 		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)

@@ -51,7 +51,7 @@ func ListBlobItems(infos []blob.Info) []fence.Item {
 // resolveBlobs confirms the blobs that an entry lists, and removes those that none can come to list.
 func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 	inspected, misplaced := s.inspectBlobs(ctx, infos)
-	var confirmed, removed []blob.Key
+	var confirmed []blob.Key
 	listed := fence.Select(infos, inspected, fence.Present)
 	if err := errors.Join(s.reportOfflineBlobs(ctx, listed), s.reportLateListings(ctx, listed)); err != nil {
 		return err
@@ -70,17 +70,15 @@ func (s *Service) resolveBlobs(ctx context.Context, infos []blob.Info) error {
 	// A blob that was listed after its inspection stays pending, so that its placement is checked.
 	unlisted, err := s.selectBelowWatermark(ctx, fence.Select(infos, inspected, fence.Absent))
 	resolved := index.BlobResolver.Resolve(ctx, s.config.Router, ListBlobItems(unlisted))
-	for _, info := range fence.Select(unlisted, resolved, fence.Absent) {
-		removed = append(removed, info.Key)
-	}
 	if slices.Contains(inspected, fence.Unknown) || slices.Contains(resolved, fence.Unknown) {
 		err = errUnresolved
 	}
-	// This check follows the call, because a forced recovery may have begun during it.
+	removed, replaceErr := s.replaceLastCopies(ctx, fence.Select(unlisted, resolved, fence.Absent))
+	// This check follows the calls, because a forced recovery may have begun during them.
 	if len(removed) > 0 && s.config.IsReclaimSuspended() {
 		removed, err = nil, errSuspended
 	}
-	return errors.Join(err, s.config.Blobs.Confirm(confirmed), s.config.Blobs.Delete(removed))
+	return errors.Join(err, replaceErr, s.config.Blobs.Confirm(confirmed), s.config.Blobs.Delete(removed))
 }
 
 // selectBelowWatermark returns those of the unlisted blobs that no link can bring to the index anymore.

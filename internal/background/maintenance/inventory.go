@@ -190,15 +190,21 @@ func (s *Service) selectMissingBlobs(absent []blob.Key) (missing []core.Fingerpr
 
 // removeUnlistedBlobs leaves the decision to resolveBlobs. A difference in the sums only selects the candidates.
 func (s *Service) removeUnlistedBlobs(ctx context.Context) error {
-	return s.compareInventory(ctx, false, func(_ []blob.Key, unlisted []blob.Info) error {
+	var lastErr error // A last copy that cannot be replaced must not hold up the later blobs.
+	compareErr := s.compareInventory(ctx, false, func(_ []blob.Key, unlisted []blob.Info) error {
 		for candidates := range slices.Chunk(unlisted, batchSize) {
-			core.Sleep(ctx, auditPause)
-			if err := s.resolveBlobs(ctx, candidates); err != nil {
+			if !core.Sleep(ctx, auditPause) {
+				return ctx.Err()
+			}
+			if err := s.resolveBlobs(ctx, candidates); errors.Is(err, errSuspended) {
 				return err
+			} else if err != nil {
+				lastErr = err
 			}
 		}
 		return nil
 	})
+	return errors.Join(compareErr, lastErr)
 }
 
 // compareInventory is index.Inventory.Compare without the pending blobs, which watchBlobs resolves.

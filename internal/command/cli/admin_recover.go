@@ -50,6 +50,7 @@ func declareNodesLost(ctx context.Context, command *cli.Command) error {
 			for _, keys := range result.AbandonedRanges {
 				fmt.Fprintf(w, "Abandoned %s.\n", keys)
 			}
-			fmt.Fprintln(w, "Reclamation is suspended. Check `dedupvol fsck`, then run `dedupvol recover resume`.")
+			fmt.Fprintln(w, "Reclamation is suspended. Check the tokens and policies, "+
+				"then run `dedupvol recover resume` and `dedupvol fsck`.")
 		})
 }

@@ -70,8 +70,8 @@ func newFsckCommand() *cli.Command {
 				return err
 			case report.Problems["lost_entries"].Count > 0 || report.Problems["dangling_links"].Count > 0:
 				return errors.New("some files may be unreadable; " +
-					"start any node that is down, " +
-					"then save again or delete the paths that remain in lost_entries and dangling_links")
+					"start any node that is down, and run `dedupvol recover resume` if there are dangling_links, " +
+					"then save again or delete the paths that remain in lost_entries")
 			}
 			return errors.New("the cluster has not converged; " +
 				"pending, queued, unencoded, misplaced and unreclaimed items clear by themselves")
