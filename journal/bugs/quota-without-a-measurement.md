@@ -11,4 +11,7 @@ own measurement meanwhile, so it does not need the first namespace shard.
 
 **Cost.** A node that starts, or a quota that is set, while a shard under the prefix is unavailable refuses such saves until that returns.
 
-**Test.** `TestNodeThatStartsInAnOutageWaitsForAMeasurement`.
+**A slow collector.** The same check found that 1,000 quotas take 0.7 of its 0.8 s. Beyond that, no usage would change, and no delete would free a
+quota. A node now measures a prefix itself if a save waits for it and the collector has omitted it three times. It asks only for those prefixes.
+
+**Tests.** `TestNodeThatStartsInAnOutageWaitsForAMeasurement`, `TestDeleteFreesAQuotaThatTheCollectorOmits`.

@@ -26,6 +26,8 @@ const (
 	minContentionWait = 2 * time.Second
 	// maxContendedPollCount bounds all of its polls.
 	maxContendedPollCount = 20
+	// After maxOmissionCount polls in which the collector has omitted a prefix, a node measures it for a save that waits.
+	maxOmissionCount = 3
 )
 
 // Guard enforces the quotas on one node's saves.
@@ -58,8 +60,19 @@ type account struct {
 	logical, uploads meter
 	// waiterCount counts the saves that wait for others. Meanwhile an overwrite reserves only its growth.
 	waiterCount int
+	// isAwaited means that a save has not fitted since the last poll began.
+	isAwaited bool
+	// omissionCount counts the last polls in which the collector has not measured the prefix.
+	omissionCount int
 	// queue has the tickets of the waiters with priority, in ascending order.
 	queue []uint64
+}
+
+// applyMeasurement takes the result of a poll that began when a was before.
+func (a *account) applyMeasurement(logicalBytes, uploadBytes int64, before *account) {
+	a.hasMeasurement = true
+	a.logical.applyMeasurement(logicalBytes, before.logical)
+	a.uploads.applyMeasurement(uploadBytes, before.uploads)
 }
 
 // meter estimates a number of bytes. It counts a save twice if that overlapped the last poll.
@@ -320,6 +333,7 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement, ticket uint64) (
 		}
 		if !usage.hasMeasurement || usage.waiterCount > 0 && !replaced.isResolved ||
 			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-supersededBytes) {
+			usage.isAwaited = true
 			return Reservation{}, &refusal{
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
 				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
@@ -356,14 +370,14 @@ func (g *Guard) getAccount(prefix core.Path) *account {
 }
 
 func (g *Guard) pollUsage(ctx context.Context) {
-	accountsBefore, newQuotas := g.resetAccounts()
+	accountsBefore, directQuotas := g.resetAccounts()
 	if len(accountsBefore) == 0 {
 		return
 	}
-	// The collector may be unavailable, or not know of a new quota yet. The status reports an unavailable shard.
-	var newTotals map[core.Path]namespace.Usage
+	// The collector may be unavailable or slow, or not know of a new quota yet. The status reports an unavailable shard.
+	var directTotals map[core.Path]namespace.Usage
 	var directPoll sync.WaitGroup
-	directPoll.Go(func() { newTotals, _ = g.namespace.PollUsage(ctx, newQuotas) })
+	directPoll.Go(func() { directTotals, _ = g.namespace.PollUsage(ctx, directQuotas) })
 	response, _ := measureQuery.Call(ctx, g.router, shard.Header{}, &codec.Empty{})
 	directPoll.Wait()
 	g.mu.Lock()
@@ -371,29 +385,31 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	for prefix, before := range accountsBefore {
 		polled := g.accounts[prefix]
 		if measured, isMeasured := response.BytesByPrefix[string(prefix)]; isMeasured {
-			polled.hasMeasurement = true
-			polled.logical.applyMeasurement(measured, before.logical)
-			polled.uploads.applyMeasurement(response.UploadBytesByPrefix[string(prefix)], before.uploads)
-		} else if total, isNew := newTotals[prefix]; isNew {
-			polled.hasMeasurement = true
-			polled.logical.measured, polled.uploads.measured = total.LogicalBytes, total.UploadBytes
+			polled.applyMeasurement(measured, response.UploadBytesByPrefix[string(prefix)], &before)
+			polled.omissionCount = 0
+			continue
+		}
+		polled.omissionCount++
+		if total, isMeasured := directTotals[prefix]; isMeasured {
+			polled.applyMeasurement(total.LogicalBytes, total.UploadBytes, &before)
 		}
 	}
 }
 
 // resetAccounts keeps an account for exactly the prefixes with a quota. It returns a copy of each, and
-// the quotas that an earlier poll or a save has found without a measurement.
-func (g *Guard) resetAccounts() (copies map[core.Path]account, newQuotas core.Policies) {
+// the quotas for which a save cannot rely on the collector.
+func (g *Guard) resetAccounts() (copies map[core.Path]account, directQuotas core.Policies) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	accounts, copies := map[core.Path]*account{}, map[core.Path]account{}
 	for _, policy := range g.listPolicies().Select((*core.Policy).HasQuota) {
-		if awaited := g.accounts[policy.Prefix]; awaited != nil && !awaited.hasMeasurement {
-			newQuotas = append(newQuotas, policy)
+		usage := g.getAccount(policy.Prefix)
+		if usage.isAwaited && (!usage.hasMeasurement || usage.omissionCount >= maxOmissionCount) {
+			directQuotas = append(directQuotas, policy)
 		}
-		accounts[policy.Prefix] = g.getAccount(policy.Prefix)
-		copies[policy.Prefix] = *accounts[policy.Prefix]
+		usage.isAwaited = false
+		accounts[policy.Prefix], copies[policy.Prefix] = usage, *usage
 	}
 	g.accounts = accounts
-	return copies, newQuotas
+	return copies, directQuotas
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
@@ -41,6 +42,22 @@ func TestNodeThatStartsInAnOutageWaitsForAMeasurement(t *testing.T) {
 		_, err := guard.Reserve(t.Context(), quota.Charge{Path: "team/new", Size: 11})
 		require.ErrorIs(t, err, core.ErrQuotaExceeded)
 		_, err = guard.Reserve(t.Context(), quota.Charge{Path: "team/new", Size: 10})
+		require.NoError(t, err)
+	})
+}
+
+// The collector omits a quota that it does not know, as it does one that it cannot measure in time.
+func TestDeleteFreesAQuotaThatTheCollectorOmits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := nodetest.Start(t, 3).Nodes[0]
+		require.NoError(t, saveBytes(t, first, "team/old", 90))
+		guard, charge := quota.NewGuard(first.Router, listTeamQuota), quota.Charge{Path: "team/new", Size: 20}
+		for range 3 {
+			_, err := guard.Reserve(t.Context(), charge)
+			require.ErrorIs(t, err, core.ErrQuotaExceeded)
+		}
+		require.NoError(t, first.Volume.Delete(t.Context(), volume.DeleteRequest{Path: "team/old"}))
+		_, err := guard.Reserve(t.Context(), charge)
 		require.NoError(t, err)
 	})
 }
