@@ -6,8 +6,12 @@
 
 **Cause.** A verification kept one of the host's 16 slots for its whole blob, and the time in the queue counted towards its callers' timeout.
 
-**Fix.** Up to 256 verifications take turns in those slots, for 250 ms or one block each. One that waits holds an open file and no buffer.
+**Fix.** Up to 256 verifications take turns in those slots, for 250 ms or one block each. The one with the fewest remaining bytes is next. One that waits holds
+an open file and no buffer.
 
-**Cost.** Beyond 16 long verifications, all end late instead of some early.
+**Failed attempts.** Equal turns caused a regression, which a model's test of the fix found: of a burst of 128 saves, none linked in time, and before 80 did.
+With 12 of the 16 slots exempt from turns, a short verification timed out again.
 
-**Tests.** `TestShortVerificationDoesNotWaitForLongOnes`. `TestAwaitedVerificationStaysQueued` now needs 257 blobs instead of 17 to queue one.
+**Cost.** A long verification waits while shorter ones use all slots.
+
+**Tests.** `TestShortVerificationDoesNotWaitForLongOnes`, `TestBurstOfVerificationsEndsSomeEarly`. `TestAwaitedVerificationStaysQueued` now needs 257 blobs instead of 17 to queue one.

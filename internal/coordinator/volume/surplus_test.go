@@ -48,7 +48,7 @@ func TestCopyKeepsNoCorruptReplicaInPlaceOfASurplusOne(t *testing.T) {
 			for _, replica := range replicas {
 				holder := slices.IndexFunc(c.Nodes, func(n *node.Node) bool { return n.ID() == replica.Node })
 				key := blob.Key{Fingerprint: sha256.Sum256(data), ID: replica.Blob}
-				require.NoError(c, c.Nodes[holder].Blobs.VerifyBlob(c.Context(), key, func() {}))
+				require.NoError(c, c.Nodes[holder].Blobs.VerifyBlob(c.Context(), key, func(int64) {}))
 			}
 		}
 	}, disableScrubber)

@@ -31,3 +31,21 @@ func TestShortVerificationDoesNotWaitForLongOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstOfVerificationsEndsSomeEarly(t *testing.T) {
+	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
+		contents := make([]core.Content, 128) // over a minute for 16 readers
+		for index := range contents {
+			contents[index] = c.saveData(c.generateData(8 * testBlockSize))
+		}
+		c.readDelay.Store(int64(500 * time.Millisecond))
+		defer c.readDelay.Store(0)
+		verifiedCount := 0
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, 40*time.Second) {
+			for _, result := range results {
+				verifiedCount += len(result.SelectLocations(core.Present))
+			}
+		}
+		require.GreaterOrEqual(t, verifiedCount, 2*48)
+	})
+}

@@ -112,11 +112,13 @@ func (m *mount) visitCopies(cursor *scrubCursor, visit func(storedBlob) error) e
 }
 
 // VerifyBlob reads every block of a blob for a caller that waits, and marks a damaged one as corrupt. It calls
-// recordProgress after each block.
-func (t *mountTable) VerifyBlob(ctx context.Context, key Key, recordProgress func()) error {
+// recordProgress after each block, with the number of stored bytes that are left.
+func (t *mountTable) VerifyBlob(ctx context.Context, key Key, recordProgress func(remainingBytes int64)) error {
 	_, err := t.accessBlob(key, func(m *mount, b storedBlob) error {
-		return m.verifyBlocks(ctx, b, disk.Foreground, func(int) error {
-			recordProgress()
+		remainingBytes := b.StoredSize
+		return m.verifyBlocks(ctx, b, disk.Foreground, func(size int) error {
+			remainingBytes = max(remainingBytes-int64(size), 0)
+			recordProgress(remainingBytes)
 			return ctx.Err()
 		})
 	})

@@ -17,8 +17,8 @@ import (
 const (
 	// maxConcurrentVerifications applies to small and to large blobs separately, since only the latter wait for disks.
 	maxConcurrentVerifications = 16
-	// maxStartedVerifications bounds those that take turns in these slots, for readingTimeSlice each. A short one then
-	// does not wait for the end of long ones. Each holds an open file.
+	// maxStartedVerifications bounds those that take turns in these slots, for readingTimeSlice each. Each holds an
+	// open file.
 	maxStartedVerifications = 256
 	readingTimeSlice        = 250 * time.Millisecond
 	// maxStalledVerifications bounds the stalled readings that leave their slots to others. Each holds a thread.
@@ -59,14 +59,14 @@ type verifier struct {
 }
 
 // slotPool admits sequences in the order of their arrival. One that reads has a slot of both kinds.
-type slotPool struct{ started, reading *semaphore.Weighted }
-
-func newSlotPool() slotPool {
-	return slotPool{semaphore.NewWeighted(maxStartedVerifications), semaphore.NewWeighted(maxConcurrentVerifications)}
+type slotPool struct {
+	started *semaphore.Weighted
+	reading *readingSlots
 }
 
-// acquireReading needs no context, because the holders end with the node.
-func (p slotPool) acquireReading() { _ = p.reading.Acquire(context.Background(), 1) }
+func newSlotPool() slotPool {
+	return slotPool{semaphore.NewWeighted(maxStartedVerifications), &readingSlots{}}
+}
 
 type verification struct {
 	key       blob.Key
@@ -194,10 +194,10 @@ func (v *verifier) startSequence(members []*verification, slots slotPool) {
 // readBlobs outlasts its callers, so that damage is marked for repair however large a blob is. It releases its slots
 // when it ends, or earlier if it stalls. A stall also passes the unread blobs to a new sequence.
 func (v *verifier) readBlobs(current *sequence, slots slotPool) {
-	slots.acquireReading()
+	slots.reading.acquire()
 	sliceStart := time.Now()
 	releaseSlots := sync.OnceFunc(func() {
-		slots.reading.Release(1)
+		slots.reading.release()
 		slots.started.Release(1)
 	})
 	defer releaseSlots()
@@ -212,19 +212,18 @@ func (v *verifier) readBlobs(current *sequence, slots slotPool) {
 		}
 	})
 	defer stallTimer.Stop()
-	recordProgress := func() {
+	recordProgress := func(remainingBytes int64) {
 		if stallTimer.Stop() { // It must fire only once, and may then have released the slots.
 			if time.Since(sliceStart) >= readingTimeSlice {
 				current.lastProgress.Store(nil)
-				slots.reading.Release(1)
-				slots.acquireReading()
+				slots.reading.yield(remainingBytes)
 				sliceStart = time.Now()
 			}
 			stallTimer.Reset(verificationStallTimeout)
 		}
 		current.lastProgress.Store(new(time.Now()))
 	}
-	recordProgress()
+	recordProgress(0)
 	for member := v.takeUnread(current); member != nil; member = v.takeUnread(current) {
 		v.recordVerdict(member, classifyError(v.Store.VerifyBlob(v.Group.Context(), member.key, recordProgress)))
 	}
