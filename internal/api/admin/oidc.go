@@ -143,7 +143,7 @@ func (h *Handler) authenticateJWT(
 	} else if len(rules) == 0 {
 		return nil, nil, fmt.Errorf("%w: no OIDC rule trusts the issuer %.200q", core.ErrUnauthenticated, issuer)
 	}
-	claims, err := h.oidcVerifier.VerifyToken(ctx, issuer, request.JWT)
+	claims, err := h.oidcVerifier.VerifyToken(ctx, issuer, request.JWT, h.config.Mirror.ReadClock)
 	if err != nil {
 		return nil, nil, err
 	}

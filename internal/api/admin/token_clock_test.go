@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/platform/auth"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
 const deriveRequest = `POST /v1/token/derive {"ttl": "5m", "allow": ["read:a/"]}`
@@ -56,4 +58,16 @@ func TestTokenLifetimesStartAtTheTimeOfTheMajority(t *testing.T) {
 				2*time.Second, line)
 		}
 	}, func(config *node.Config) { config.Clock = readClusterClock })
+}
+
+func TestJWTExpiresByTheTimeOfTheMajority(t *testing.T) {
+	issuer := startIssuer(t)
+	cluster := nodetest.Start(t, 2, func(config *node.Config) { // time.Now, which the front end has, is behind.
+		config.Clock = func() time.Time { return time.Now().Add(2 * time.Hour) }
+	})
+	f := &fixture{Cluster: cluster, t: t, bearer: cluster.RootToken.FormatBearer()}
+	f.requireCode(http.StatusOK, formatRule("builds", issuer.url, "owner=acme"))
+	f.requireCode(http.StatusUnauthorized, formatExchange(issuer.signClaims(""), ""))
+	laterExpiry := fmt.Sprintf(`, "exp": %d`, time.Now().Add(3*time.Hour).Unix())
+	f.requireCode(http.StatusOK, formatExchange(issuer.signClaims(laterExpiry), ""))
 }

@@ -46,9 +46,9 @@ type issuer struct {
 }
 
 type discovery struct {
-	keys      *gooidc.RemoteKeySet
-	verifier  *gooidc.IDTokenVerifier
-	expiresAt time.Time
+	keys       *gooidc.RemoteKeySet
+	algorithms []string
+	expiresAt  time.Time
 }
 
 // ParseIssuer returns the unverified issuer of jwt.
@@ -73,9 +73,11 @@ func CheckIssuer(ctx context.Context, issuerURL string) error {
 	return nil
 }
 
-// VerifyToken checks the signature, the issuer and the validity period of jwt, but not its audience. It contacts
-// issuerURL, which the caller must trust. The error is core.ErrUnauthenticated or core.ErrUnavailable.
-func (v *Verifier) VerifyToken(ctx context.Context, issuerURL, jwt string) (claims auth.Claims, _ error) {
+// VerifyToken checks the signature, the issuer and the validity period of jwt by clock, but not its audience. It
+// contacts issuerURL, which the caller must trust. The error is core.ErrUnauthenticated or core.ErrUnavailable.
+func (v *Verifier) VerifyToken(
+	ctx context.Context, issuerURL, jwt string, clock core.WallClock,
+) (claims auth.Claims, _ error) {
 	cached, isCached := v.issuers.Load(issuerURL)
 	if !isCached {
 		cached, _ = v.issuers.LoadOrStore(issuerURL, newIssuer(issuerURL))
@@ -92,7 +94,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, issuerURL, jwt string) (clai
 		return nil, fmt.Errorf("%w: issuer %s: %.300s", core.ErrUnavailable, issuerURL, err.Error())
 	}
 	if err == nil {
-		_, err = current.verifier.Verify(ctx, jwt)
+		config := &gooidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: current.algorithms, Now: clock}
+		_, err = gooidc.NewVerifier(issuerURL, current.keys, config).Verify(ctx, jwt)
 	}
 	if err == nil {
 		decoder := json.NewDecoder(bytes.NewReader(payload))
@@ -131,8 +134,7 @@ func (i *issuer) discover(ctx context.Context) (discovery, error) {
 		return discovery{}, err
 	}
 	keys := gooidc.NewRemoteKeySet(gooidc.ClientContext(context.Background(), i.client), document.JWKSURL)
-	config := &gooidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: document.Algorithms}
-	i.current = discovery{keys, gooidc.NewVerifier(i.url, keys, config), time.Now().Add(keyLifetime)}
+	i.current = discovery{keys, document.Algorithms, time.Now().Add(keyLifetime)}
 	return i.current, nil
 }
 
