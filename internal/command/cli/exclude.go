@@ -40,10 +40,10 @@ func parseExclusions(command *cli.Command) (parsed exclusions, _ error) {
 	return parsed, nil
 }
 
-// trimPattern removes what Git ignores in a line of .gitignore: a byte order mark, the line ending, and trailing
+// trimPattern removes what Git ignores in a line of .gitignore: a byte order mark, one line ending, and trailing
 // spaces without a backslash.
 func trimPattern(pattern string) string {
-	line := strings.TrimRight(strings.TrimPrefix(pattern, "\ufeff"), "\r\n")
+	line := strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(pattern, "\ufeff"), "\n"), "\r")
 	trimmed := strings.TrimRight(line, " ")
 	if backslashCount := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); backslashCount%2 == 1 && trimmed != line {
 		return trimmed + " "

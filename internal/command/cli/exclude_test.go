@@ -32,6 +32,8 @@ func TestExclusionsFollowGitignore(t *testing.T) {
 		`logs\ `:          "",
 		"secrets/ \r":     "secrets/key",
 		"\ufefflog1\r\n":  "log1",
+		"logs\r\r":        "",
+		"logs\r\r\n":      "",
 		"[[:none:]]":      invalid,
 		"{a,b":            invalid,
 		`a\`:              invalid,
