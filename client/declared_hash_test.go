@@ -23,6 +23,9 @@ func TestDeclaredHashOfOtherStoredContentIsRefused(t *testing.T) {
 		for _, source := range []io.Reader{bytes.NewReader(other), bytes.NewBuffer(other)} {
 			_, err = c.Put(ctx, "other", source, options)
 			assert.ErrorIs(t, err, ErrHashMismatch)
+			var failure *Error
+			require.ErrorAs(t, err, &failure)
+			assert.Equal(t, Error{Status: 400, Code: "hash_mismatch", Message: failure.Message}, *failure)
 		}
 
 		var batch Batch

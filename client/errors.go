@@ -54,7 +54,7 @@ var codesByStatus = map[int]string{
 	http.StatusNotFound: "not_found", http.StatusForbidden: "forbidden", http.StatusUnauthorized: "unauthenticated",
 }
 
-// Error is an error response of the server.
+// Error is an error response of the server. Put also returns one for a wrong WriteOptions.SHA256 that it finds itself.
 type Error struct {
 	Status  int    `json:"status"`
 	Code    string `json:"code"`

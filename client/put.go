@@ -166,8 +166,9 @@ func (b *putBody) computeHash(ctx context.Context) error {
 	section := cmp.Or(b.section, io.NewSectionReader(bytes.NewReader(b.data), 0, b.size))
 	computed, err := hashSection(ctx, section, b.size)
 	if err == nil && b.needsVerification && !strings.EqualFold(b.sha256, computed.sha256) {
-		return fmt.Errorf("%w: the input has the SHA-256 %s, and not the declared %.64q",
-			ErrHashMismatch, computed.sha256, b.sha256)
+		// This is the error with which the server refuses an upload of these bytes.
+		return &Error{Status: http.StatusBadRequest, Code: "hash_mismatch", Message: fmt.Sprintf(
+			"%v: the input has the SHA-256 %s, and not the declared %.64q", ErrHashMismatch, computed.sha256, b.sha256)}
 	}
 	b.sha256, b.proof = cmp.Or(b.sha256, computed.sha256), computed.proof
 	return err
