@@ -102,6 +102,8 @@ func (h *Handler) restoreTrashed(r *http.Request) (any, error) {
 		target.Modified = file.GetRankTime()
 	case err != nil:
 		return nil, err
+	case oci.MayRollBack(current):
+		// A finished restore leaves no trashed version. This one rewrites the manifest, so that no rollback deletes it.
 	case needsAbsence:
 		return nil, fmt.Errorf("%w: the path exists", core.ErrPrecondition)
 	case keepsRestored && current.IsFromTrash:

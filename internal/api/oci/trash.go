@@ -62,6 +62,9 @@ func RestoreImage(
 // IsReservation reports whether file only holds the path of a manifest for a push, which may have been abandoned.
 func IsReservation(file core.File) bool { return file.Path.IsHidden() && isPlaceholder(file) }
 
+// MayRollBack reports whether file is a manifest that the restore of an index may have stored, and may yet delete.
+func MayRollBack(file core.File) bool { return file.Path.IsHidden() && mayRollBack(file) }
+
 // restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
 func (r *restoration) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	file, err := r.ensureStored(ctx, manifestDigest)
