@@ -122,9 +122,9 @@ func (c testCluster) readState() clusterState {
 		}
 	}
 	for _, kind := range policyKinds {
-		policies, err := kind.listPolicies(ctx, c.remote, "team/")
+		policies, err := kind.fetchPolicies(ctx, c.remote)
 		require.NoError(c.t, err)
-		state.policies = append(state.policies, policies)
+		state.policies = append(state.policies, kind.selectPolicies(policies, "team/"))
 	}
 	return state
 }

@@ -26,11 +26,9 @@ var (
 	policyKinds = []policyKind{protectionKind, {"quotas", "/v1/quotas"}, ruleKind}
 )
 
-// listPolicies returns the cluster's policies for the paths under prefix.
-func (k policyKind) listPolicies(ctx context.Context, remote *client.Client, prefix string) ([]policy, error) {
-	policies, err := k.fetchPolicies(ctx, remote)
-	return k.selectPolicies(policies, prefix), err
-}
+// inheritedRulesKey is the key in Summary.Policies of the rule, if any, that Summary.Prefix inherits. No restore sets
+// that rule. The backups of the releases before disk format 4 lack the key.
+const inheritedRulesKey = "inherited_rules"
 
 func (k policyKind) fetchPolicies(ctx context.Context, remote *client.Client) ([]policy, error) {
 	var response map[string][]policy
@@ -125,11 +123,18 @@ func (p plannedPolicy) formatCommandHint() string {
 	words := rule.ListOptions()
 	if rule.Prefix == "" {
 		words = append(words, "--all-paths")
-	} else if strings.HasPrefix(rule.Prefix, "-") {
-		words = append(words, "--")
 	}
-	words = append(words, "'"+strings.ReplaceAll(rule.Prefix, "'", `'\''`)+"'", rule.MaxAge)
+	words = append(words, formatPrefixArgument(rule.Prefix), rule.MaxAge)
 	return "; to set it, run: dedupvol retention set " + strings.Join(words, " ")
+}
+
+// formatPrefixArgument quotes prefix for a shell, as the first argument after a command's flags.
+func formatPrefixArgument(prefix string) string {
+	quoted := "'" + strings.ReplaceAll(prefix, "'", `'\''`) + "'"
+	if strings.HasPrefix(prefix, "-") {
+		return "-- " + quoted
+	}
+	return quoted
 }
 
 func (c *creator) copyPolicies(ctx context.Context) error {
@@ -141,10 +146,15 @@ func (c *creator) copyPolicies(ctx context.Context) error {
 		c.OnWarning(errors.New("policies are left out, because the token lacks the admin grant"))
 		return nil
 	}
-	policies := map[string][]policy{}
+	policies := map[string][]policy{inheritedRulesKey: nil}
 	for _, kind := range policyKinds {
-		if policies[kind.name], err = kind.listPolicies(ctx, c.remote, c.Prefix); err != nil {
+		all, err := kind.fetchPolicies(ctx, c.remote)
+		if err != nil {
 			return err
+		}
+		policies[kind.name] = kind.selectPolicies(all, c.Prefix)
+		if rule := findInheritedRule(all, c.Prefix); kind == ruleKind && rule != nil {
+			policies[inheritedRulesKey] = []policy{rule}
 		}
 	}
 	c.segments.summary.Policies = policies

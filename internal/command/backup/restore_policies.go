@@ -27,6 +27,8 @@ type policyPlan struct {
 	selected map[policyKind][]policy
 	// inheritedRule is the backup's rule for scope if that has a shorter prefix, and so is not restored.
 	inheritedRule policy
+	// unrecordedPrefix is the prefix of an old backup that does not record which rule scope inherits.
+	unrecordedPrefix string
 	// omitted holds the policies without which the rules that they limit must not be set.
 	omitted []plannedPolicy
 }
@@ -47,9 +49,8 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 	scope := max(r.Prefix, summary.Prefix) // one starts with the other
 	selected, existing := map[policyKind][]policy{}, map[policyKind][]policy{}
 	plan = &policyPlan{existing: existing, scope: scope, selected: selected}
-	rule := findEnclosing(summary.Policies[ruleKind.name], policy{}.withPrefix(scope), "max_age")
-	if rule.getPrefix() != scope && r.isAdmin && !r.mode.SkipsPolicies {
-		plan.inheritedRule = rule
+	if r.isAdmin && !r.mode.SkipsPolicies {
+		plan.setInheritance(summary)
 	}
 	for _, kind := range policyKinds {
 		policies := kind.selectPolicies(removeUsage(summary.Policies[kind.name]), scope)
@@ -62,7 +63,7 @@ func (r *restorer) planPolicies(ctx context.Context, summary *Summary) (plan *po
 				len(policies), kind.name))
 		}
 	}
-	if len(selected) == 0 && plan.inheritedRule == nil {
+	if len(selected) == 0 && plan.inheritedRule == nil && plan.unrecordedPrefix == "" {
 		return plan, nil
 	}
 	for _, kind := range policyKinds {
@@ -106,12 +107,17 @@ func (r *restorer) checkRemoval(ctx context.Context, plan *policyPlan, p planned
 	if p.kind != ruleKind || plan.isSuspended(p) {
 		return p.kind == ruleKind, nil
 	}
-	var removal schema.RuleRemoval
-	route := ruleKind.route + "/removed?prefix=" + url.QueryEscape(p.getPrefix())
-	err := r.remote.CallJSON(ctx, http.MethodGet, route, nil, &removal)
+	isRemoved, err := r.fetchRemoval(ctx, p.getPrefix())
 	if IsRefusal(err) {
 		return findSamePrefix(plan.existing[ruleKind], p.policy) == nil, nil
 	}
+	return isRemoved, err
+}
+
+func (r *restorer) fetchRemoval(ctx context.Context, prefix string) (bool, error) {
+	var removal schema.RuleRemoval
+	route := ruleKind.route + "/removed?prefix=" + url.QueryEscape(prefix)
+	err := r.remote.CallJSON(ctx, http.MethodGet, route, nil, &removal)
 	return removal.Removed, err
 }
 

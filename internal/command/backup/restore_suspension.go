@@ -51,21 +51,10 @@ func (r *restorer) suspendRetention(ctx context.Context, plan *policyPlan) error
 			return err
 		}
 	}
-	if plan.inheritedRule == nil {
-		return nil
+	if plan.inheritedRule != nil {
+		return r.checkInheritedRule(ctx, plan)
 	}
-	scoped := plannedPolicy{policy: plan.inheritedRule.withPrefix(plan.scope), kind: ruleKind}
-	enclosing := findEnclosing(plan.existing[ruleKind], scoped.policy, "max_age")
-	if len(enclosing.getPrefix()) >= len(plan.inheritedRule.getPrefix()) || !plan.needsSuspension(scoped) {
-		return nil
-	}
-	if err := r.setSuspension(ctx, plan, scoped.policy); err != nil {
-		return err
-	}
-	r.OnWarning(fmt.Errorf("%q: the cluster lacks the retention rule that this prefix inherits in the backup%s%s",
-		plan.scope, plan.formatSuspensionNote(scoped),
-		plannedPolicy{policy: plan.inheritedRule, kind: ruleKind}.formatCommandHint()))
-	return nil
+	return r.checkUnrecordedRule(ctx, plan)
 }
 
 // setSuspension adds the suspension of rule to the cluster and to plan.existing, unless that prefix has gained a rule.
@@ -76,6 +65,9 @@ func (r *restorer) setSuspension(ctx context.Context, plan *policyPlan, rule pol
 	}
 	suspension := newSuspension(rule)
 	if err == nil {
+		// The restore may be killed before it can replace or explain the suspension.
+		r.OnWarning(fmt.Errorf("%q: suspending retention under this prefix with a rule of 100y; "+
+			`if the restore is interrupted, that rule stays, and "retention ls" shows it`, rule.getPrefix()))
 		err = r.remote.CallJSON(ctx, http.MethodPut, ruleKind.route+"?"+suspension.formatQuery(), nil, nil)
 	}
 	if err != nil {

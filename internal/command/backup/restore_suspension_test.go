@@ -124,5 +124,6 @@ func TestPrefixBelowAnAbsentRuleIsSuspended(t *testing.T) {
 	cluster.deleteResources("/v1/retention?prefix=team/a/")
 	requireRules(RestoreMode{SkipsPolicies: true}, "team/ 2h")
 	requireRules(RestoreMode{}, "team/ 2h", "team/a/1/ 100y")
-	require.Regexp(t, `"team/a/1/".*retention is suspended.*'team/a/' 1y\n`, warnings.String())
+	require.Regexp(t, `"team/a/1/".*retention is suspended.*'team/a/' 1y && dedupvol retention rm 'team/a/1/'\n`,
+		warnings.String())
 }
