@@ -23,8 +23,9 @@ type Manifest struct {
 	// Modified, if nonzero, makes PutManifest a restore. It is the modification time of the tags and of a manifest
 	// that is not stored yet, by which a retention rule ranks them. Their ages start with the call.
 	Modified time.Time
-	// IsTimeEstimated means that Modified is only an upper bound for the tags, which then displace no others.
-	IsTimeEstimated bool
+	// EstimateSource, if not empty, means that Modified is only an upper bound for the tags, and names its origin in
+	// at most 64 bytes. The tags then displace only others with the same EstimateSource.
+	EstimateSource string
 	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest.
 	KeepsExistingTags bool
 	// AbsentChildren are digests that an index may list although the repository lacks them.
@@ -72,8 +73,8 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	if !manifest.Modified.IsZero() {
 		header.Set(wire.ModifiedHeader, manifest.Modified.Format(time.RFC3339Nano))
 	}
-	if manifest.IsTimeEstimated {
-		header.Set(wire.EstimatedTimeHeader, "true")
+	if manifest.EstimateSource != "" {
+		header.Set(wire.EstimatedTimeHeader, manifest.EstimateSource)
 	}
 	if manifest.ReferrerMark != "" {
 		header.Set(wire.ReferrerMarkHeader, manifest.ReferrerMark)

@@ -128,7 +128,7 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 	}
 	for _, tag := range node.tags {
 		image.Tags = append(image.Tags, schema.Tag{
-			Name: tag.name, Modified: tag.file.Modified.Time(), Estimated: tag.isTimeEstimated,
+			Name: tag.name, Modified: tag.file.Modified.Time(), EstimateSource: tag.estimateSource,
 		})
 	}
 	for _, parent := range node.parents {

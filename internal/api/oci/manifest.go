@@ -38,8 +38,8 @@ type manifest struct {
 	// restoredTime, if nonzero, makes the push of the manifest a restore, which changes no rank under a retention
 	// rule. It is the modification time of the manifest if that is not stored yet.
 	restoredTime core.Timestamp
-	// isTimeEstimated means that restoredTime is only an upper bound for the tags.
-	isTimeEstimated bool
+	// estimateSource, if not empty, is the origin of restoredTime, which is then only an upper bound for the tags.
+	estimateSource string
 	// absentChildren may be missing from the repository. Disk format 1 permitted the delete of a listed manifest.
 	absentChildren []digest.Digest
 	// referrerMark, if not empty, is the keyIsReferrer of a new generation.

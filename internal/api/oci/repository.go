@@ -46,6 +46,8 @@ const (
 	// keyEstimatedTime is the modification time of a tag whose restore knew only that upper bound. A push of the tag
 	// keeps it, because an immutable tag must stay identical, and outdates it by a later modification time.
 	keyEstimatedTime = "estimated-time"
+	// keyEstimateSource names the origin of keyEstimatedTime. Only the estimates of one source are in the tags' order.
+	keyEstimateSource = "estimate-source"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"
 )

@@ -2,6 +2,7 @@ package oci
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -146,13 +147,20 @@ func (n *manifestNode) getRankedFile() *core.File {
 	return &n.file
 }
 
-// selectNewestTags returns the newest count of tags. One whose time is estimated displaces only others of its kind.
+// selectNewestTags returns the newest count of tags. One whose time is estimated displaces only others of its source.
 func selectNewestTags(tags []*tagNode, count int) []*tagNode {
-	isEstimated := func(tag *tagNode) bool { return tag.isTimeEstimated }
-	newest := selectNewest(slices.DeleteFunc(slices.Clone(tags), isEstimated), count, (*tagNode).getRankedFile)
-	for _, tag := range selectNewest(tags, count, (*tagNode).getRankedFile) {
-		if tag.isTimeEstimated {
-			newest = append(newest, tag)
+	tagsBySource := map[string][]*tagNode{}
+	for _, tag := range tags {
+		tagsBySource[tag.estimateSource] = append(tagsBySource[tag.estimateSource], tag)
+	}
+	exact := selectNewest(tagsBySource[""], count, (*tagNode).getRankedFile)
+	delete(tagsBySource, "")
+	newest := slices.Clone(exact)
+	for _, source := range slices.Sorted(maps.Keys(tagsBySource)) {
+		for _, tag := range selectNewest(slices.Concat(tagsBySource[source], exact), count, (*tagNode).getRankedFile) {
+			if tag.estimateSource == source {
+				newest = append(newest, tag)
+			}
 		}
 	}
 	return newest

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/opencontainers/go-digest"
 
@@ -22,6 +23,8 @@ const (
 	maxPushAttempts = 16
 	// maxTagParameters limits the "tag" query parameters of one manifest push.
 	maxTagParameters = 100
+	// maxEstimateSourceSize limits the value of wire.EstimatedTimeHeader.
+	maxEstimateSourceSize = 64
 	// damagedImageWarning explains the 404 of a HEAD, which has no body. oras prints it, and skips a delete.
 	damagedImageWarning = `299 - "the image is stored but damaged: a push restores it, and a delete that stops at ` +
 		`this 404 deletes nothing; use crane delete"`
@@ -206,7 +209,7 @@ func (c *call) receiveManifest(ctx context.Context) (*manifest, error) {
 	return parseManifest(content, declared, contentType)
 }
 
-// parseRestoreHeaders sets restoredTime, isTimeEstimated, referrerMark and absentChildren.
+// parseRestoreHeaders sets restoredTime, estimateSource, referrerMark and absentChildren.
 func (m *manifest) parseRestoreHeaders(header http.Header) error {
 	if text := header.Get(wire.ModifiedHeader); text != "" {
 		modified, err := time.Parse(time.RFC3339, text)
@@ -214,7 +217,11 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 			return fmt.Errorf("%w: %s %.40q is not an RFC 3339 time after 1970",
 				core.ErrInvalid, wire.ModifiedHeader, text)
 		}
-		m.isTimeEstimated = header.Get(wire.EstimatedTimeHeader) == "true"
+		m.estimateSource = header.Get(wire.EstimatedTimeHeader)
+		if len(m.estimateSource) > maxEstimateSourceSize || !utf8.ValidString(m.estimateSource) {
+			return fmt.Errorf("%w: %s %.40q is not UTF-8 of at most %d bytes",
+				core.ErrInvalid, wire.EstimatedTimeHeader, m.estimateSource, maxEstimateSourceSize)
+		}
 	}
 	m.referrerMark = header.Get(wire.ReferrerMarkHeader)
 	if _, isKnown := rolesByReferrerMark[m.referrerMark]; !isKnown && m.referrerMark != "" {
@@ -237,7 +244,8 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 func (c *call) buildTagTargets(ctx context.Context, tags []string, m *manifest) (targets []volume.Target, _ error) {
 	for _, tag := range slices.Compact(slices.Sorted(slices.Values(tags))) {
 		target := newTagTarget(c.joinPath("tags", tag), m.digest)
-		if target.Modified = m.restoredTime; m.isTimeEstimated {
+		if target.Modified = m.restoredTime; m.estimateSource != "" {
+			target.Attributes.Metadata[keyEstimateSource] = m.estimateSource
 			target.Attributes.Metadata[keyEstimatedTime] = formatEstimatedTime(m.restoredTime)
 		}
 		target.Precondition.MustNotExist = api.ParsePrecondition(c.request.Header).MustNotExist

@@ -98,9 +98,13 @@ func formatEstimatedTime(modified core.Timestamp) string {
 	return strconv.FormatInt(int64(modified), 10)
 }
 
-// hasEstimatedTime reports whether the tag in file may be older than its modification time.
-func hasEstimatedTime(file core.File) bool {
-	return file.Attributes.Metadata[keyEstimatedTime] == formatEstimatedTime(file.Modified)
+// getEstimateSource returns "" unless file is a tag that may be older than its modification time.
+func getEstimateSource(file core.File) string {
+	source := file.Attributes.Metadata[keyEstimateSource]
+	if source == "" || file.Attributes.Metadata[keyEstimatedTime] != formatEstimatedTime(file.Modified) {
+		return ""
+	}
+	return source
 }
 
 // checkTagAbsence evaluates the MustNotExist of tag before anything is stored. With core.ErrPrecondition, it returns

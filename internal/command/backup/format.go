@@ -37,7 +37,7 @@ type Summary struct {
 	CopiedBytes int64 `json:"copied_bytes"`
 	// LostCount is the number of files and images that were left out because the cluster has lost their bytes.
 	LostCount int64 `json:"lost_count"`
-	// Policies is keyed by policyKind.name.
+	// Policies is keyed by policyKind.name and inheritedRulesKey.
 	Policies map[string][]policy `json:"policies,omitempty"`
 	Segments []content           `json:"segments,omitempty"`
 
@@ -104,8 +104,8 @@ type tagRecord struct {
 	content
 	AbsentChildren []string  `json:"absent_children,omitempty"`
 	Modified       time.Time `json:"modified,omitzero"`
-	// Estimated is that of schema.Tag.
-	Estimated bool `json:"estimated,omitempty"`
+	// EstimateSource is that of schema.Tag.
+	EstimateSource string `json:"estimate_source,omitempty"`
 }
 
 // getPath returns the path by which a prefix selects r.

@@ -46,6 +46,8 @@ type restorer struct {
 	// latestDefaultTime is the upper bound of the times that assignMissingTimes gives to the current segment's tags.
 	latestDefaultTime time.Time
 	backupEndTime     time.Time
+	// estimateSource identifies the backup in the tags that assignMissingTimes dates.
+	estimateSource string
 	// result and restoredUsage are guarded by job.mu.
 	result RestoreResult
 	// restoredUsage is the part of result under the prefix of each policy that may delete data.
@@ -67,7 +69,7 @@ func Restore(
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
 	r.restoredUsage = map[string]*restoredUsage{}
 	r.latestDefaultTime = summary.Started.Add(-time.Duration(summary.TagCount) * time.Millisecond)
-	r.backupEndTime = summary.Finished
+	r.backupEndTime, r.estimateSource = summary.Finished, summary.Started.Format(time.RFC3339Nano)
 	if !r.isAdmin {
 		options.OnWarning(errors.New("S3 headers are left out, because the token lacks the admin grant"))
 	}

@@ -47,7 +47,7 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 		return err
 	}
 	err = r.remote.PutManifest(ctx, tag.Repository, client.Manifest{
-		Digest: tag.Digest, MediaType: tag.MediaType, Data: data, IsTimeEstimated: tag.Estimated,
+		Digest: tag.Digest, MediaType: tag.MediaType, Data: data, EstimateSource: tag.EstimateSource,
 		Modified: tag.Modified, AbsentChildren: tag.AbsentChildren, KeepsExistingTags: !r.mode.Overwrites,
 	}, tag.Name)
 	if errors.Is(err, client.ErrPrecondition) {
@@ -67,6 +67,7 @@ func (r *restorer) assignMissingTimes(ctx context.Context, records []record) err
 		if item.Image != nil && item.Image.Modified.IsZero() {
 			item.Image.Modified, item.Image.isUndated = r.backupEndTime, true
 		} else if item.Tag != nil && item.Tag.Modified.IsZero() {
+			item.Tag.EstimateSource = r.estimateSource
 			recordsByPath[item.getPath()] = append(recordsByPath[item.getPath()], item)
 		}
 	}
@@ -97,7 +98,7 @@ func assignTimesBefore(records []record, existing []schema.Image, latest time.Ti
 		if known, isKnown := tagTimes[item.Tag.Name]; isKnown && known.Before(tagTime) {
 			tagTime = known
 		}
-		item.Tag.Modified, item.Tag.Estimated = tagTime, true
+		item.Tag.Modified = tagTime
 		tagTime = tagTime.Add(-time.Millisecond)
 	}
 }

@@ -32,8 +32,9 @@ type Image struct {
 type Tag struct {
 	Name     string    `json:"name"`
 	Modified time.Time `json:"modified"`
-	// Estimated means that Modified is only an upper bound, because the tag came from a backup without times.
-	Estimated bool `json:"estimated,omitempty"`
+	// EstimateSource, if not empty, names the backup without times that the tag came from. Modified is then only an
+	// upper bound.
+	EstimateSource string `json:"estimate_source,omitempty"`
 }
 
 // ImageList is the response to GET /v1/images. Next is the parameter after of the next page, if there is one.
