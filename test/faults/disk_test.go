@@ -57,6 +57,7 @@ func (h *harness) restoreOldDisk(killsAll bool) {
 	victim.AttachDisk(oldDisk)
 	require.Empty(h.t, victim.FindReplicas(content))
 	h.StartNodes()
+	h.WaitForFinalBlobs(content) // precedes fsck, which would queue the repair if the audit did not
 	h.waitForRepair()
 }
 

@@ -215,9 +215,12 @@ func TestPlanReplicas(t *testing.T) {
 		"two nodes on one host": {members, 2, listLocations(1, 5), 0, "copy keep=[1] excluded=[5]"},
 	} {
 		probed := NewProbeResult(core.Content{Replicas: test.present}, confirmAll)
-		plan := NewTopology(test.members, blockSize).PlanRebalancing(probed,
-			core.NewReplicaScheme(test.replicaCount), test.evacuated)
-		require.Equal(t, test.expected, formatPlan(plan), name)
+		topology, scheme := NewTopology(test.members, blockSize), core.NewReplicaScheme(test.replicaCount)
+		require.Equal(t, test.expected, formatPlan(topology.PlanRebalancing(probed, scheme, test.evacuated)), name)
+		if name == "last node of a zone" { // Only rebalancing keeps a blob for the sake of its zone.
+			test.expected = "copy keep=[1] excluded=[3]"
+		}
+		require.Equal(t, test.expected, formatPlan(topology.PlanStep(probed, scheme, test.evacuated)), name)
 	}
 }
 

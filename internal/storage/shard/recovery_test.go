@@ -161,7 +161,7 @@ func TestDeclareLostKeepsRightHalfWithoutReplica(t *testing.T) {
 		c.crashNode(2)
 		require.Equal(c, []core.NodeID{3}, c.assessRanges([]core.NodeID{1, 2}).RequiredNodes)
 		c.startNode(3)
-		c.recoverRanges(1, 2)
+		require.Empty(c, c.recoverRanges(1, 2))
 		c.requireCounter("z", 3)
 		c.addVoter("z", 4)
 		c.moveLeader("z", 4)
@@ -216,7 +216,7 @@ func testUncommittedSplit(t *testing.T, restartedNodes []core.NodeID) {
 			}
 			restartedNodes = nil
 		}
-		c.recoverRanges(lost...)
+		require.Empty(c, c.recoverRanges(lost...))
 		c.addMissingVoters("z")
 		c.requireCounter("a", 2)
 		c.incrementCounter("z", 1)
