@@ -27,5 +27,7 @@ Unfinished uploads can hold as many bytes as all the objects that they replace.
 - A part within its object's size was exempt even beside the parts of deleted objects, so uploads had no bound. All uploads together
   must now fit the quota, or the usage if that is higher (`TestPartsOfDeletedObjectsCountAgainstFurtherParts`).
 - A save that fitted then got 503, in 2 of 300 concurrent overwrites of one path. Each poll made room for later saves too, which took it first.
-  After three polls, a save now has priority over the node's later ones that add bytes. They wait for up to its 20 polls, about 4 s
+  After three polls, a save that fits the measurement now has priority over later ones that leave it no room. They wait for up to about 4 s
   (`TestGrowingOverwritesStarveNoSaveThatFits`). A save that does not fit still gets 503 while its path changes during every poll.
+- That priority first held against all later saves, also for one that could never fit, and its queue had no limit. An independent test saw saves
+  of 100 bytes wait for up to 38 s (`TestWaiterDelaysNoSaveThatLeavesRoomForIt`).

@@ -11,7 +11,8 @@ apply after a 404, and overwrite a later save.
 
 **Rejected.** A query for the result also takes a log write, and leaves the second symptom.
 
-**Cost.** A keyed batch with misses waits for one more log write on each of their shards. So does `put -r` of new files. The upload then
+**Cost.** A keyed batch with misses waits for one more log write on each of their shards. `put -r` of 40,000 new small files took 1.68 s
+instead of 1.10 s in a model's benchmark. The upload then
 replaces the record, so no more rows remain.
 
 **Test.** `TestRepeatedTryLinkKeepsItsResultAfterReclamation`.

@@ -64,8 +64,7 @@ type account struct {
 	isAwaited bool
 	// omissionCount counts the last polls in which the collector has not measured the prefix.
 	omissionCount int
-	// queue has the tickets of the waiters with priority, in ascending order.
-	queue []uint64
+	queue         []queueEntry
 }
 
 // applyMeasurement takes the result of a poll that began when a was before.
@@ -138,7 +137,7 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 	defer waiting.leaveAccounts()
 	var previousRef core.RefID
 	stablePollCount, previousFinishedCount, stableSince := 0, 0, time.Now()
-	for pollCount := 0; pollCount < maxContendedPollCount; {
+	for pollCount := range maxContendedPollCount {
 		replaced, err := g.measureReplaced(ctx, charge)
 		if err != nil {
 			return Reservation{}, err
@@ -165,10 +164,8 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 		}
 		if !refused.isMeasured {
 			waiting.joinAccount(refused.account)
-		}
-		if !refused.isQueued { // The saves before it in the queue have this limit too.
-			if pollCount++; pollCount > maxPollCount && charge.UploadOwner == "" && refused.hasMeasurement {
-				waiting.joinQueue(refused.account)
+			if pollCount >= maxPollCount && charge.UploadOwner == "" && refused.hasMeasurement {
+				waiting.joinQueue(refused.account, refused.spareBytes)
 			}
 		}
 		previousRef, previousFinishedCount = replaced.ref, refused.finishedCount
@@ -268,7 +265,9 @@ type refusal struct {
 	isMeasured bool
 	// isQueued means that the save fits, but an earlier one has priority.
 	isQueued bool
-	// hasMeasurement is that of account.
+	// spareBytes is what the quota would have left after the save, by the last measurement of the logical bytes.
+	spareBytes int64
+	// hasMeasurement is that of account. It is not set with isQueued.
 	hasMeasurement bool
 	account        *account
 	// finishedCount is that of the charged meter.
@@ -338,9 +337,10 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement, ticket uint64) (
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
 				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
 				account:    usage, hasMeasurement: usage.hasMeasurement, finishedCount: charged.finishedCount,
+				spareBytes: policy.QuotaBytes - usage.logical.measured - growth,
 			}
 		}
-		if charge.UploadOwner == "" && len(usage.queue) > 0 && usage.queue[0] < ticket {
+		if charge.UploadOwner == "" && !usage.mayOvertake(ticket, growth) {
 			queued = &refusal{policy: policy, account: usage, isQueued: true}
 		}
 		reservation.meters = append(reservation.meters, charged)
@@ -350,6 +350,11 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement, ticket uint64) (
 	}
 	for _, charged := range reservation.meters {
 		charged.reserved += growth
+	}
+	if charge.UploadOwner == "" {
+		for _, policy := range quotas {
+			g.getAccount(policy.Prefix).recordOvertaking(ticket, growth)
+		}
 	}
 	g.addReservedBytes(charge, growth)
 	return reservation, nil
