@@ -22,5 +22,5 @@
 | `TestNodeIDSurvivesAPowerCutBeforeTheJoin` cannot fail. | It can. | It fails if the ID is not stored at the first start. It passes if only that write lacks its fsync, rightly: the fsync of the incarnation covers the same log before the node serves. |
 | `node remove` completes before the node has replaced its inherited blobs. | [Real, and fixed](bugs/removal-released-inherited-blobs.md) | The test's files were unreadable after the removal. |
 | `disk remove` does the same. | Refuted by reading | `checkDiskIsEmpty` counts the disk's catalog rows, which include adopted blobs, and refuses an online disk whose scan has not ended. |
-| After `resume`, nodes delete intact blobs of a linked content. | [Real; fixed for replicas, open for fragments](bugs/resume-deleted-unlisted-last-copies.md) | `fsck` listed all 12 files as lost, although a node had a replica of each. |
+| After `resume`, nodes delete intact blobs of a linked content. | [Real, and fixed](bugs/resume-deleted-unlisted-last-copies.md) | `fsck` listed all 12 files as lost, although a node had a replica of each. |
 | The remedy for one lost trashed version removes the intact ones. | Real; the manual was wrong. | `trash purge` removes all versions of a path. By reading, `resume` needs no purge: it gives a trashed link its ref like any other. Only `content_lost` stays until the version expires. The manual now says to leave it. |

@@ -15,6 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/background/maintenance"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
+	"github.com/wutong-build/dedupvol/internal/service/content/fragment"
 	"github.com/wutong-build/dedupvol/internal/service/fence"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
@@ -28,6 +29,7 @@ type Config struct {
 	Blobs       *blob.Store
 	Members     core.Membership
 	GetTopology func() *redundancy.Topology
+	Fragments   *fragment.Client
 }
 
 // Checker runs audits, and answers those that other nodes run.
@@ -48,7 +50,6 @@ func New(config Config) *Checker {
 	}
 	auditMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveAudit))
 	presenceMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.servePresence))
-	replicasMethod.Handle(config.Router.Endpoint(), core.GuardHandler(c.group, c.serveReplicas))
 	return c
 }
 
@@ -90,10 +91,8 @@ type audit struct {
 	isReachable map[core.NodeID]bool
 	// topology is renewed for each page of entries.
 	topology *redundancy.Topology
-	// isHeldAnywhere has those blobs of the current page's unreadable contents that are intact on any node.
-	isHeldAnywhere map[core.BlobID]bool
-	// hasReplicaAnywhere has those of the same contents of which a node has an intact replica, listed or not.
-	hasReplicaAnywhere map[core.Fingerprint]bool
+	// isRestorable has those of the current page's unreadable contents of which the nodes hold enough blobs.
+	isRestorable map[core.Fingerprint]bool
 	// incomplete has the contents of the current page that lack a listed blob.
 	incomplete      []core.Fingerprint
 	requestsRepairs bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -23,8 +24,7 @@ func (a *audit) checkEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.topology, a.isHeldAnywhere = a.config.GetTopology(), map[core.BlobID]bool{}
-		a.hasReplicaAnywhere = map[core.Fingerprint]bool{}
+		a.topology, a.isRestorable = a.config.GetTopology(), map[core.Fingerprint]bool{}
 		probed, isIntact, err := a.probeEntries(ctx, entries)
 		if err != nil {
 			return err
@@ -63,19 +63,17 @@ func (a *audit) probeEntries(
 					blob.Key{Fingerprint: fingerprint, ID: location.Blob})
 			}
 		}
-		found, err := a.collectKeys(ctx, presenceMethod, keysByNode)
+		found, err := a.findIntactBlobs(ctx, keysByNode)
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, key := range found {
-			isIntact[key.ID] = true
-		}
+		maps.Copy(isIntact, found)
 		incomplete := slices.DeleteFunc(pending, func(fingerprint core.Fingerprint) bool {
 			locations := probed[fingerprint].ListLocations()
 			return len(locations) > 0 && !slices.ContainsFunc(locations,
 				func(location core.Location) bool { return !isIntact[location.Blob] })
 		})
-		if err := a.findInheritedBlobs(ctx, incomplete, probed, isIntact); err != nil {
+		if err := a.findRestorableContents(ctx, incomplete, probed, isIntact); err != nil {
 			return nil, nil, err
 		}
 		pending = nil
@@ -93,39 +91,19 @@ func (a *audit) probeEntries(
 	return probed, isIntact, nil
 }
 
-// findInheritedBlobs asks all nodes for the blobs of those candidates that are unreadable, and sets a.isHeldAnywhere and
-// a.hasReplicaAnywhere. A node that has lost its metadata keeps the blobs of its former ID, and replaces them only some
-// minutes after its start. It replaces a replica that a forced recovery has unlisted once reclamation resumes.
-func (a *audit) findInheritedBlobs(
+// findRestorableContents asks all nodes for the blobs of those candidates that are unreadable, and sets a.isRestorable. A node
+// that has lost its metadata keeps the blobs of its former ID, and replaces them only some minutes after its start. It
+// replaces those that a forced recovery has unlisted once reclamation resumes.
+func (a *audit) findRestorableContents(
 	ctx context.Context, candidates []core.Fingerprint, entries map[core.Fingerprint]*index.Entry,
 	isIntact map[core.BlobID]bool,
 ) error {
-	var listed, unreadable []blob.Key
-	for _, fingerprint := range candidates {
-		if content := entries[fingerprint].ToContent(fingerprint); !isReadable(content, isIntact) {
-			unreadable = append(unreadable, blob.Key{Fingerprint: fingerprint})
-			for _, location := range content.ListLocations() {
-				listed = append(listed, blob.Key{Fingerprint: fingerprint, ID: location.Blob})
-			}
-		}
-	}
-	if len(unreadable) == 0 {
-		return nil
-	}
-	listedByNode, unreadableByNode := map[core.NodeID][]blob.Key{}, map[core.NodeID][]blob.Key{}
-	for node := range a.isReachable {
-		listedByNode[node], unreadableByNode[node] = listed, unreadable
-	}
-	found, err := a.collectKeys(ctx, presenceMethod, listedByNode)
-	if err != nil {
-		return err
-	}
-	for _, key := range found {
-		a.isHeldAnywhere[key.ID] = true
-	}
-	found, err = a.collectKeys(ctx, replicasMethod, unreadableByNode)
-	for _, key := range found {
-		a.hasReplicaAnywhere[key.Fingerprint] = true
+	unreadable := slices.DeleteFunc(slices.Clone(candidates), func(fingerprint core.Fingerprint) bool {
+		return isReadable(entries[fingerprint].ToContent(fingerprint), isIntact)
+	})
+	sources, err := a.config.Fragments.FindSources(ctx, slices.Sorted(maps.Keys(a.isReachable)), unreadable)
+	for _, fingerprint := range unreadable {
+		a.isRestorable[fingerprint] = len(sources[fingerprint]) > 0
 	}
 	return err
 }
@@ -177,11 +155,8 @@ func (a *audit) checkBlobs(
 	switch {
 	case probed.CombinePresence() == core.Present:
 		a.checkRedundancy(probed, a.topology.ChooseScheme(entry.GetClass()))
-	case isReadable(probed.Content, a.isHeldAnywhere):
-		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a new node has adopted its blobs",
-			fingerprint)
-	case a.hasReplicaAnywhere[fingerprint]:
-		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a node has copied its unlisted replica",
+	case a.isRestorable[fingerprint]:
+		report.recordProblem(UnderReplicated, 1, "SHA-256 %s is unreadable until a node has copied its inherited or unlisted blobs",
 			fingerprint)
 	default:
 		report.recordProblem(LostEntries, 1, "SHA-256 %s, ref count %d, path %q", fingerprint, refCount, path)

@@ -20,16 +20,12 @@ const (
 	presenceTimeout = 10 * time.Second
 	// pingInterval is how often a node is checked while it audits its disk, which may take hours.
 	pingInterval = time.Second
-	// maxBlobsPerContent bounds the search for a replica among one node's blobs of some content.
-	maxBlobsPerContent = 16
 )
 
 var (
 	auditMethod = rpc.NewMethod[auditRequest, Report]("fsck.audit")
 	// presenceMethod returns those of the blobs that are intact.
 	presenceMethod = rpc.NewMethod[keyList, keyList]("fsck.presence")
-	// replicasMethod returns the intact replicas with the fingerprints of the keys, whatever their IDs.
-	replicasMethod = rpc.NewMethod[keyList, keyList]("fsck.replicas")
 )
 
 // checkNodes has every node that is not dead or removed audit its own disk.
@@ -70,7 +66,7 @@ func (a *audit) auditNode(ctx context.Context, node core.NodeID) (*Report, error
 	pings.Go(func() {
 		defer cancel()
 		for core.Sleep(ctx, pingInterval) {
-			if _, err := a.callNode(ctx, presenceMethod, node, nil); err != nil {
+			if _, err := a.callPresence(ctx, node, nil); err != nil {
 				return
 			}
 		}
@@ -78,10 +74,10 @@ func (a *audit) auditNode(ctx context.Context, node core.NodeID) (*Report, error
 	return auditMethod.Call(ctx, a.config.Router.Endpoint(), node, &auditRequest{VerifyBytes: a.verifyBytes})
 }
 
-// collectKeys calls method on the reachable nodes, and returns the keys of all responses.
-func (a *audit) collectKeys(
-	ctx context.Context, method rpc.Method[keyList, keyList], keysByNode map[core.NodeID][]blob.Key,
-) (found []blob.Key, err error) {
+func (a *audit) findIntactBlobs(
+	ctx context.Context, keysByNode map[core.NodeID][]blob.Key,
+) (map[core.BlobID]bool, error) {
+	isIntact := map[core.BlobID]bool{}
 	var mu sync.Mutex
 	var calls errgroup.Group
 	for node, keys := range keysByNode {
@@ -89,26 +85,25 @@ func (a *audit) collectKeys(
 			continue
 		}
 		calls.Go(func() error {
-			intact, err := a.callNode(ctx, method, node, keys)
+			intact, err := a.callPresence(ctx, node, keys)
 			if err != nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			found = append(found, intact.Keys...)
+			for _, key := range intact.Keys {
+				isIntact[key.ID] = true
+			}
 			return nil
 		})
 	}
-	err = calls.Wait()
-	return found, err
+	return isIntact, calls.Wait()
 }
 
-func (c *Checker) callNode(
-	ctx context.Context, method rpc.Method[keyList, keyList], node core.NodeID, keys []blob.Key,
-) (*keyList, error) {
+func (c *Checker) callPresence(ctx context.Context, node core.NodeID, keys []blob.Key) (*keyList, error) {
 	ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
 	defer cancel()
-	return method.Call(ctx, c.config.Router.Endpoint(), node, &keyList{Keys: keys})
+	return presenceMethod.Call(ctx, c.config.Router.Endpoint(), node, &keyList{Keys: keys})
 }
 
 func (c *Checker) servePresence(_ context.Context, asked *keyList) (*keyList, error) {
@@ -116,22 +111,6 @@ func (c *Checker) servePresence(_ context.Context, asked *keyList) (*keyList, er
 	for _, key := range asked.Keys {
 		if c.config.Blobs.CheckPresence(key) == nil {
 			intact.Keys = append(intact.Keys, key)
-		}
-	}
-	return intact, nil
-}
-
-func (c *Checker) serveReplicas(_ context.Context, asked *keyList) (*keyList, error) {
-	intact := &keyList{}
-	for _, key := range asked.Keys {
-		infos, err := c.config.Blobs.Scan(blob.Key{Fingerprint: key.Fingerprint}, maxBlobsPerContent)
-		if err != nil {
-			return nil, err
-		}
-		for _, info := range infos {
-			if info.Key.Fingerprint == key.Fingerprint && !info.Fragment && c.config.Blobs.CheckPresence(info.Key) == nil {
-				intact.Keys = append(intact.Keys, info.Key)
-			}
 		}
 	}
 	return intact, nil

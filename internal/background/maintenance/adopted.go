@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,10 +89,15 @@ func (s *Service) resolveAdoptedBatch(ctx context.Context, infos []blob.Info) er
 	return errors.Join(err, s.resolveBlobs(ctx, infos))
 }
 
-// replaceInheritedBlob handles a local blob that stored omits, or lists under another node: the ID that this
-// directory had before it lost its metadata. No reader looks for the blob here, but it may be the
-// last copy. It is therefore the source of new replicas, and is removed once the listed ones are durable (rule 9).
+// replaceInheritedBlob handles a local blob that stored lists under another node: the ID that this
+// directory had before it lost its metadata. No reader looks for the blob here, but it may be the last
+// copy. It is therefore the source of new replicas, and is removed once the listed ones are durable (rule 9).
 func (s *Service) replaceInheritedBlob(ctx context.Context, key blob.Key, stored core.Content) error {
+	return s.replaceBlob(ctx, key, stored, core.Content{Replicas: []core.Location{{Node: s.self, Blob: key.ID}}})
+}
+
+// replaceBlob adds replicas to stored, from the blobs of found, until it is durable. It then deletes the local blob key.
+func (s *Service) replaceBlob(ctx context.Context, key blob.Key, stored, found core.Content) error {
 	for range redundancy.MinReplicaCount + 1 {
 		probed := repair.ProbeDurability(ctx, s.config.Content, stored)
 		if probed.IsDurable(s.config.Members) {
@@ -99,7 +105,7 @@ func (s *Service) replaceInheritedBlob(ctx context.Context, key blob.Key, stored
 		}
 		present := s.config.Repairer.GetTopology().PlanSecondReplica(probed).Keep
 		source := stored
-		source.Replicas = append([]core.Location{{Node: s.self, Blob: key.ID}}, present...)
+		source.Replicas, source.Encoding = slices.Concat(found.Replicas, present), cmp.Or(found.Encoding, stored.Encoding)
 		added, epoch, err := s.config.Content.ReplicateInBackground(ctx, source, present)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,8 +13,11 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
-// replaceLastCopies takes blobs that no entry lists or can come to list. A forced recovery may have lost the command that
-// listed one, so it replaces each replica of unreadable content with refs by listed ones. It returns the other blobs.
+// Retained blobs are checked again after retainedCheckInterval, or retainedPauseFactor times the last check's duration.
+const retainedCheckInterval, retainedPauseFactor = time.Minute, 10
+
+// replaceLastCopies takes blobs that no entry lists or can come to list, and returns those that nothing needs. A forced
+// recovery may have lost the command that listed one, so a blob of unreadable content with refs is needed.
 func (s *Service) replaceLastCopies(ctx context.Context, infos []blob.Info) (surplus []blob.Key, err error) {
 	if len(infos) == 0 {
 		return nil, nil
@@ -22,29 +26,27 @@ func (s *Service) replaceLastCopies(ctx context.Context, infos []blob.Info) (sur
 	if s.config.IsReclaimSuspended() {
 		return nil, errSuspended
 	}
-	var candidates []blob.Key
+	var candidates, needed []blob.Key
 	var contents []core.Content
 	for position, entry := range s.index.LookupAll(ctx, listFingerprints(infos)) {
 		switch info := infos[position]; {
 		case entry == nil:
 			err = errUnresolved
-		case entry.RefCount == 0 || info.Fragment || info.Corrupt:
+		case entry.RefCount == 0 || info.Corrupt:
 			surplus = append(surplus, info.Key)
 		default:
 			candidates, contents = append(candidates, info.Key), append(contents, entry.ToContent(info.Key.Fingerprint))
 		}
 	}
-	isReadable := s.probeReadability(ctx, contents)
-	var replacements errgroup.Group
-	replacements.SetLimit(maxConcurrentAdoptions)
+	isReadable, unreadable := s.probeReadability(ctx, contents), []core.Content(nil)
 	for position, key := range candidates {
 		if isReadable[key.Fingerprint] {
 			surplus = append(surplus, key)
 		} else {
-			replacements.Go(func() error { return s.replaceInheritedBlob(ctx, key, contents[position]) })
+			needed, unreadable = append(needed, key), append(unreadable, contents[position])
 		}
 	}
-	return surplus, errors.Join(err, replacements.Wait())
+	return surplus, errors.Join(err, s.restoreContents(ctx, needed, unreadable))
 }
 
 func (s *Service) probeReadability(ctx context.Context, contents []core.Content) map[core.Fingerprint]bool {
@@ -57,4 +59,59 @@ func (s *Service) probeReadability(ctx context.Context, contents []core.Content)
 		}
 	}
 	return isReadable
+}
+
+// restoreContents gives each of contents listed replicas from the blobs of all nodes, and then deletes the local blob at
+// the same position in keys. If those blobs do not suffice, it retains the local one, because others may return.
+func (s *Service) restoreContents(ctx context.Context, keys []blob.Key, contents []core.Content) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	var nodes []core.NodeID
+	members, _ := s.config.Members.ListMembers()
+	for _, member := range members {
+		if member.ID == s.self || s.isAlive(member.ID) {
+			nodes = append(nodes, member.ID)
+		}
+	}
+	var fingerprints []core.Fingerprint
+	for _, key := range keys {
+		fingerprints = append(fingerprints, key.Fingerprint)
+	}
+	sources, _ := s.config.Content.Fragments.FindSources(ctx, nodes, fingerprints) // The next check asks again.
+	var retained []blob.Key
+	var replacements errgroup.Group
+	replacements.SetLimit(maxConcurrentAdoptions)
+	for position, key := range keys {
+		if len(sources[key.Fingerprint]) == 0 {
+			retained = append(retained, key)
+			continue
+		}
+		replacements.Go(func() (err error) {
+			for _, source := range sources[key.Fingerprint] {
+				err = s.replaceBlob(ctx, key, contents[position], source)
+				if err == nil || errors.Is(err, core.ErrPrecondition) || ctx.Err() != nil {
+					break
+				}
+			}
+			return err
+		})
+	}
+	// As a confirmed blob, a retained one is found by the comparison with the index, and not in each epoch.
+	err := errors.Join(replacements.Wait(), s.config.Blobs.Confirm(retained))
+	if len(retained) > 0 {
+		s.hasRetainedBlobs.Store(true)
+	}
+	return err
+}
+
+// watchRetainedBlobs repeats the removal of unlisted blobs for as long as that retains any.
+func (s *Service) watchRetainedBlobs(ctx context.Context) {
+	for delay := retainedCheckInterval; core.Sleep(ctx, delay); {
+		start := time.Now()
+		if s.hasRetainedBlobs.Swap(false) && s.removeUnlistedBlobs(ctx) != nil {
+			s.hasRetainedBlobs.Store(true)
+		}
+		delay = max(retainedCheckInterval, retainedPauseFactor*time.Since(start))
+	}
 }

@@ -81,10 +81,12 @@ type Service struct {
 	mayLackBlobs        atomic.Bool
 	// mayHaveUnlistedBlobs holds from a comparison that found such candidates until their removal begins.
 	mayHaveUnlistedBlobs atomic.Bool
-	foundMissingBlobs    chan struct{}
-	hasStrayFiles        atomic.Bool
-	reclaimableBytes     atomic.Int64
-	placement            placementAudit
+	// hasRetainedBlobs means that unlisted fragments were kept for content that is unreadable even with them.
+	hasRetainedBlobs  atomic.Bool
+	foundMissingBlobs chan struct{}
+	hasStrayFiles     atomic.Bool
+	reclaimableBytes  atomic.Int64
+	placement         placementAudit
 }
 
 // New returns a Service. Its deliveries and tasks run on shard leaders, and Run maintains the local disk.
@@ -123,6 +125,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.watchPlacement(ctx) })
 	loops.Go(func() { s.auditInventory(ctx) })
 	loops.Go(func() { s.watchMissingBlobs(ctx) })
+	loops.Go(func() { s.watchRetainedBlobs(ctx) })
 	loops.Go(func() { s.auditLateCommits(ctx) })
 	loops.Go(func() { s.auditStrayFiles(ctx) })
 	loops.Go(func() { s.rebalanceBlobs(ctx) })

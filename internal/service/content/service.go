@@ -60,6 +60,7 @@ type Service struct {
 	*download.Downloader
 	*coding.Coder
 	*probe.Prober
+	Fragments *fragment.Client
 }
 
 // New returns a Service and registers its handlers on config.Endpoint.
@@ -76,6 +77,7 @@ func New(config Config) *Service {
 		Downloader: downloads,
 		Coder:      coding.New(local, fragments, downloads, uploads),
 		Prober:     probe.New(local),
+		Fragments:  fragments,
 	}
 }
 

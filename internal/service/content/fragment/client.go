@@ -21,6 +21,7 @@ func NewClient(local *blobrpc.Host) *Client {
 	c := &Client{Host: local, cellStreams: cellStreamPool{idle: map[core.NodeID][]*cellStream{}}}
 	getCellMethod.Handle(c.Endpoint, core.GuardHandler(c.Group, c.serveGetCell))
 	leaseMethod.Handle(c.Endpoint, core.GuardHandler(c.Group, c.serveLease))
+	searchMethod.Handle(c.Endpoint, core.GuardHandler(c.Group, c.serveSearch))
 	releaseMethod.Handle(c.Endpoint, c.serveRelease)
 	blobrpc.HandleStream(local, readCellMethod, c.serveReadCell)
 	return c

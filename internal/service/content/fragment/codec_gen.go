@@ -4,6 +4,7 @@ package fragment
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -153,6 +154,72 @@ func (z *cellResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *foundBlob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendBytes(o, z.Identity)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *foundBlob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Identity, bts, err = msgp.ReadBytesBytes(bts, z.Identity)
+		if err != nil {
+			err = msgp.WrapError(err, "Identity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *foundBlob) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Identity)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -206,5 +273,177 @@ func (z *lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *lease) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *searchRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fingerprints)))
+	for za0001 := range z.Fingerprints {
+		o, err = z.Fingerprints[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprints", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *searchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprints")
+			return
+		}
+		if cap(z.Fingerprints) >= int(zb0002) {
+			z.Fingerprints = (z.Fingerprints)[:zb0002]
+		} else {
+			z.Fingerprints = make([]core.Fingerprint, zb0002)
+		}
+		for za0001 := range z.Fingerprints {
+			bts, err = z.Fingerprints[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprints", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *searchRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Fingerprints {
+		s += z.Fingerprints[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *searchResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Blobs[za0001].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001, "Key")
+			return
+		}
+		o = msgp.AppendInt64(o, z.Blobs[za0001].Size)
+		o = msgp.AppendBytes(o, z.Blobs[za0001].Identity)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *searchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs")
+			return
+		}
+		if cap(z.Blobs) >= int(zb0002) {
+			z.Blobs = (z.Blobs)[:zb0002]
+		} else {
+			z.Blobs = make([]foundBlob, zb0002)
+		}
+		for za0001 := range z.Blobs {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Blobs[za0001].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Blobs[za0001].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "Size")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Blobs[za0001].Identity, bts, err = msgp.ReadBytesBytes(bts, z.Blobs[za0001].Identity)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "Identity")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *searchResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += 1 + z.Blobs[za0001].Key.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Blobs[za0001].Identity)
+	}
 	return
 }

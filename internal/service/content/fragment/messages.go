@@ -1,9 +1,12 @@
 package fragment
 
-import "github.com/wutong-build/dedupvol/internal/storage/blob"
+import (
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/storage/blob"
+)
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple cellRequest cellResponse lease
+//msgp:vartuple cellRequest cellResponse lease searchRequest searchResponse foundBlob
 
 // cellRequest asks for Length bytes at Offset of one block of a fragment.
 type cellRequest struct {
@@ -27,4 +30,15 @@ type cellResponse struct {
 type lease struct {
 	Key blob.Key
 	ID  uint64
+}
+
+type searchRequest struct{ Fingerprints []core.Fingerprint }
+
+type searchResponse struct{ Blobs []foundBlob }
+
+// foundBlob is an intact blob. Identity has the first bytes of a fragment, and is empty for a replica.
+type foundBlob struct {
+	Key      blob.Key
+	Size     int64
+	Identity []byte
 }
