@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,5 +57,33 @@ func TestRemovalIsRefusedWhileTheHolderOfInheritedBlobsRestarts(t *testing.T) {
 		err := staying.RemoveMember(t.Context(), leaving)
 		require.ErrorIs(t, err, core.ErrPrecondition)
 		require.ErrorContains(t, err, "does not answer")
+	})
+}
+
+// The draining node has the only replicas of linked content, and a forced recovery has lost their entries.
+func TestRemovalWaitsForTheReplacementOfUnlistedReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 4)
+		staying, leaving := cluster.Nodes[0], cluster.Nodes[3]
+		require.NoError(t, staying.DrainMember(t.Context(), leaving.ID()))
+		time.Sleep(5 * time.Minute)
+		require.NoError(t, staying.Control.RecordLoss(t.Context(), nil))
+		for fileIndex := range filesPerPrefix {
+			path := fmt.Sprintf("a/%d", fileIndex)
+			key := blob.Key{Fingerprint: sha256.Sum256([]byte(path)), ID: core.NewID[core.BlobID]()}
+			_, err := leaving.Blobs.PutBlock(key, blob.NewRawBlock([]byte(path)))
+			require.NoError(t, err)
+			require.NoError(t, leaving.Blobs.Confirm([]blob.Key{key}))
+			linkWithoutEntry(t, staying, path, []byte(path))
+		}
+		time.Sleep(10 * time.Second)
+		err := staying.RemoveMember(t.Context(), leaving.ID())
+		require.ErrorIs(t, err, core.ErrPrecondition)
+		require.ErrorContains(t, err, "dedupvol recover resume")
+
+		require.NoError(t, staying.ResumeReclamation(t.Context()))
+		cluster.WaitUntil(func() error { return staying.RemoveMember(t.Context(), leaving.ID()) })
+		cluster.StopNode(3)
+		requireFiles(t, staying, "a")
 	})
 }

@@ -10,8 +10,12 @@ Files whose other replica was gone were lost with it.
 **Fix.** The command, and the last step of a removal, also ask the node whether it has an intact adopted blob that is unresolved. If it does not answer and is not
 dead, they wait while the index lists any dead or removed node.
 
+**First version.** It missed the blobs that a [forced recovery has unlisted](resume-deleted-unlisted-last-copies.md). A model's independent test on real processes drained
+and removed their node before `resume`, and lost 18 of 250 files. The node now also refuses while it has an intact blob of unreadable content that has refs or, until `resume`, may get one.
+
 **Cost.** One call. Such a node can be removed from 3 minutes after its start, and not between `declare-lost` and `resume`.
 
 **Limit.** A dead node is removed without that check, since its disks are presumed gone.
 
-**Tests.** `TestRemovalWaitsForTheReplacementOfInheritedBlobs`, `TestRemovalIsRefusedWhileTheHolderOfInheritedBlobsRestarts`.
+**Tests.** `TestRemovalWaitsForTheReplacementOfInheritedBlobs`, `TestRemovalIsRefusedWhileTheHolderOfInheritedBlobsRestarts`,
+`TestRemovalWaitsForTheReplacementOfUnlistedReplicas`.

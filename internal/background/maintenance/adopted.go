@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,27 +17,6 @@ import (
 
 // maxConcurrentAdoptions bounds the adopted blobs that are looked up or copied at a time.
 const maxConcurrentAdoptions = 16
-
-// CheckAdoption returns core.ErrPrecondition while the disks may hold an intact adopted blob that is not resolved.
-func (s *Service) CheckAdoption(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if s.config.Blobs.WaitForAdoption(ctx) != nil {
-		return fmt.Errorf("%w: node %s is still scanning its disks; retry later", core.ErrPrecondition, s.self)
-	}
-	isUnresolved := func(info blob.Info) bool { return info.Epoch == blob.UnknownEpoch && !info.Corrupt }
-	return VisitBlobs(s.config.Blobs.ListPending, func(infos []blob.Info) error {
-		switch {
-		case !slices.ContainsFunc(infos, isUnresolved):
-			return nil
-		case s.config.IsReclaimSuspended():
-			return fmt.Errorf("%w: node %s has found blobs on its disks that may be the last copies; "+
-				"run `dedupvol recover resume` first", core.ErrPrecondition, s.self)
-		}
-		return fmt.Errorf("%w: node %s has found blobs on its disks that may be the last copies; "+
-			"retry when they have moved", core.ErrPrecondition, s.self)
-	})
-}
 
 // resolveAdoptedBlobs resolves the blobs that the store found on its disk without a catalog row. Their
 // epochs are lost, so the caller must have fenced the commands for all blobs sealed before this start.

@@ -3,6 +3,8 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,9 +18,32 @@ import (
 // Retained blobs are checked again after retainedCheckInterval, or retainedPauseFactor times the last check's duration.
 const retainedCheckInterval, retainedPauseFactor = time.Minute, 10
 
+// CheckNoLastCopies is for a node that no entry lists. It returns core.ErrPrecondition unless it finds, before ctx ends,
+// that no local blob may be needed: as an adopted blob that is not resolved, or by content that is unreadable.
+func (s *Service) CheckNoLastCopies(ctx context.Context) error {
+	if s.config.Blobs.WaitForAdoption(ctx) != nil {
+		return fmt.Errorf("%w: node %s is still scanning its disks; retry later", core.ErrPrecondition, s.self)
+	}
+	isUnresolved := func(info blob.Info) bool { return info.Epoch == blob.UnknownEpoch && !info.Corrupt }
+	isSuspended, remedy := s.config.IsReclaimSuspended(), "retry when they have moved, or their lost paths are deleted"
+	if isSuspended {
+		remedy = "run `dedupvol recover resume` first"
+	}
+	return VisitBlobs(s.config.Blobs.Scan, func(infos []blob.Info) error {
+		_, needed, _, err := s.selectNeededBlobs(ctx, infos, isSuspended)
+		switch {
+		case len(needed) > 0 || slices.ContainsFunc(infos, isUnresolved):
+			return fmt.Errorf("%w: node %s has blobs that may be the last copies; %s", core.ErrPrecondition, s.self, remedy)
+		case err != nil:
+			return fmt.Errorf("%w: node %s could not look up all its blobs; retry later", core.ErrPrecondition, s.self)
+		}
+		return nil
+	})
+}
+
 // replaceLastCopies takes blobs that no entry lists or can come to list, and returns those that nothing needs. A forced
 // recovery may have lost the command that listed one, so a blob of unreadable content with refs is needed.
-func (s *Service) replaceLastCopies(ctx context.Context, infos []blob.Info) (surplus []blob.Key, err error) {
+func (s *Service) replaceLastCopies(ctx context.Context, infos []blob.Info) ([]blob.Key, error) {
 	if len(infos) == 0 {
 		return nil, nil
 	}
@@ -26,19 +51,28 @@ func (s *Service) replaceLastCopies(ctx context.Context, infos []blob.Info) (sur
 	if s.config.IsReclaimSuspended() {
 		return nil, errSuspended
 	}
-	var candidates, needed []blob.Key
+	surplus, needed, contents, err := s.selectNeededBlobs(ctx, infos, false)
+	return surplus, errors.Join(err, s.restoreContents(ctx, needed, contents))
+}
+
+// selectNeededBlobs divides unlisted blobs into the intact ones of unreadable content, and the others. It also returns the
+// content of each needed one. Unless mayLackRefs, content without refs needs none. An error means that some are undecided.
+func (s *Service) selectNeededBlobs(
+	ctx context.Context, infos []blob.Info, mayLackRefs bool,
+) (surplus, needed []blob.Key, unreadable []core.Content, err error) {
+	var candidates []blob.Key
 	var contents []core.Content
 	for position, entry := range s.index.LookupAll(ctx, listFingerprints(infos)) {
 		switch info := infos[position]; {
 		case entry == nil:
 			err = errUnresolved
-		case entry.RefCount == 0 || info.Corrupt:
+		case entry.RefCount == 0 && !mayLackRefs || info.Corrupt:
 			surplus = append(surplus, info.Key)
 		default:
 			candidates, contents = append(candidates, info.Key), append(contents, entry.ToContent(info.Key.Fingerprint))
 		}
 	}
-	isReadable, unreadable := s.probeReadability(ctx, contents), []core.Content(nil)
+	isReadable := s.probeReadability(ctx, contents)
 	for position, key := range candidates {
 		if isReadable[key.Fingerprint] {
 			surplus = append(surplus, key)
@@ -46,7 +80,7 @@ func (s *Service) replaceLastCopies(ctx context.Context, infos []blob.Info) (sur
 			needed, unreadable = append(needed, key), append(unreadable, contents[position])
 		}
 	}
-	return surplus, errors.Join(err, s.restoreContents(ctx, needed, unreadable))
+	return surplus, needed, unreadable, err
 }
 
 func (s *Service) probeReadability(ctx context.Context, contents []core.Content) map[core.Fingerprint]bool {
