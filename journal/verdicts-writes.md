@@ -15,7 +15,6 @@ All are a model's. Those without a test come from reading the code.
 | A repeated keyed copy gets its recorded 404 although the source now exists | The checker that reports this is wrong. The manual of e20d869 says that a repeat gets the first result "even if the source of a copy has changed since", so the read dates from the first attempt. |
 | `du` counts no directory markers | The checker expects the behavior of e20d869, which another independent test [reported as a bug](bugs/marker-counts.md). That manual promises "files and logical bytes"; markers have no bytes, and `put -r` never counted them. The changelog has the step. |
 | A `put -r` of 3.7 MiB [failed after a minute](client-failover.md), with 43 MiB on disk | Not reproduced: 8 of 8 such trees were saved in 5 to 14 s while each of three nodes was paused 85% of the time. All eight together took 21 MiB. Slowness and surplus blobs are the symptoms of duplicates that each sealed their own, which [is fixed](../docs/internals/architecture.md#claims). |
-| A save whose client disconnects leaves the quota's estimate, although it may still apply | True, by reading, and unchanged. Its bytes count until the next measurement, up to 1 s later. A command that commits after that, on a stalled shard, can exceed the quota by its size. A longer reservation would refuse saves that fit, for a write that mostly never applies. |
 | The history checker saw a quota exceeded by 0.3% | Within the promise. Its clients use all nodes, and it warns of any excess. That record is gone, but a new run showed 1.4%, or 4,278 bytes. Just before an outage of the shard, three nodes had accepted saves within 0.14 s, one of them of 57,386 bytes. |
 
 ## Tests that had never failed

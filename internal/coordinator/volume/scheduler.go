@@ -119,8 +119,12 @@ func (s *save) chooseLane(next step) lane {
 
 func (s *save) finish() {
 	s.endTurns(false, nil)
-	if s.reservation != nil {
-		s.reservation.Finish(s.next == linked || errors.Is(s.err, core.ErrOutcomeUnknown))
+	switch {
+	case s.reservation == nil:
+	case errors.Is(s.err, core.ErrOutcomeUnknown):
+		s.reservation.FinishUnknown()
+	default:
+		s.reservation.Finish(s.next == linked)
 	}
 	s.job.running.Done()
 }

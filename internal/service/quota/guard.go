@@ -24,6 +24,8 @@ const (
 	// if neither they nor the file that it replaces have changed. If they have, it gets priority over later saves.
 	maxPollCount      = 3
 	minContentionWait = 2 * time.Second
+	// lateCommitTimeout covers a failover. It is below minContentionWait, so that it gets no other save a refusal.
+	lateCommitTimeout = 1500 * time.Millisecond
 	// maxContendedPollCount bounds all of its polls.
 	maxContendedPollCount = 20
 	// After maxOmissionCount polls in which the collector has omitted a prefix, a node measures it for a save that waits.
@@ -254,6 +256,13 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 		if mayHaveLinked {
 			charged.added += r.byteCount
 		}
+	}
+}
+
+// FinishUnknown is Finish for a save whose link may still commit after the next measurement.
+func (r Reservation) FinishUnknown() {
+	if r.guard != nil {
+		time.AfterFunc(lateCommitTimeout, func() { r.Finish(true) })
 	}
 }
 
