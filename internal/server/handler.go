@@ -43,6 +43,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 		Volume: local.Volume, Tokens: local.Mirror, Policies: local.Mirror, Logger: logger,
 	})
 	s3Config := s3.Config{Volume: local.Volume, Tokens: local.Mirror, Logger: logger}
+	s3Config.ReadClusterTime = local.Mirror.ReadClock
 	tasks.Go(func() error {
 		for core.Sleep(ctx, sweepEpochCount*local.Endpoint.Epochs().Interval()) {
 			if !slices.ContainsFunc(local.Shards.ListStatuses(), isSweepingLeader) {

@@ -14,7 +14,11 @@ a token that was valid on every node.
 **Cost.** One query after a start, and one every 5 s while the node checks tokens or its clock is wrong. After all clocks are stepped, tokens follow within about 10 s.
 
 **Limits.** For the first 5 s after a start, or until a namespace shard answers, the node has only its own clock. That clock also still
-judges the dates of S3 signatures and presigned URLs.
+judges an S3 signature in a header, within its 15 minutes.
+
+**Further find.** A clock that was wrong by 10 minutes accepted expired presigned URLs, and refused valid ones and unexpired idempotency keys.
+A URL now expires by the same time as tokens, and gets 503 from a node that is wrong by over 15 minutes. A key is valid if either time says so
+(`TestPresignedURLExpiresByTheClusterTime`, `TestFastCoordinatorAcceptsAnUnexpiredKey`).
 
 **Tests.** `TestOneWrongClockChangesNoTokenExpiry`, `TestTokenLifetimesStartAtTheTimeOfTheMajority`,
 `TestJWTExpiresByTheTimeOfTheMajority`.

@@ -9,6 +9,6 @@
 **Fix.** The link carries the coordinator's time. If that is over 15 minutes behind the command's, the expiry moves by the difference.
 A smaller lag still shortened the lifetime, so the registry adds the distance between its clock and the namespace's, up to 20 minutes.
 
-**Cost.** One field in the command and one in its result. A node whose clock is ahead still keeps such links for longer.
+**Cost.** One field in the command and one in its result. A node whose clock is ahead still [keeps such links for longer](fast-coordinator-clock-extends-uploads.md).
 
 **Tests.** `TestSlowCoordinatorClockShortensNoLifetime`, `TestFrontEndWithASlightlySlowClockShortensNoLease`.

@@ -22,11 +22,13 @@ import (
 // statePrefix starts every hidden path of this package.
 const statePrefix = core.HiddenPrefix + "s3/"
 
-// Config holds the dependencies of the handler. All are required.
+// Config holds the dependencies of the handler. All but ReadClusterTime are required.
 type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
 	Logger *slog.Logger
+	// ReadClusterTime, if not nil, replaces the local clock for presigned URLs.
+	ReadClusterTime core.WallClock
 }
 
 type handler struct {
@@ -63,6 +65,19 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// readSignatureClock returns the time with which the request's signature is compared. Uploads are dated by the local
+// clock, so that must be within maxClockSkew in either case.
+func (c *call) readSignatureClock() (time.Time, error) {
+	if c.ReadClusterTime == nil || !c.query.Has("X-Amz-Algorithm") {
+		return time.Now(), nil
+	}
+	now := c.ReadClusterTime()
+	if skew := time.Since(now).Abs(); skew > maxClockSkew {
+		return now, serviceUnavailable.errorf("the node's clock differs from the cluster's by %s", skew.Round(time.Second))
+	}
+	return now, nil
+}
+
 // serveRequest returns an error only if no response was sent, as do the operations.
 func (c *call) serveRequest() (err error) {
 	if rawQuery := c.request.URL.RawQuery; rawQuery != "" {
@@ -72,7 +87,11 @@ func (c *call) serveRequest() (err error) {
 			return invalidArgument.errorf("query string: %v", err)
 		}
 	}
-	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, time.Now()); err != nil {
+	now, err := c.readSignatureClock()
+	if err != nil {
+		return err
+	}
+	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, now); err != nil {
 		return err
 	}
 	if err := api.Admit(c.ctx, c.token); err != nil {

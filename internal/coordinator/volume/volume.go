@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -104,7 +105,9 @@ func (v *Volume) validateIdempotency(idempotency Idempotency) error {
 		return nil
 	}
 	now, expires := v.config.Clock(), idempotency.Expires.Time()
-	if lifetime := expires.Sub(now); lifetime <= 0 || lifetime > MaxKeyLifetime {
+	isValidAt := func(now time.Time) bool { return expires.After(now) && expires.Sub(now) <= MaxKeyLifetime }
+	// Either time may be wrong, and the namespace itself refuses a key whose result it has pruned.
+	if likely, _ := v.config.Router.EstimateTime(); !isValidAt(now) && !isValidAt(likely.Time()) {
 		return fmt.Errorf("%w: expiry %s is not within %s after the node's time %s",
 			core.ErrKeyExpired, expires, MaxKeyLifetime, now.UTC())
 	}
