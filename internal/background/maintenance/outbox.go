@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
@@ -81,8 +82,11 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 		return nil
 	}
 	positionsByNode := map[core.NodeID][]int{}
+	mayBeNeeded := s.findNeededDeletions(ctx, rows)
 	for position, row := range rows {
-		positionsByNode[row.Value] = append(positionsByNode[row.Value], position)
+		if !mayBeNeeded[position] {
+			positionsByNode[row.Value] = append(positionsByNode[row.Value], position)
+		}
 	}
 	isDone := make([]bool, len(rows))
 	var deletions sync.WaitGroup
@@ -100,6 +104,36 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 	}
 	deletions.Wait()
 	return isDone
+}
+
+// findNeededDeletions reports the rows that must wait, because their content has refs and the nodes that are alive have
+// too few of its listed blobs. A row can be days old. Its node restores the content in its audit (last_copy.go).
+func (s *Service) findNeededDeletions(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
+	var fingerprints []core.Fingerprint
+	var positions []int
+	mayBeNeeded := make([]bool, len(rows))
+	for position, row := range rows {
+		switch {
+		case s.isRemoved(row.Value):
+		case s.isAlive(row.Value):
+			fingerprints, positions = append(fingerprints, index.DecodeKey(row.Key)), append(positions, position)
+		default:
+			mayBeNeeded[position] = true // The node may return before the delivery.
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	estimatePresence := func(location core.Location) core.Presence {
+		if s.isAlive(location.Node) && !s.isRemoved(location.Node) {
+			return core.Present
+		}
+		return core.Missing
+	}
+	for rank, entry := range s.index.LookupAll(ctx, fingerprints) {
+		mayBeNeeded[positions[rank]] = entry == nil || entry.RefCount > 0 &&
+			redundancy.NewProbeResult(entry.ToContent(fingerprints[rank]), estimatePresence).CombinePresence() != core.Present
+	}
+	return mayBeNeeded
 }
 
 // deleteBlobs reports whether the blobs are gone from node.
