@@ -170,7 +170,13 @@ func TestJointShardsMerge(t *testing.T) {
 				}
 			}
 			require.NoError(c, c.findLeader("m").MergeLeft(c.Context()))
-			c.waitForShardCount(1)
+			for node, store := range c.stores {
+				expectedCount := 1
+				if node == 3 && !slices.Contains(jointKeys, "") { // It has left the shard that remains.
+					expectedCount = 0
+				}
+				c.waitUntil("every node has the expected shards", func() bool { return len(store.ListStatuses()) == expectedCount })
+			}
 			c.restartNodes()
 			isJoint := new(c.findLeader("z").GetStatus().Descriptor).IsJoint()
 			if require.Equal(c, slices.Contains(jointKeys, ""), isJoint); isJoint {
