@@ -42,6 +42,8 @@ type mountTable struct {
 	changingBlobs keySet
 	// rescanCount rises between the correction of an extent's rows and that of its length.
 	rescanCount atomic.Uint64
+	// lateReads has those reads of a timedFile that have returned after their timeout, and are using the catalog.
+	lateReads *core.Group
 
 	mu           sync.Mutex
 	uploads      map[string]*mount // by the names of the open uploadFiles
@@ -55,6 +57,7 @@ func openMountTable(c *catalog, startDisk func(*mount)) (*mountTable, error) {
 		config:       config,
 		catalog:      c,
 		releaser:     newReleaser(),
+		lateReads:    core.NewGroup(),
 		bulkSlots:    make(ioLock, bulkQueueDepth),
 		uploads:      map[string]*mount{},
 		diskReturned: make(chan struct{}),

@@ -76,7 +76,7 @@ func (s *segmentSet) copyRecords(
 			if err != nil {
 				return err
 			}
-			source := &timedFile{File: opened, mount: m, key: key}
+			source := &timedFile{File: opened, mount: m, blob: row}
 			_, err = source.ReadAt(buffer[:row.getSpan().Size], row.getSpan().Offset)
 			return errors.Join(err, source.Close())
 		})

@@ -1,11 +1,14 @@
 package blob
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
 )
 
 // hangReads blocks each read that starts in the first bytes of the blob of key, until resume is called.
@@ -74,5 +77,21 @@ func TestHungReadFailsAVerifyingAuditAndMarksNothing(t *testing.T) {
 		defer f.hangReads(key)()
 		require.ErrorContains(t, f.requireAuditEnds(true), "has not returned")
 		require.NoError(t, f.CheckPresence(key))
+	})
+}
+
+func TestReadThatFailsAfterItsTimeoutMarksTheBlob(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := f.addBlob(largeSize)
+		path, _ := f.locateBlob(key)
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileReadAt || op.Path != path || op.Offset > headerSize {
+				return nil
+			}
+			time.Sleep(backgroundReadTimeout + 2*time.Second)
+			return syscall.EIO
+		})
+		require.ErrorContains(t, f.requireAuditEnds(true), "has not returned")
+		require.ErrorIs(t, f.CheckPresence(key), core.ErrCorrupt)
 	})
 }

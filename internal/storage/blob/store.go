@@ -175,6 +175,7 @@ func (s *Store) Close() error {
 	s.cancel()
 	s.disks.Close()
 	s.background.Wait()
+	s.lateReads.Close()
 	s.releaser.group.Close()
 	return s.segments.close()
 }

@@ -14,12 +14,12 @@ import (
 // backgroundReadTimeout bounds a read of background work in Config.Directory. A disk detects its own stalls.
 const backgroundReadTimeout = 30 * time.Second
 
-// timedFile keeps a read of the blob of key that hangs from blocking its caller, and the locks that it holds. The blob
-// is not marked as corrupt, since the stall may end.
+// timedFile keeps a read of blob that hangs from blocking its caller, and the locks that it holds. Since the stall may
+// end, blob is marked as corrupt only if that read then fails.
 type timedFile struct {
 	vfs.File
 	mount *mount
-	key   Key
+	blob  storedBlob
 	// stalledReads are those that have timed out. hasStalled means that there was one.
 	stalledReads sync.WaitGroup
 	hasStalled   atomic.Bool
@@ -44,7 +44,7 @@ func (m *mount) openTimedCopy(b storedBlob) (*Reader, error) {
 	}
 	reader, err := m.openCopy(b)
 	if err == nil && m.disk == nil {
-		reader.file = &timedFile{File: reader.file, mount: m, key: b.key}
+		reader.file = &timedFile{File: reader.file, mount: m, blob: b}
 	}
 	return reader, err
 }
@@ -65,14 +65,18 @@ func (f *timedFile) ReadAt(destination []byte, offset int64) (int, error) {
 		return copy(destination, scratch.Data[:count]), err
 	case <-timer.C:
 	}
-	f.mount.stalledBlobs.add(f.key)
+	f.mount.stalledBlobs.add(f.blob.key)
 	f.hasStalled.Store(true)
 	f.stalledReads.Go(func() {
 		<-finished
 		scratch.Release()
-		f.mount.stalledBlobs.remove(f.key)
+		if lateReads := f.mount.mounts.lateReads; lateReads.Enter() {
+			_ = f.mount.checkRead(f.blob, err) // The caller has left. The next read repeats a mark that fails.
+			lateReads.Leave()
+		}
+		f.mount.stalledBlobs.remove(f.blob.key)
 	})
-	return 0, newStallError(f.key)
+	return 0, newStallError(f.blob.key)
 }
 
 // Close leaves the file open until the reads that have timed out return.
