@@ -6,12 +6,12 @@
 
 **Cause.** A verification kept one of the host's 16 slots for its whole blob, and the time in the queue counted towards its callers' timeout.
 
-**Fix.** Up to 256 verifications take turns in those slots, for 250 ms or one block each. The one with the fewest remaining bytes is next. One that waits holds
+**Fix.** Up to 256 verifications take turns in those slots, for 250 ms or one block each. The one with the fewest remaining bytes is next, except that each fourth turn goes to the one that has waited longest. One that waits holds
 an open file and no buffer.
 
 **Failed attempts.** Equal turns caused a regression, which a model's test of the fix found: of a burst of 128 saves, none linked in time, and before 80 did.
-With 12 of the 16 slots exempt from turns, a short verification timed out again.
+With 12 of the 16 slots exempt from turns, a short verification timed out again. With the fewest bytes always first, a second test starved a larger blob.
 
-**Cost.** A long verification waits while shorter ones use all slots.
+**Cost.** A long verification gets fewer turns while shorter ones use all slots.
 
-**Tests.** `TestShortVerificationDoesNotWaitForLongOnes`, `TestBurstOfVerificationsEndsSomeEarly`. `TestAwaitedVerificationStaysQueued` now needs 257 blobs instead of 17 to queue one.
+**Tests.** `TestShortVerificationDoesNotWaitForLongOnes`, `TestLongVerificationEndsBesideContinuousShortOnes`, `TestBurstOfVerificationsEndsSomeEarly`. `TestAwaitedVerificationStaysQueued` now needs 257 blobs instead of 17 to queue one.

@@ -6,12 +6,15 @@ import (
 	"sync"
 )
 
+// oldestWaiterPeriod is the number of admissions of which one goes to the waiter that has waited longest, so none starves.
+const oldestWaiterPeriod = 4
+
 // readingSlots is a semaphore that serves the waiter with the fewest remaining bytes first, and equal ones in the order of
 // their arrival. A short verification then waits for no long one, and those of a burst end one after another.
 type readingSlots struct {
-	mu        sync.Mutex
-	usedCount int
-	// waiters is sorted by remainingBytes.
+	mu                        sync.Mutex
+	usedCount, admissionCount int
+	// waiters is in the order of arrival.
 	waiters []slotWaiter
 }
 
@@ -26,7 +29,7 @@ func (s *readingSlots) acquire() {
 	s.waitForSlot(0)
 }
 
-// yield releases the caller's slot, and waits for one. It keeps the slot unless a waiter has at most remainingBytes.
+// yield releases the caller's slot, and waits for one.
 func (s *readingSlots) yield(remainingBytes int64) {
 	s.mu.Lock()
 	s.usedCount--
@@ -43,10 +46,7 @@ func (s *readingSlots) release() {
 // waitForSlot requires mu, and unlocks it.
 func (s *readingSlots) waitForSlot(remainingBytes int64) {
 	added := slotWaiter{remainingBytes, make(chan struct{})}
-	index, _ := slices.BinarySearchFunc(s.waiters, remainingBytes+1, func(waiter slotWaiter, target int64) int {
-		return cmp.Compare(waiter.remainingBytes, target)
-	})
-	s.waiters = slices.Insert(s.waiters, index, added)
+	s.waiters = append(s.waiters, added)
 	s.admitWaiter()
 	s.mu.Unlock()
 	<-added.admitted
@@ -54,9 +54,15 @@ func (s *readingSlots) waitForSlot(remainingBytes int64) {
 
 // admitWaiter requires mu.
 func (s *readingSlots) admitWaiter() {
-	if len(s.waiters) > 0 && s.usedCount < maxConcurrentVerifications {
-		s.usedCount++
-		close(s.waiters[0].admitted)
-		s.waiters = slices.Delete(s.waiters, 0, 1)
+	if len(s.waiters) == 0 || s.usedCount == maxConcurrentVerifications {
+		return
 	}
+	s.usedCount++
+	s.admissionCount++
+	next := s.waiters[0]
+	if s.admissionCount%oldestWaiterPeriod != 0 {
+		next = slices.MinFunc(s.waiters, func(a, b slotWaiter) int { return cmp.Compare(a.remainingBytes, b.remainingBytes) })
+	}
+	s.waiters = slices.DeleteFunc(s.waiters, func(waiter slotWaiter) bool { return waiter == next })
+	close(next.admitted)
 }
