@@ -43,7 +43,7 @@ func (r *Repairer) runPass(
 	ctx context.Context, batches []batch, evacuated evacuation, queued *contribution, isObsolete func() bool,
 ) (isDone []bool) {
 	isDone = make([]bool, countCandidates(batches))
-	queued.setValue(len(isDone))
+	isCounted := r.Progress.countUnrequested(batches, queued)
 	var running sync.WaitGroup
 	defer running.Wait()
 	var logOnce sync.Once
@@ -51,9 +51,9 @@ func (r *Repairer) runPass(
 		defer r.backgroundSlots.Release(1)
 		_, err := r.repairContent(ctx, target)
 		r.isPassFailing.Store(err != nil)
-		if isDone[position] = err == nil; err == nil {
+		if isDone[position] = err == nil; err == nil && isCounted[position] {
 			queued.decrementValue()
-		} else if r.countFailure(ctx, err) {
+		} else if err != nil && r.countFailure(ctx, err) {
 			logOnce.Do(func() { r.config.Logger.Warn("repair failed", "batch_size", len(isDone), "first_error", err) })
 		}
 	}

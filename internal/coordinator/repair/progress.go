@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,23 @@ type Progress struct {
 	FailureCount    atomic.Int64
 
 	sourcelessStreak, failureStreak streak.Streak
+	// requested has the core.Fingerprint of each requested repair that QueuedCount includes.
+	requested sync.Map
+}
+
+// countUnrequested sets queued to the number of candidates in batches that no request counts, and reports which those are.
+func (p *Progress) countUnrequested(batches []batch, queued *contribution) (isCounted []bool) {
+	count := 0
+	for _, current := range batches {
+		for _, content := range current.candidates {
+			_, isRequested := p.requested.Load(content.fingerprint)
+			if isCounted = append(isCounted, !isRequested); !isRequested {
+				count++
+			}
+		}
+	}
+	queued.setValue(count)
+	return isCounted
 }
 
 // HasLostContent reports whether queued repairs keep finding too many blobs missing or corrupt.

@@ -84,8 +84,10 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 		}
 		w.startedCount.Add(1)
 		w.Progress.QueuedCount.Add(1)
+		w.Progress.requested.Store(request.Fingerprint, nil)
 		w.running.Go(func() {
 			w.runRequest(ctx, request, target)
+			w.Progress.requested.Delete(request.Fingerprint)
 			w.Progress.QueuedCount.Add(-1)
 			w.startedCount.Add(-1)
 			w.started.Delete(request.Fingerprint)
