@@ -5,5 +5,5 @@
   deleted that tag and kept older ones.
 - **Cause:** Such a backup has only the order of its tags. They are dated before their successors in the cluster, which
   were matched by name and manifest.
-- **Fix:** They are matched by name. Test: `TestOldBackupRestoresNoTagAboveASuccessorThatWasRolledBack`.
+- **Fix:** They were matched by name, and are now [not matched at all](earlier-tag-version-dated-old-backup.md). Test: `TestOldBackupRestoresNoTagAboveASuccessorThatWasRolledBack`.
 - **Related:** [They also displaced tags that the backup lacks](old-backup-displaced-absent-tag.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -84,10 +85,14 @@ func (r repository) putTag(ctx context.Context, tag volume.Target) error {
 	if err != nil {
 		return err
 	}
-	if tag.Modified != 0 { // A restore must not lower the rank of a tag that a retention rule keeps.
-		tag.Modified = max(tag.Modified, current.Modified)
+	isIdentical := current.Path != "" && getDigest(current) == successor
+	isEstimated := getEstimateSource(core.File{Attributes: tag.Attributes, Modified: tag.Modified}) != ""
+	// A restore must not lower the rank of a tag that a retention rule keeps, or turn an estimate into an exact time.
+	if tag.Modified != 0 && (tag.Modified < current.Modified || isIdentical && isEstimated) {
+		tag.Modified, tag.Attributes.Metadata = current.Modified, maps.Clone(current.Attributes.Metadata)
+		tag.Attributes.Metadata[keyDigest] = successor.String()
 	}
-	if current.Path != "" && getDigest(current) == successor {
+	if isIdentical {
 		tag.Attributes = current.Attributes // with its keyEstimatedTime
 	}
 	_, err = api.SaveMarker(ctx, r.volume, tag)

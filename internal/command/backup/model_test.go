@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 var (
@@ -199,7 +198,6 @@ func (m *restoreModel) restoreBackup(index int) {
 	result, err := Restore(m.t.Context(), m.remote, backup.summary, m.options, mode)
 	require.NotNil(m.t, result, err)
 	var expectedFailureCount int64
-	var createdTags []string
 	names := slices.Sorted(maps.Keys(backup.items))
 	slices.Reverse(names) // Manifests precede tags.
 	for _, name := range names {
@@ -208,43 +206,15 @@ func (m *restoreModel) restoreBackup(index int) {
 		case exists && !mode.Overwrites:
 			expectedFailureCount++
 		default:
-			if m.writeItem(name, backup.items[name]); isTagName(name) && !exists {
-				createdTags = append(createdTags, name)
-			}
+			m.writeItem(name, backup.items[name])
 			m.restoredCount++
 		}
-	}
-	if backup.isOld {
-		m.adoptTagTimes(backup, createdTags)
 	}
 	if !mode.SkipsPolicies && m.rule != backup.rule && m.rule != (modelRule{}) && backup.rule != (modelRule{}) {
 		expectedFailureCount++
 	}
 	require.Equal(m.t, expectedFailureCount, result.FailedCount, err)
 	require.Equal(m.t, m.rule != modelRule{}, len(m.readState().policies[2]) > 0)
-}
-
-// adoptTagTimes follows the restore of an old backup, which has only the order of its tags. It requires that
-// createdTags precede the end of backup and their successors in it, and takes the cluster's times as the true ones.
-func (m *restoreModel) adoptTagTimes(backup modelBackup, createdTags []string) {
-	for images, err := range paging.WalkRepositories(m.t.Context(), m.remote, "team/") {
-		require.NoError(m.t, err)
-		for _, image := range images {
-			for _, tag := range image.Tags {
-				item := m.items[testRepository+":"+tag.Name]
-				item.ranked = tag.Modified
-				m.items[testRepository+":"+tag.Name] = item
-			}
-		}
-	}
-	for _, created := range createdTags {
-		require.False(m.t, m.items[created].ranked.After(backup.summary.Finished), created)
-		for name, item := range backup.items {
-			if isTagName(name) && item.ranked.After(backup.items[created].ranked) {
-				require.Less(m.t, m.items[created].ranked, m.items[name].ranked, "%s precedes %s", created, name)
-			}
-		}
-	}
 }
 
 func (m *restoreModel) applyRandomOperation() {

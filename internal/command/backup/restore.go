@@ -43,7 +43,7 @@ type restorer struct {
 	canLink bool
 	// uploaded holds contents that this run has saved.
 	uploaded *lru.Cache[content, struct{}]
-	// latestDefaultTime is the upper bound of the times that assignMissingTimes gives to the current segment's tags.
+	// latestDefaultTime is the last time that assignMissingTimes has given to a tag.
 	latestDefaultTime time.Time
 	backupEndTime     time.Time
 	// estimateSource identifies the backup in the tags that assignMissingTimes dates.
@@ -121,12 +121,10 @@ func planStages(records []record) (stages [][][]record) {
 
 func (r *restorer) restoreSegment(ctx context.Context, records []record) error {
 	records, err := r.restoreSmallFiles(ctx, records)
-	if err == nil {
-		err = r.assignMissingTimes(ctx, records)
-	}
 	if err != nil {
 		return err
 	}
+	r.assignMissingTimes(records)
 	for _, sequences := range planStages(records) {
 		err := r.runParallel(ctx, len(sequences), func(ctx context.Context, index int) error {
 			return r.restoreSequence(ctx, sequences[index])

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/command/paging"
 )
 
 func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
@@ -56,49 +53,16 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	return err
 }
 
-// assignMissingTimes gives the images and tags of an old backup times with which they outrank no newer ones. An
-// image gets the latest time that it can have had. Without a ReferrerMark, it outranks no other.
-func (r *restorer) assignMissingTimes(ctx context.Context, records []record) error {
-	recordsByPath := map[string][]record{}
+// assignMissingTimes gives the images and tags of an old backup the latest times that they can have had. An image
+// without a ReferrerMark outranks no other, and a tag only those of its backup. The cluster's tags say nothing about
+// these times, because each may be an earlier version than the backup's.
+func (r *restorer) assignMissingTimes(records []record) {
 	for _, item := range records {
-		if item.Tag != nil {
-			r.latestDefaultTime = r.latestDefaultTime.Add(time.Millisecond)
-		}
 		if item.Image != nil && item.Image.Modified.IsZero() {
 			item.Image.Modified, item.Image.isUndated = r.backupEndTime, true
 		} else if item.Tag != nil && item.Tag.Modified.IsZero() {
-			item.Tag.EstimateSource = r.estimateSource
-			recordsByPath[item.getPath()] = append(recordsByPath[item.getPath()], item)
+			r.latestDefaultTime = r.latestDefaultTime.Add(time.Millisecond)
+			item.Tag.Modified, item.Tag.EstimateSource = r.latestDefaultTime, r.estimateSource
 		}
-	}
-	for path, items := range recordsByPath {
-		var existing []schema.Image
-		for images, err := range paging.WalkRepositories(ctx, r.remote, path) {
-			if err != nil && !IsRefusal(err) { // A refusal is reported for each item.
-				return err
-			} else if err == nil && images[0].Repository+"/" == path {
-				existing = images
-			}
-		}
-		assignTimesBefore(items, existing, r.latestDefaultTime)
-	}
-	return nil
-}
-
-// assignTimesBefore dates each tag of one repository 1 ms before its successor in records, whose time is known if
-// existing has that name. A restore from the trash may have given it another manifest.
-func assignTimesBefore(records []record, existing []schema.Image, latest time.Time) {
-	tagTime, tagTimes := latest, map[string]time.Time{}
-	for _, image := range existing {
-		for _, tag := range image.Tags {
-			tagTimes[tag.Name] = tag.Modified
-		}
-	}
-	for _, item := range slices.Backward(records) {
-		if known, isKnown := tagTimes[item.Tag.Name]; isKnown && known.Before(tagTime) {
-			tagTime = known
-		}
-		item.Tag.Modified = tagTime
-		tagTime = tagTime.Add(-time.Millisecond)
 	}
 }

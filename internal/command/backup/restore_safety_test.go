@@ -104,8 +104,20 @@ func TestRestoredImagesKeepTheirRanks(t *testing.T) {
 		cluster.deleteResources("/v2/team/app/manifests/v1", "/v2/team/app/manifests/v3")
 		_, err := Restore(t.Context(), cluster.remote, restored, options, RestoreMode{})
 		require.NoError(t, err)
-		names, _ := cluster.listImageTimes()
-		require.Equal(t, []string{"v1", "v2", "v3", "v4"}, names)
+		if names, _ := cluster.listImageTimes(); restored == summary {
+			require.Equal(t, []string{"v1", "v2", "v3", "v4"}, names)
+		}
+	}
+	time.Sleep(time.Second) // the shortest age of a rule
+	// The old backup cannot prove that v1 is older than v2, or that v3 is newer.
+	for keepLastCount, expected := range map[string][]string{"1": {"v1", "v2", "v3"}, "2": {"v1"}, "3": nil} {
+		var preview schema.RulePreview
+		route := "/v1/retention/preview?prefix=team/&max_age=1s&keep_last=" + keepLastCount
+		require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodGet, route, nil, &preview))
+		for _, tag := range []string{"v1", "v2", "v3", "v4"} {
+			isDeleted := slices.Contains(preview.ImageExamples, testRepository+":"+tag)
+			require.Equal(t, slices.Contains(expected, tag), isDeleted, "%s with keep_last=%s", tag, keepLastCount)
+		}
 	}
 }
 
