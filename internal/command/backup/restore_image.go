@@ -31,9 +31,11 @@ func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
 func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	if existing, err := r.remote.GetManifest(ctx, tag.Repository, tag.Name); err == nil {
 		_ = existing.Close()
-		if existing.SHA256 == tag.SHA256 {
+		// The backup may have a later push of an identical tag. The registry keeps the later of both times.
+		switch isIdentical := existing.SHA256 == tag.SHA256; {
+		case isIdentical && (!r.mode.Overwrites || tag.EstimateSource != ""):
 			return nil
-		} else if !r.mode.Overwrites {
+		case !r.mode.Overwrites:
 			return errDiffers
 		}
 	} else if ignoreAbsence(err) != nil {
