@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 )
 
@@ -34,4 +37,31 @@ func TestOverwritingRestoreRaisesTheRankOfAnIdenticalTag(t *testing.T) {
 
 func TestRestoreRaisesTheRankOfAnIdenticalTag(t *testing.T) {
 	knownbug.Expect(t, restoreRepushedTag(t, RestoreMode{}))
+}
+
+func TestOverwritingRestoreKeepsTheTrashMarkOfAnIdenticalTag(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startSimulatedCluster(t)
+		cluster.setPolicies("protections?prefix=team/&trash_age=1d")
+		cluster.pushSpacedImage("good", "stable")
+		expected := cluster.readManifest("stable")
+		options, _ := newOptions(directoryStore{t.TempDir()})
+		cluster.createBackup(options)
+		cluster.pushSpacedImage("bad", "stable")
+		rollBack := func() error {
+			route := "/v1/trash/restore?path=team/app:stable&unless_restored=true"
+			return cluster.remote.CallJSON(t.Context(), http.MethodPost, route, nil, nil)
+		}
+		require.NoError(t, rollBack())
+		require.ErrorIs(t, rollBack(), client.ErrPrecondition)
+		require.NoError(t, cluster.restoreLatest(options, RestoreMode{Overwrites: true}))
+		require.Equal(t, expected, cluster.readManifest("stable"))
+		if err := rollBack(); err == nil {
+			violation = errors.New("the repeated restore from the trash has moved the tag again")
+		} else {
+			require.ErrorIs(t, err, client.ErrPrecondition)
+		}
+	})
+	knownbug.Expect(t, violation)
 }

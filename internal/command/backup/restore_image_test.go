@@ -46,6 +46,7 @@ func TestOldBackupRestoresNoTagAboveASuccessorThatWasRolledBack(t *testing.T) {
 		cluster.restoreTrashed("team/app:newer")
 		_, err := Restore(t.Context(), cluster.remote, summary, options, RestoreMode{})
 		require.ErrorContains(t, err, "left out 1 items")
+		require.ElementsMatch(t, []string{"older", "newer"}, cluster.listKeptTags("2"))
 		require.Contains(t, cluster.listKeptTags("1"), "newer")
 	})
 }
