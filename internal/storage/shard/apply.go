@@ -53,6 +53,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) error {
 func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 	r, data := a.replica, raftEntry.GetData()
 	position := Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}
+	previousOrderingTime := r.state.OrderingTime
 	var results []result
 	switch {
 	case isConfChange(raftEntry):
@@ -61,6 +62,7 @@ func (a *application) applyEntry(raftEntry *raftpb.Entry) {
 		results = a.applyProposal(data)
 	}
 	if r.needsSnapshot || a.err != nil {
+		r.state.OrderingTime = previousOrderingTime // The entry is not applied.
 		return
 	}
 	if r.leadership != nil {
