@@ -17,8 +17,9 @@ a token that was valid on every node.
 judges an S3 signature in a header, within its 15 minutes.
 
 **Further find.** A clock that was wrong by 10 minutes accepted expired presigned URLs, and refused valid ones and unexpired idempotency keys.
-A URL now expires by the same time as tokens, and gets 503 from a node that is wrong by over 15 minutes. A key is valid if either time says so
-(`TestPresignedURLExpiresByTheClusterTime`, `TestFastCoordinatorAcceptsAnUnexpiredKey`).
+A URL now expires by the same time as tokens. A key is valid if either time says so
+(`TestPresignedURLExpiresByTheClusterTime`, `TestFastCoordinatorAcceptsAnUnexpiredKey`). That fix at first answered 503 to every presigned URL
+on a node that was wrong by over 15 minutes, because its clock dated uploads. [It no longer does](clock-step-lost-multipart-uploads.md), so the refusal is gone.
 
 **Tests.** `TestOneWrongClockChangesNoTokenExpiry`, `TestTokenLifetimesStartAtTheTimeOfTheMajority`,
 `TestJWTExpiresByTheTimeOfTheMajority`.

@@ -6,9 +6,11 @@
 
 **Cause.** The coordinator computed the expiry of a lease, session or marker by its own clock. The shard enforces it by a majority's.
 
-**Fix.** The link carries the coordinator's time. If that is over 15 minutes behind the command's, the expiry moves by the difference.
-A smaller lag still shortened the lifetime, so the registry adds the distance between its clock and the namespace's, up to 20 minutes.
+**First attempt.** The link carried the coordinator's time. If that was over 15 minutes behind the command's, the expiry moved by the difference.
+This [made uploads unusable](clock-step-lost-multipart-uploads.md) when the clock was stepped.
 
-**Cost.** One field in the command and one in its result. A node whose clock is ahead still [keeps such links for longer](fast-coordinator-clock-extends-uploads.md).
+**Fix.** The link carries a lifetime, which starts at the shard's time.
+
+**Cost.** One field in the command and one in its result.
 
 **Tests.** `TestSlowCoordinatorClockShortensNoLifetime`, `TestFrontEndWithASlightlySlowClockShortensNoLease`.

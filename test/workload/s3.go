@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 
@@ -102,15 +101,13 @@ func (d *s3Driver) uploadParts(ctx context.Context, operation Operation) (upload
 
 func (d *s3Driver) completeUpload(ctx context.Context, operation Operation, upload multipartUpload) reply {
 	body := []byte("<CompleteMultipartUpload>" + upload.partsXML + "</CompleteMultipartUpload>")
-	endpoint, start := chooseEndpoint(d.workload.config.Endpoints), time.Now()
+	endpoint := chooseEndpoint(d.workload.config.Endpoints)
 	response, err := sendSignedRequest(ctx, endpoint, http.MethodPost, upload.formatTarget(), body,
 		listHeaders(operation)...)
 	if err == nil && !bytes.Contains(response.Body, []byte("</CompleteMultipartUploadResult>")) {
 		err = fmt.Errorf("error after status 200: %s", response.Body)
 	}
-	if !d.workload.clockJumps.canExpireCompletion(endpoint.URL, start) {
-		d.workload.checkUploadIsKnown(upload.formatTarget(), response)
-	}
+	d.workload.checkUploadIsKnown(upload.formatTarget(), response)
 	if isUnknownUpload(response) {
 		d.workload.RecordEvent("s3 completion of an unknown upload", "path", operation.Path, "endpoint", endpoint.URL)
 		return reply{outcome: history.Refused, err: err} // this 404 says nothing about the path

@@ -3,58 +3,11 @@ package workload
 import (
 	"bytes"
 	"net/http"
-	"slices"
-	"sync"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/test/testcluster"
 )
-
-// completionKeyLifetime is the lifetime of the idempotency key of an S3 completion.
-const completionKeyLifetime = time.Hour
-
-// clockJump is a period in which one node's clock was wrong. end is zero while it lasts.
-type clockJump struct {
-	endpointURL string
-	offset      time.Duration
-	end         time.Time
-}
-
-// clockJumpLog is safe for concurrent use.
-type clockJumpLog struct {
-	mu    sync.Mutex
-	jumps []*clockJump
-}
-
-// BeginClockJump must be called before the clock of endpoint gets offset, and end after its reset.
-func (w *Workload) BeginClockJump(endpoint testcluster.Endpoint, offset time.Duration) (end func()) {
-	w.RecordEvent("clock offset", "endpoint", endpoint.URL, "offset", offset.String())
-	log, jump := &w.clockJumps, &clockJump{endpointURL: endpoint.URL, offset: offset}
-	log.mu.Lock()
-	defer log.mu.Unlock()
-	log.jumps = append(log.jumps, jump)
-	return func() {
-		log.mu.Lock()
-		defer log.mu.Unlock()
-		jump.end = time.Now()
-	}
-}
-
-// canExpireCompletion reports whether the node at endpointURL has, at any time since start, had a
-// clock by which the key of a new completion is invalid. That is the only effect of one wrong clock on
-// an upload, whose records expire by the clocks of a majority.
-func (l *clockJumpLog) canExpireCompletion(endpointURL string, start time.Time) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.jumps, func(jump *clockJump) bool {
-		lifetime := completionKeyLifetime - jump.offset
-		return jump.endpointURL == endpointURL && (jump.end.IsZero() || jump.end.After(start)) &&
-			(lifetime <= 0 || lifetime > volume.MaxKeyLifetime)
-	})
-}
 
 // OpenUploads begins an S3 multipart upload and a registry upload. complete finishes both, requires
 // their bytes and deletes them. Both calls need a healthy cluster.

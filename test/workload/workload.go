@@ -52,7 +52,6 @@ type Workload struct {
 	gate           sync.RWMutex
 	operationCount atomic.Int64
 	log            *operationLog
-	clockJumps     clockJumpLog
 	registry       *registry
 	s3             *s3Driver
 }

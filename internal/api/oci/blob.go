@@ -23,11 +23,7 @@ func (r repository) getLeasePath(blobDigest digest.Digest) core.Path {
 }
 
 func (r repository) newLeaseTarget(blobDigest digest.Digest, precondition core.Precondition) volume.Target {
-	return volume.Target{
-		Path:         r.getLeasePath(blobDigest),
-		Attributes:   core.Attributes{Expires: r.computeLeaseExpiry(leaseLifetime)},
-		Precondition: precondition,
-	}
+	return volume.Target{Path: r.getLeasePath(blobDigest), Precondition: precondition, Lifetime: leaseLifetime}
 }
 
 // inheritUploadMark keeps the bytes of source in the quotas if no manifest has referenced them yet.
@@ -47,7 +43,7 @@ func (r repository) clearUploadMarks(ctx context.Context, m *manifest) error {
 				return api.IgnoreNotFound(err)
 			}
 			target := r.newLeaseTarget(blob.Digest, core.Precondition{Ref: lease.Ref})
-			target.Modified, target.Attributes.Expires = lease.Modified, lease.Attributes.Expires
+			target.Modified, target.Attributes.Expires, target.Lifetime = lease.Modified, lease.Attributes.Expires, 0
 			if err := r.linkContent(ctx, target, lease); !isConflict(err) {
 				return err
 			}

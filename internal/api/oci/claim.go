@@ -73,11 +73,9 @@ func (c *call) linkOrClaim(ctx context.Context, blobDigest digest.Digest) (core.
 		return result.File, err
 	}
 	_, err = api.SaveMarker(ctx, c.volume, volume.Target{
-		Path: c.getClaimPrefix() + core.Path(fingerprint.String()),
-		Attributes: core.Attributes{
-			Metadata: map[string]string{keyClaimant: claimant},
-			Expires:  computeExpiry(claimMarkerLifetime),
-		},
+		Path:       c.getClaimPrefix() + core.Path(fingerprint.String()),
+		Attributes: core.Attributes{Metadata: map[string]string{keyClaimant: claimant}},
+		Lifetime:   claimMarkerLifetime,
 	})
 	if err != nil {
 		return core.File{}, err
@@ -96,7 +94,7 @@ func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) 
 	})
 	claims := map[string]string{}
 	for _, marker := range listing.Files {
-		if len(claims) == maxClaimsPerUpload || marker.Attributes.Expires < computeExpiry(0) {
+		if len(claims) == maxClaimsPerUpload || c.volume.EstimateMaxAge(marker.Modified) > claimMarkerLifetime {
 			break
 		}
 		claims[path.Base(string(marker.Path))] = marker.Attributes.Metadata[keyClaimant]

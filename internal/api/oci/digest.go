@@ -47,10 +47,8 @@ func (r repository) verifyDigest(ctx context.Context, file core.File, declared d
 	if err := compareDigests(declared, actual); err != nil {
 		return err
 	}
-	target := volume.Target{Path: aliasPrefix + core.Path(declared), Attributes: core.Attributes{
-		Metadata: map[string]string{keyFingerprint: file.Fingerprint.String()},
-		Expires:  computeExpiry(leaseLifetime),
-	}}
+	target := volume.Target{Path: aliasPrefix + core.Path(declared), Lifetime: leaseLifetime}
+	target.Attributes.Metadata = map[string]string{keyFingerprint: file.Fingerprint.String()}
 	_, err = api.SaveMarker(ctx, r.volume, target)
 	return err
 }

@@ -95,18 +95,12 @@ func (r repository) putPlaceholder(
 func (r repository) putExpiringPlaceholder(
 	ctx context.Context, path core.Path, precondition core.Precondition, lifetime time.Duration,
 ) (core.File, error) {
-	attributes := core.Attributes{
-		Metadata: map[string]string{keyPlaceholder: "true"},
-		Expires:  computeExpiry(lifetime),
-	}
-	return api.SaveMarker(ctx, r.volume, volume.Target{Path: path, Precondition: precondition, Attributes: attributes})
+	attributes := core.Attributes{Metadata: map[string]string{keyPlaceholder: "true"}}
+	target := volume.Target{Path: path, Precondition: precondition, Attributes: attributes, Lifetime: lifetime}
+	return api.SaveMarker(ctx, r.volume, target)
 }
 
 func isPlaceholder(file core.File) bool { return file.Attributes.Metadata[keyPlaceholder] != "" }
-
-func computeExpiry(lifetime time.Duration) core.Timestamp {
-	return core.NewTimestamp(time.Now().Add(lifetime))
-}
 
 // linkContent saves the content of source at target.
 func (r repository) linkContent(ctx context.Context, target volume.Target, source core.File) error {

@@ -154,10 +154,8 @@ func (p *retentionPass) chooseManifestDelete(node *manifestNode) func(context.Co
 		return p.expireManifest
 	}
 	return func(ctx context.Context, listed core.File) error {
-		record := volume.Target{Path: p.joinPath("removed", node.digest.String()), Attributes: core.Attributes{
-			Metadata: map[string]string{keyDigest: node.digest.String()},
-			Expires:  computeExpiry(leaseLifetime).Add(p.rule.MaxAge),
-		}}
+		record := volume.Target{Path: p.joinPath("removed", node.digest.String()), Lifetime: leaseLifetime + p.rule.MaxAge}
+		record.Attributes.Metadata = map[string]string{keyDigest: node.digest.String()}
 		if _, err := api.SaveMarker(ctx, p.volume, record); err != nil {
 			return err
 		}

@@ -169,7 +169,7 @@ func (r repository) loadTrashed(
 	staging := volume.Target{
 		Path: r.joinPath("restores", core.NewID[core.RefID]().String()), Attributes: trashed.Attributes,
 	}
-	staging.Attributes.Expires = computeExpiry(leaseLifetime)
+	staging.Lifetime = leaseLifetime
 	staged, err := r.linkTrashed(ctx, staging, trashed)
 	if err != nil {
 		return nil, err

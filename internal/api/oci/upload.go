@@ -50,7 +50,8 @@ var (
 // listing of two files returns the session and its newest chunk.
 type upload struct {
 	repository
-	id      string
+	id string
+	// expires is zero until the session is saved or loaded.
 	expires core.Timestamp
 	// claims maps the fingerprints that this upload may turn out to have to their claimants.
 	claims     map[string]string
@@ -59,7 +60,7 @@ type upload struct {
 }
 
 func (r repository) newUpload(claims map[string]string) *upload {
-	return &upload{repository: r, id: rand.Text(), expires: r.computeLeaseExpiry(uploadLifetime), claims: claims}
+	return &upload{repository: r, id: rand.Text(), claims: claims}
 }
 
 // getSessionPath returns the session's path, which is also the prefix of its chunks.
@@ -67,8 +68,10 @@ func (u *upload) getSessionPath() core.Path { return u.getDataPrefix() + "/" }
 func (u *upload) getDataPrefix() core.Path  { return uploadPrefix + core.Path(u.name+":"+u.id) }
 
 func (u *upload) saveSession(ctx context.Context) error {
-	attributes := core.Attributes{Metadata: u.claims, Expires: u.expires}
-	_, err := api.SaveMarker(ctx, u.volume, volume.Target{Path: u.getSessionPath(), Attributes: attributes})
+	session, err := api.SaveMarker(ctx, u.volume, volume.Target{
+		Path: u.getSessionPath(), Attributes: core.Attributes{Metadata: u.claims}, Lifetime: uploadLifetime,
+	})
+	u.expires = session.Attributes.Expires
 	return err
 }
 
@@ -169,8 +172,7 @@ func (u *upload) putWholeBlob(ctx context.Context, blobDigest digest.Digest, bod
 		return err
 	}
 	_, err = u.putRenewingClaims(ctx, volume.PutRequest{
-		Target: volume.Target{Path: u.getLeasePath(blobDigest)}, Body: body, Size: size, Fingerprint: fingerprint,
-		AmendAttributes: func(attributes *core.Attributes) { attributes.Expires = u.computeLeaseExpiry(leaseLifetime) },
+		Target: u.newLeaseTarget(blobDigest, core.Precondition{}), Body: body, Size: size, Fingerprint: fingerprint,
 	})
 	return err
 }

@@ -41,16 +41,15 @@ func (u upload) buildObjectTarget() volume.Target {
 	return volume.Target{
 		Path: u.Path[len(uploadMarkerPrefix) : len(u.Path)-uploadIDLength-len(uploadIDSeparator)],
 		// Only a recorded refusal decides a commit.
-		Idempotency: volume.Idempotency{Key: key, Expires: u.Attributes.Expires, Attempt: volume.RepeatedAttempt},
+		Idempotency: volume.Idempotency{
+			Key: key, Expires: u.Attributes.Expires, HasStoredExpiry: true, Attempt: volume.RepeatedAttempt,
+		},
 	}
 }
 
 // buildCommit returns the open upload u with a commit that stays decidable until the upload expires.
 func (u upload) buildCommit(commitID, listHash string) upload {
 	u.Attributes = cloneAttributes(u.Attributes)
-	if time.Until(u.Attributes.Expires.Time()) > volume.MaxKeyLifetime/2 {
-		u.Attributes.Expires = u.Attributes.Expires.Add(-maxClockSkew) // Another node's clock may be behind.
-	}
 	setMetadata(&u.Attributes, uploadCommitIDKey, commitID)
 	setMetadata(&u.Attributes, uploadListHashKey, listHash)
 	return u
@@ -65,10 +64,7 @@ type decision struct {
 // decideCommit records refusal as the result of committed, unless that has one, and returns the result.
 func decideCommit(ctx context.Context, files api.Volume, committed upload, refusal error) (decision, error) {
 	result, err := files.RecallSave(ctx, committed.buildObjectTarget(), refusal)
-	switch {
-	case errors.Is(err, core.ErrKeyExpired):
-		return decision{}, errNoSuchUpload
-	case err != nil && (api.IsTransient(err) || !core.IsClassified(err)):
+	if err != nil && (api.IsTransient(err) || !core.IsClassified(err)) {
 		return decision{}, err
 	}
 	return decision{result, err}, nil
@@ -78,7 +74,9 @@ func decideCommit(ctx context.Context, files api.Volume, committed upload, refus
 func (u upload) applyDecision(decided decision) upload {
 	u.Attributes = cloneAttributes(u.Attributes)
 	if decided.refusal != nil {
-		u.Attributes.Expires = u.getCreationTime().Add(uploadLifetime)
+		if u.getCommitID() == "" { // A commit of disk format 3 has shortened the lifetime.
+			u.Attributes.Expires = max(u.Attributes.Expires, u.getCreationTime().Add(uploadLifetime))
+		}
 		for _, key := range []string{
 			uploadListHashKey, uploadCommitIDKey, uploadCombinedKey, uploadSizeKey, uploadDeclaredKey, uploadETagKey,
 			uploadChecksumKey,
@@ -87,7 +85,6 @@ func (u upload) applyDecision(decided decision) upload {
 		}
 		return u
 	}
-	u.Attributes.Expires = core.NewTimestamp(time.Now().Add(completedUploadLifetime))
 	setMetadata(&u.Attributes, uploadCompletedKey, "true")
 	// Disk format 3 has the following values in the commit, and not in the result.
 	if decided.SourceRef != (core.RefID{}) {
@@ -102,6 +99,9 @@ func (u upload) applyDecision(decided decision) upload {
 // replaceMarker saves next if its Ref is that of the current version. It returns a later version in either case.
 func replaceMarker(ctx context.Context, files api.Volume, next upload) (upload, error) {
 	target := volume.Target{Path: next.Path, Attributes: next.Attributes, Precondition: core.Precondition{Ref: next.Ref}}
+	if next.isCompleted() {
+		target.Lifetime = completedUploadLifetime
+	}
 	marker, err := api.SaveMarker(ctx, files, target)
 	if errors.Is(err, core.ErrPrecondition) {
 		return readMarker(ctx, files, next.Path)
@@ -128,7 +128,7 @@ func revokeCommit(ctx context.Context, files api.Volume, committed upload) (uplo
 
 // revokeInterruptedCommit is revokeCommit, but returns errCompletionInProgress for a recent commit.
 func revokeInterruptedCommit(ctx context.Context, files api.Volume, committed upload) (upload, error) {
-	if committed.getCommitID() != "" && time.Since(committed.Modified.Time()).Abs() < interruptedCompletionAge {
+	if committed.getCommitID() != "" && files.EstimateMaxAge(committed.Modified) < interruptedCompletionAge {
 		return upload{}, errCompletionInProgress
 	}
 	return revokeCommit(ctx, files, committed)

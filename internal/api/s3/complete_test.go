@@ -68,9 +68,11 @@ func (i interceptor) Copy(
 // simulation is a fixture in virtual time. Its client calls the handler without a socket.
 type simulation struct {
 	*fixture
-	hooks        map[string]func() error
-	clockOffset  atomic.Int64
-	lastResponse string
+	hooks       map[string]func() error
+	clockOffset atomic.Int64
+	// coordinatorOffset is the further offset of the clock of the handler's node.
+	coordinatorOffset atomic.Int64
+	lastResponse      string
 	// upload is open and has one part, with the bytes of uploadContent.
 	upload *completion
 }
@@ -83,8 +85,11 @@ var (
 func runSimulation(t *testing.T, test func(s *simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{hooks: map[string]func() error{}}
+		nodeOffset := &s.coordinatorOffset
 		cluster := nodetest.Start(t, 3, func(config *node.Config) {
-			config.Clock = func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
+			offset := nodeOffset
+			config.Clock = func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load() + offset.Load())) }
+			nodeOffset = &atomic.Int64{}
 		})
 		handler := newHandler(cluster, interceptor{cluster.Nodes[0].Volume, s.hooks})
 		s.fixture = &fixture{T: t, cluster: cluster, token: cluster.RootToken}

@@ -27,7 +27,7 @@ type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
 	Logger *slog.Logger
-	// ReadClusterTime, if not nil, replaces the local clock for presigned URLs.
+	// ReadClusterTime, if not nil, replaces the local clock for presigned URLs and the IDs of uploads.
 	ReadClusterTime core.WallClock
 }
 
@@ -39,6 +39,9 @@ type handler struct {
 
 // NewHandler returns the S3 front end. It must receive request paths that were not cleaned.
 func NewHandler(config Config) http.Handler {
+	if config.ReadClusterTime == nil {
+		config.ReadClusterTime = time.Now
+	}
 	return &handler{Config: config, verifier: newVerifier(config.Tokens), checksums: newChecksumCache()}
 }
 
@@ -65,17 +68,13 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// readSignatureClock returns the time with which the request's signature is compared. Uploads are dated by the local
-// clock, so that must be within maxClockSkew in either case.
-func (c *call) readSignatureClock() (time.Time, error) {
-	if c.ReadClusterTime == nil || !c.query.Has("X-Amz-Algorithm") {
-		return time.Now(), nil
+// readSignatureClock returns the time with which the request's signature is compared. SDKs adjust the time of a signed
+// header to the Date of a response, which is from the local clock.
+func (c *call) readSignatureClock() time.Time {
+	if c.query.Has("X-Amz-Algorithm") {
+		return c.ReadClusterTime()
 	}
-	now := c.ReadClusterTime()
-	if skew := time.Since(now).Abs(); skew > maxClockSkew {
-		return now, serviceUnavailable.errorf("the node's clock differs from the cluster's by %s", skew.Round(time.Second))
-	}
-	return now, nil
+	return time.Now()
 }
 
 // serveRequest returns an error only if no response was sent, as do the operations.
@@ -87,11 +86,7 @@ func (c *call) serveRequest() (err error) {
 			return invalidArgument.errorf("query string: %v", err)
 		}
 	}
-	now, err := c.readSignatureClock()
-	if err != nil {
-		return err
-	}
-	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, now); err != nil {
+	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, c.readSignatureClock()); err != nil {
 		return err
 	}
 	if err := api.Admit(c.ctx, c.token); err != nil {

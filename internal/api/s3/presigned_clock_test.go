@@ -31,6 +31,7 @@ func TestPresignedURLExpiresByTheClusterTime(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		require.Equal(s, http.StatusOK, getStatus(10*time.Minute))
 		time.Sleep(10 * time.Minute)
-		require.Equal(s, http.StatusServiceUnavailable, getStatus(20*time.Minute))
+		require.Equal(s, http.StatusOK, getStatus(20*time.Minute))
+		require.Equal(s, http.StatusForbidden, getStatus(-30*time.Hour))
 	})
 }

@@ -176,10 +176,8 @@ func (c *call) createUpload() error {
 		return err
 	}
 	setMetadata(&attributes, uploadLayoutKey, "3")
-	now := time.Now()
-	attributes.Expires = core.NewTimestamp(now.Add(uploadLifetime))
-	id := fmt.Sprintf("%012x%x", now.UnixMilli(), core.NewID[[16]byte]())
-	target := volume.Target{Path: formatMarkerPath(c.path, id), Attributes: attributes}
+	id := fmt.Sprintf("%012x%x", c.ReadClusterTime().UnixMilli(), core.NewID[[16]byte]())
+	target := volume.Target{Path: formatMarkerPath(c.path, id), Attributes: attributes, Lifetime: uploadLifetime}
 	if _, err := api.SaveMarker(c.ctx, c.Volume, target); err != nil {
 		return err
 	}

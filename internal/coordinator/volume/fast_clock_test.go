@@ -1,7 +1,6 @@
 package volume_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,7 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -48,17 +46,17 @@ func TestFastCoordinatorAcceptsAnUnexpiredKey(t *testing.T) {
 }
 
 func TestFastCoordinatorClockExtendsNoLifetime(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		_, fast := startFastNode(t)
 		request := volume.PutRequest{Body: strings.NewReader("")}
-		request.Path = core.HiddenPrefix + "lease"
-		request.Attributes.Expires = core.NewTimestamp(readFastClock().Add(time.Hour))
+		request.Path, request.Lifetime = core.HiddenPrefix+"lease", time.Hour
 		saved, err := fast.Volume.Put(t.Context(), request)
 		require.NoError(t, err)
-		if lifetime := time.Until(saved.File.Attributes.Expires.Time()); lifetime > 2*time.Hour {
-			violation = fmt.Errorf("a lease of an hour lasts for %s", lifetime)
-		}
+		require.WithinDuration(t, time.Now().Add(time.Hour), saved.File.Attributes.Expires.Time(), time.Second)
+
+		request.Path, request.Lifetime, request.Attributes = core.HiddenPrefix+"part", 0, saved.File.Attributes
+		inheriting, err := fast.Volume.Put(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, saved.File.Attributes.Expires, inheriting.File.Attributes.Expires)
 	})
-	knownbug.Expect(t, violation)
 }

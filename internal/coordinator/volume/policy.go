@@ -14,7 +14,7 @@ import (
 
 // buildCharge returns what the quotas see of a save of size bytes at t.
 func (t *Target) buildCharge(size int64) quota.Charge {
-	if t.Attributes.Expires != 0 && t.UploadOwner == "" {
+	if (t.Attributes.Expires != 0 || t.Lifetime != 0) && t.UploadOwner == "" {
 		size = 0 // any other temporary file repeats bytes that are counted elsewhere
 	}
 	return quota.Charge{Path: t.Path, Size: size, UploadOwner: t.UploadOwner}

@@ -65,7 +65,7 @@ func (v *Volume) checkMarkerAbsent(ctx context.Context, key core.Fingerprint) er
 	if err != nil { // a save by hash does not depend on the marker's shard
 		return fmt.Errorf("%w: %s", ErrHashRequired, err.Error())
 	}
-	if marker.Attributes.Expires.Time().Sub(v.config.Clock()) < markerLifetime/2 {
+	if v.EstimateMaxAge(marker.Modified) > markerLifetime/2 {
 		v.recordMarker(ctx, key)
 	}
 	return fmt.Errorf("%w: content of this size and prefix was uploaded before", ErrHashRequired)
@@ -79,7 +79,6 @@ func (v *Volume) recordMarker(ctx context.Context, key core.Fingerprint) {
 
 // saveHint writes an empty, expiring file. A failure is ignored, because hints only save work.
 func (v *Volume) saveHint(ctx context.Context, path core.Path, metadata map[string]string, lifetime time.Duration) {
-	attributes := core.Attributes{Metadata: metadata, Expires: core.NewTimestamp(v.config.Clock().Add(lifetime))}
-	target := Target{Path: path, Attributes: attributes}
+	target := Target{Path: path, Attributes: core.Attributes{Metadata: metadata}, Lifetime: lifetime}
 	_, _ = v.Link(ctx, LinkRequest{Target: target, Fingerprint: core.EmptyFingerprint})
 }

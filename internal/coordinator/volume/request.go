@@ -19,6 +19,8 @@ type Idempotency struct {
 	Expires, AlternateExpires core.Timestamp
 	// Attempt decides the answer if a refusal cannot be recorded (refusal_budget.go).
 	Attempt Attempt
+	// HasStoredExpiry means that Expires is that of a link. Only the namespace then judges it, without MaxKeyLifetime.
+	HasStoredExpiry bool
 }
 
 // Attempt says whether the client has sent a write before.
@@ -37,6 +39,9 @@ type Target struct {
 	Attributes   core.Attributes
 	Precondition core.Precondition
 	Idempotency  Idempotency
+	// Lifetime, if nonzero, replaces Attributes.Expires. It starts with the link, by the clocks of the shard's voters.
+	// Attributes.Expires is only for the expiry of another link, because the local clock may be wrong.
+	Lifetime time.Duration
 	// Modified, if nonzero and earlier, replaces the time of the save. It is for restores of backups.
 	Modified core.Timestamp
 	// Created and RankTime restore those fields of core.File.

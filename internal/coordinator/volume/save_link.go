@@ -52,10 +52,7 @@ func (s *save) prepareLink(evidence namespace.Evidence) {
 	}
 	header := s.target.Idempotency.buildHeader("save", s.target.Path, s.entry.LinkEpoch)
 	s.link = namespace.LinkCall{Header: header, File: file, Evidence: evidence, Precondition: s.target.Precondition}
-	s.link.FallbackTrashAge = s.target.FallbackTrashAge
-	if file.Attributes.Expires != 0 {
-		s.link.SenderTime = core.NewTimestamp(s.config.Clock())
-	}
+	s.link.FallbackTrashAge, s.link.Lifetime = s.target.FallbackTrashAge, s.target.Lifetime
 }
 
 // buildAcquisition returns the argument of stepCommit.

@@ -25,7 +25,7 @@ func TestSlowCoordinatorClockShortensNoLifetime(t *testing.T) {
 			}
 		}).Nodes[2]
 		request := volume.PutRequest{Body: strings.NewReader("")}
-		request.Path, request.Attributes.Expires = core.HiddenPrefix+"lease", core.NewTimestamp(slowClock().Add(time.Hour))
+		request.Path, request.Lifetime = core.HiddenPrefix+"lease", time.Hour
 		saved, err := slow.Volume.Put(t.Context(), request)
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now().Add(time.Hour), saved.File.Attributes.Expires.Time(), time.Minute)

@@ -101,7 +101,7 @@ func (v *Volume) validateTarget(target *Target) error {
 
 // validateIdempotency refuses early what the namespace might refuse after an upload.
 func (v *Volume) validateIdempotency(idempotency Idempotency) error {
-	if idempotency.Key == "" {
+	if idempotency.Key == "" || idempotency.HasStoredExpiry {
 		return nil
 	}
 	now, expires := v.config.Clock(), idempotency.Expires.Time()

@@ -28,8 +28,8 @@ type LinkCall struct {
 	Refusal error
 	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
 	FallbackTrashAge time.Duration
-	// SenderTime, if nonzero, is the caller's time. If that is far behind the shard's, an expiring link expires later.
-	SenderTime core.Timestamp
+	// Lifetime, if nonzero, sets File.Attributes.Expires from the time of the command.
+	Lifetime time.Duration
 }
 
 // Linked is the result of a LinkCall. If that repeats an earlier command, File has the Ref and the content of that
@@ -62,14 +62,15 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 		calls[index].Header, request.File, request.Precondition = link.Header, link.File, link.Precondition
 		request.File.Path = ""
 		// The flag is part of the command, so that a log entry of disk format 1 keeps its effect on the counters.
-		request.File.IsTemporary = isTemporary(core.Path(link.Key), &link.File.Attributes)
+		path := core.Path(link.Key)
+		request.File.IsTemporary = isTemporary(path, &link.File.Attributes) || path.IsHidden() && link.Lifetime != 0
 		request.setEvidence(link.Evidence)
 		request.Origin, request.Refusal = link.Origin, core.NewFailure(link.Refusal)
 		if link.Refusal != nil || link.IsResultQuery { // The log may be on a full disk.
 			request.File.Attributes = core.Attributes{}
 		}
 		request.RecordsTimes, request.FallbackTrashAge = true, link.FallbackTrashAge
-		request.SenderTime = link.SenderTime
+		request.Lifetime = link.Lifetime
 	}
 	linkCommand.CallBatch(ctx, c.router, calls)
 	results := make([]Linked, len(calls))

@@ -295,11 +295,7 @@ func (z *linkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Origin.HasCopiedAttributes)
 	o = msgp.AppendBool(o, z.RecordsTimes)
 	o = msgp.AppendDuration(o, z.FallbackTrashAge)
-	o, err = z.SenderTime.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "SenderTime")
-		return
-	}
+	o = msgp.AppendDuration(o, z.Lifetime)
 	o = msgp.AppendUint64(o, z.IndexGeneration)
 	return
 }
@@ -437,9 +433,9 @@ func (z *linkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.SenderTime.UnmarshalMsg(bts)
+		z.Lifetime, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SenderTime")
+			err = msgp.WrapError(err, "Lifetime")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -475,7 +471,7 @@ func (z *linkRequest) Msgsize() (s int) {
 	for za0002 := range z.Confirmers {
 		s += z.Confirmers[za0002].Msgsize()
 	}
-	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + z.SenderTime.Msgsize() + msgp.Uint64Size
+	s += z.Refusal.Msgsize() + 1 + z.Origin.SourceRef.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 

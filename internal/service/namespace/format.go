@@ -72,8 +72,8 @@ type linkRequest struct {
 	RecordsTimes bool
 	// FallbackTrashAge is the trash age of the overwritten link if no policy gives it one.
 	FallbackTrashAge time.Duration
-	// SenderTime, if nonzero, is the time on the clock from which the coordinator computed File.Attributes.Expires.
-	SenderTime core.Timestamp
+	// Lifetime, if nonzero, sets File.Attributes.Expires from the time of the command.
+	Lifetime time.Duration
 	// IndexGeneration is that of Evidence. Only the leader reads it, before it proposes the command.
 	IndexGeneration uint64
 }

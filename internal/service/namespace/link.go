@@ -11,9 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
-// maxSenderLag exceeds the delay of a command. A coordinator whose time is further behind has a wrong clock.
-const maxSenderLag = 15 * time.Minute
-
 // linkWriter applies the commands that add and remove links.
 type linkWriter struct{ usage *usageIndexes }
 
@@ -27,6 +24,9 @@ func (w linkWriter) applyLink(tx *shard.Transaction, key shard.Key, request *lin
 			return linkResult{}, err
 		}
 		request.Precondition.CopiedRef = cmp.Or(request.Precondition.CopiedRef, missed.Precondition.CopiedRef)
+	}
+	if request.Lifetime != 0 {
+		request.File.Attributes.Expires = tx.Time().Add(request.Lifetime)
 	}
 	result, err := w.replaceLink(tx, key, request)
 	result.Origin = request.Origin
@@ -73,9 +73,6 @@ func (w linkWriter) replaceLink(tx *shard.Transaction, key shard.Key, request *l
 // setTimes completes the times of r.File, whose Path is not set yet. current is the link that it replaces, or nil.
 func (r *linkRequest) setTimes(path core.Path, current *core.File, tx *shard.Transaction) {
 	file, now := &r.File, tx.Time()
-	if r.SenderTime != 0 && tx.OrderingTime() > r.SenderTime.Add(maxSenderLag) {
-		file.Attributes.Expires += tx.OrderingTime() - r.SenderTime
-	}
 	switch {
 	case file.Modified == 0 || file.Modified > now:
 		setModified(file, tx)
