@@ -9,6 +9,6 @@
 **Fix.** Such a save keeps its reservation for another 1.5 s. A command that commits later still belongs to an outage of its shard, during which
 a quota is [not exact](../../docs/internals/policies.md#quotas).
 
-**Cost.** Near a quota, another save can wait that long. A reservation of 2 s or more would get it a 507, although it may fit.
+**Cost.** Near a quota, another save can wait that long.
 
 **Test.** `TestAbandonedSaveHoldsItsQuotaUntilItCommits`.

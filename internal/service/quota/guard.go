@@ -20,16 +20,15 @@ const (
 	pollInterval = time.Second
 	// pollTimeout covers the collector's current round and its next.
 	pollTimeout = 2*measureTimeout + 400*time.Millisecond
-	// A save that fits only without the node's other saves is refused after maxPollCount polls and minContentionWait,
-	// if neither they nor the file that it replaces have changed. If they have, it gets priority over later saves.
-	maxPollCount      = 3
-	minContentionWait = 2 * time.Second
-	// lateCommitTimeout covers a failover. It is below minContentionWait, so that it gets no other save a refusal.
+	// After maxPollCount polls, a save that fits only without the node's other saves gets priority over later ones.
+	// It also bounds the consecutive polls that fail to measure the prefix of a save.
+	maxPollCount = 3
+	// lateCommitTimeout covers a failover.
 	lateCommitTimeout = 1500 * time.Millisecond
-	// maxContendedPollCount bounds all of its polls.
-	maxContendedPollCount = 20
-	// After maxOmissionCount polls in which the collector has omitted a prefix, a node measures it for a save that waits.
-	maxOmissionCount = 3
+	// maxPathChangeCount bounds the polls that a save does not fit, but during which its path has changed.
+	maxPathChangeCount = 20
+	// contentionTimeout bounds the wait for other saves. A request may wait twice, and clients time out after a minute.
+	contentionTimeout = 25 * time.Second
 )
 
 // Guard enforces the quotas on one node's saves.
@@ -58,20 +57,21 @@ func (c byteCounts) addBytes(path core.Path, byteCount int64) {
 
 // account is the node's estimate of the usage of a prefix.
 type account struct {
-	hasMeasurement   bool
+	// pollNumber is that of the poll that has last measured the prefix, or zero if none has.
+	pollNumber       uint64
 	logical, uploads meter
 	// waiterCount counts the saves that wait for others. Meanwhile an overwrite reserves only its growth.
 	waiterCount int
 	// isAwaited means that a save has not fitted since the last poll began.
 	isAwaited bool
-	// omissionCount counts the last polls in which the collector has not measured the prefix.
-	omissionCount int
-	queue         []queueEntry
+	// isOmitted means that the collector has not measured the prefix in the last poll.
+	isOmitted bool
+	queue     []queueEntry
 }
 
 // applyMeasurement takes the result of a poll that began when a was before.
-func (a *account) applyMeasurement(logicalBytes, uploadBytes int64, before *account) {
-	a.hasMeasurement = true
+func (a *account) applyMeasurement(pollNumber uint64, logicalBytes, uploadBytes int64, before *account) {
+	a.pollNumber = pollNumber
 	a.logical.applyMeasurement(logicalBytes, before.logical)
 	a.uploads.applyMeasurement(uploadBytes, before.uploads)
 }
@@ -83,8 +83,6 @@ type meter struct {
 	added int64
 	// reserved is the size of the saves in progress.
 	reserved int64
-	// finishedCount counts the reservations that have ended.
-	finishedCount int
 }
 
 func (m meter) estimateBytes() int64 { return m.measured + m.added + m.reserved }
@@ -128,18 +126,17 @@ type Charge struct {
 	UploadOwner core.Path
 }
 
-// Reserve makes room for a save, or returns core.ErrQuotaExceeded. It refuses only after a new measurement, so a
-// delete makes room at once. If the usage cannot be measured, the last figure applies, and without one the error is
-// core.ErrUnavailable.
+// Reserve makes room for a save. It returns core.ErrQuotaExceeded only if the save does not fit a measurement that began
+// after the call, so a delete makes room at once. The node's estimates may count a save twice or a deleted file, so they
+// only delay it. If it gets no such measurement and no room, the error is core.ErrUnavailable.
 func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error) {
 	if reservation, isReserved := g.TryReserve(charge); isReserved {
 		return reservation, nil
 	}
 	waiting := waiter{guard: g, ticket: g.lastTicket.Add(1)}
 	defer waiting.leaveAccounts()
-	var previousRef core.RefID
-	stablePollCount, previousFinishedCount, stableSince := 0, 0, time.Now()
-	for pollCount := range maxContendedPollCount {
+	deadline := time.Now().Add(contentionTimeout)
+	for {
 		replaced, err := g.measureReplaced(ctx, charge)
 		if err != nil {
 			return Reservation{}, err
@@ -151,32 +148,23 @@ func (g *Guard) Reserve(ctx context.Context, charge Charge) (Reservation, error)
 		if reservation, isReserved, err := g.reserveWithinOwner(ctx, charge, replaced); isReserved || err != nil {
 			return reservation, err
 		}
-		// If the path changed during the poll, the measurement may include another size than replaced.size.
-		isComparable := pollCount > 0 && !refused.isQueued &&
-			(replaced.ref == previousRef || charge.Size > refused.policy.QuotaBytes)
-		if isComparable && (refused.isMeasured || refused.finishedCount == previousFinishedCount) {
-			stablePollCount++
-			isStable := stablePollCount >= maxPollCount && (refused.isMeasured || time.Since(stableSince) >= minContentionWait)
-			// reserveWithinOwner may have counted a concurrent part twice.
-			if isStable || refused.isMeasured && charge.Size > replaced.ownerSize {
-				return Reservation{}, refused.buildError(ctx, charge.Size-replaced.size)
-			}
-		} else {
-			stablePollCount, stableSince = 0, time.Now()
+		if err := waiting.evaluateRefusal(ctx, charge, replaced, refused); err != nil {
+			return Reservation{}, err
+		}
+		if time.Now().After(deadline) {
+			return Reservation{}, fmt.Errorf("%w: other saves have held the quota of prefix %q for %s",
+				core.ErrUnavailable, refused.policy.Prefix, contentionTimeout)
 		}
 		if !refused.isMeasured {
 			waiting.joinAccount(refused.account)
-			if pollCount >= maxPollCount && charge.UploadOwner == "" && refused.hasMeasurement {
+			if waiting.pollCount >= maxPollCount && charge.UploadOwner == "" && refused.pollNumber != 0 {
 				waiting.joinQueue(refused.account, refused.spareBytes)
 			}
 		}
-		previousRef, previousFinishedCount = replaced.ref, refused.finishedCount
-		if err := g.polls.awaitRound(ctx); err != nil {
+		if err := waiting.awaitPoll(ctx); err != nil {
 			return Reservation{}, err
 		}
 	}
-	return Reservation{}, fmt.Errorf("%w: path %q or its prefix kept changing during %d measurements of its quota",
-		core.ErrUnavailable, charge.Path, maxContendedPollCount)
 }
 
 // TryReserve is Reserve without a wait. It fails unless the save fits the node's present estimates.
@@ -252,7 +240,6 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 	r.guard.addReservedBytes(r.charge, -r.byteCount)
 	for _, charged := range r.meters {
 		charged.reserved -= r.byteCount
-		charged.finishedCount++
 		if mayHaveLinked {
 			charged.added += r.byteCount
 		}
@@ -276,18 +263,12 @@ type refusal struct {
 	isQueued bool
 	// spareBytes is what the quota would have left after the save, by the last measurement of the logical bytes.
 	spareBytes int64
-	// hasMeasurement is that of account. It is not set with isQueued.
-	hasMeasurement bool
-	account        *account
-	// finishedCount is that of the charged meter.
-	finishedCount int
+	// pollNumber is that of account. It is not set with isQueued.
+	pollNumber uint64
+	account    *account
 }
 
 func (r *refusal) buildError(ctx context.Context, growth int64) error {
-	if !r.hasMeasurement && !r.isMeasured {
-		return fmt.Errorf("%w: the usage of prefix %q is unknown, so its quota cannot be checked",
-			core.ErrUnavailable, r.policy.Prefix)
-	}
 	withoutUsage := fmt.Errorf("%w: prefix %q may hold at most %d bytes, which the save would exceed",
 		core.ErrQuotaExceeded, r.policy.Prefix, r.policy.QuotaBytes)
 	if !tracing.GetTrace(ctx).MayRead(r.policy.Prefix) {
@@ -339,13 +320,13 @@ func (g *Guard) tryReserve(charge Charge, replaced replacement, ticket uint64) (
 			}
 			return logicalBytes+otherBytes-replaced.ownerSize > policy.QuotaBytes-growth
 		}
-		if !usage.hasMeasurement || usage.waiterCount > 0 && !replaced.isResolved ||
+		if usage.pollNumber == 0 || usage.waiterCount > 0 && !replaced.isResolved ||
 			exceedsQuota(usage.logical.estimateBytes(), uploads.estimateBytes()-supersededBytes) {
 			usage.isAwaited = true
 			return Reservation{}, &refusal{
 				policy: policy, logicalBytes: usage.logical.estimateBytes(), uploadBytes: uploads.estimateBytes(),
 				isMeasured: exceedsQuota(usage.logical.measured, uploads.measured),
-				account:    usage, hasMeasurement: usage.hasMeasurement, finishedCount: charged.finishedCount,
+				account:    usage, pollNumber: usage.pollNumber,
 				spareBytes: policy.QuotaBytes - usage.logical.measured - growth,
 			}
 		}
@@ -396,16 +377,17 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	directPoll.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	pollNumber := g.polls.startedCount.Load()
 	for prefix, before := range accountsBefore {
 		polled := g.accounts[prefix]
 		if measured, isMeasured := response.BytesByPrefix[string(prefix)]; isMeasured {
-			polled.applyMeasurement(measured, response.UploadBytesByPrefix[string(prefix)], &before)
-			polled.omissionCount = 0
+			polled.applyMeasurement(pollNumber, measured, response.UploadBytesByPrefix[string(prefix)], &before)
+			polled.isOmitted = false
 			continue
 		}
-		polled.omissionCount++
+		polled.isOmitted = true
 		if total, isMeasured := directTotals[prefix]; isMeasured {
-			polled.applyMeasurement(total.LogicalBytes, total.UploadBytes, &before)
+			polled.applyMeasurement(pollNumber, total.LogicalBytes, total.UploadBytes, &before)
 		}
 	}
 }
@@ -418,7 +400,7 @@ func (g *Guard) resetAccounts() (copies map[core.Path]account, directQuotas core
 	accounts, copies := map[core.Path]*account{}, map[core.Path]account{}
 	for _, policy := range g.listPolicies().Select((*core.Policy).HasQuota) {
 		usage := g.getAccount(policy.Prefix)
-		if usage.isAwaited && (!usage.hasMeasurement || usage.omissionCount >= maxOmissionCount) {
+		if usage.isAwaited && (usage.pollNumber == 0 || usage.isOmitted) {
 			directQuotas = append(directQuotas, policy)
 		}
 		usage.isAwaited = false

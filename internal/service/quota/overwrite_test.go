@@ -56,8 +56,9 @@ func TestOverlappingSavesOfOnePathAreChargedOnce(t *testing.T) {
 		first := nodetest.Start(t, 3).Nodes[0]
 		setQuota(t, first, "team/", 100)
 		require.NoError(t, saveWithHook(t, first, "team/file", 90, func() {
-			assert.ErrorIs(t, saveBytes(t, first, "team/other", 90), core.ErrQuotaExceeded)
+			assert.ErrorIs(t, saveBytes(t, first, "team/other", 90), core.ErrUnavailable, "the held save may still fail")
 			assert.NoError(t, saveBytes(t, first, "team/file", 90))
+			assert.ErrorIs(t, saveBytes(t, first, "team/other", 90), core.ErrQuotaExceeded)
 		}))
 	})
 }
