@@ -16,6 +16,7 @@ All are a model's. Those without a test come from reading the code.
 | `du` counts no directory markers | The checker expects the behavior of e20d869, which another independent test [reported as a bug](bugs/marker-counts.md). That manual promises "files and logical bytes"; markers have no bytes, and `put -r` never counted them. The changelog has the step. |
 | A `put -r` of 3.7 MiB [failed after a minute](client-failover.md), with 43 MiB on disk | Not reproduced: 8 of 8 such trees were saved in 5 to 14 s while each of three nodes was paused 85% of the time. All eight together took 21 MiB. Slowness and surplus blobs are the symptoms of duplicates that each sealed their own, which [is fixed](../docs/internals/architecture.md#claims). |
 | The history checker saw a quota exceeded by 0.3% | Within the promise. Its clients use all nodes, and it warns of any excess. That record is gone, but a new run showed 1.4%, or 4,278 bytes. Just before an outage of the shard, three nodes had accepted saves within 0.14 s, one of them of 57,386 bytes. |
+| A repeated `rclone copy` into an immutable prefix gets 409 | Within the promise. Unchanged files succeeded with rclone, also with `--ignore-times`. After a `touch`, or over a tree of `put -r`, rclone sets `x-amz-meta-mtime` by a copy of the object onto itself. That changes metadata, and a 200 would acknowledge a value that no read returns. `--checksum` skips that copy. |
 
 ## Tests that had never failed
 

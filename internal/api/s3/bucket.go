@@ -146,7 +146,7 @@ func (c *call) listBuckets() error {
 		ContinuationToken xmlText `xml:",omitempty"`
 	}
 	for _, name := range slices.Sorted(maps.Keys(creationTimes)) {
-		isVisible := c.hasGrantUnder(auth.AllGrants, core.Path(name+"/"))
+		isVisible := c.hasGrantUnder(auth.AllGrants, core.Path(name+"/")) && isXMLCompatible(name)
 		if name < c.query.Get("continuation-token") || !strings.HasPrefix(name, c.query.Get("prefix")) || !isVisible {
 			continue
 		}

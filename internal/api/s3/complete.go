@@ -25,7 +25,7 @@ const completionKeepaliveInterval = 5 * time.Second
 
 type completeResult struct {
 	Location     string
-	Bucket, Key  xmlText
+	Bucket, Key  xmlText `xml:",omitempty"`
 	ETag         string
 	Checksums    []namedElement
 	ChecksumType string `xml:",omitempty"`
@@ -51,7 +51,7 @@ func (c *call) completeUpload() error {
 	}
 	state := completed.Attributes.Metadata
 	result := completeResult{
-		Location: c.request.URL.EscapedPath(), Bucket: xmlText(c.bucket), Key: xmlText(c.key),
+		Location: c.request.URL.EscapedPath(), Bucket: echoName(c.bucket), Key: echoName(c.key),
 		ETag: state[uploadETagKey],
 	}
 	if value := state[uploadChecksumKey]; value != "" {

@@ -20,7 +20,7 @@ const (
 )
 
 type objectIdentifier struct {
-	Key                          string
+	Key                          requestKey
 	VersionID                    string `xml:"VersionId"`
 	ETag, LastModifiedTime, Size string
 }
@@ -128,7 +128,7 @@ func (c *call) authorizeListedObject(object objectIdentifier) (core.Path, error)
 	if len(object.ETag) > maxListedETagLength {
 		return "", invalidArgument.errorf("the ETag has %d bytes, the limit is %d", len(object.ETag), maxListedETagLength)
 	}
-	path, err := parsePath(string(c.path) + object.Key)
+	path, err := parsePath(string(c.path) + string(object.Key))
 	if err != nil {
 		return "", err
 	}

@@ -143,7 +143,7 @@ func (c *call) listObjects() error {
 	}
 	getKey := func(path core.Path) string { return strings.TrimPrefix(string(path), string(c.path)) }
 	page.IsTruncated = listing.Next != ""
-	result := listObjectsResult{Name: xmlText(c.bucket), MaxKeys: request.Limit, listPage: page}
+	result := listObjectsResult{Name: echoName(c.bucket), MaxKeys: request.Limit, listPage: page}
 	for _, prefix := range listing.Prefixes {
 		result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix{page.encodeKey(getKey(prefix))})
 	}

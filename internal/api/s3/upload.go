@@ -181,7 +181,7 @@ func (c *call) createUpload() error {
 	if _, err := api.SaveMarker(c.ctx, c.Volume, target); err != nil {
 		return err
 	}
-	return c.writeResult("InitiateMultipartUploadResult", uploadName{xmlText(c.bucket), xmlText(c.key), id})
+	return c.writeResult("InitiateMultipartUploadResult", uploadName{echoName(c.bucket), echoName(c.key), id})
 }
 
 // storeConditions keeps the conditions of the request for the completion, with which s3cmd and minio-go do not send
@@ -210,8 +210,8 @@ func (c *call) storeConditions(attributes *core.Attributes) error {
 }
 
 type uploadName struct {
-	Bucket, Key xmlText
-	UploadID    string `xml:"UploadId"`
+	Bucket, Key xmlText `xml:",omitempty"`
+	UploadID    string  `xml:"UploadId"`
 }
 
 // selectUploadChecksum records the requested algorithm and type in attributes and in the response.

@@ -34,7 +34,7 @@ func (c *call) listParts() error {
 		return err
 	}
 	result := listPartsResult{
-		uploadName:        uploadName{xmlText(c.bucket), xmlText(c.key), open.getID()},
+		uploadName:        uploadName{echoName(c.bucket), echoName(c.key), open.getID()},
 		StorageClass:      storageClass,
 		ChecksumAlgorithm: open.Attributes.Metadata[uploadAlgorithmKey],
 		ChecksumType:      open.Attributes.Metadata[uploadChecksumTypeKey],
@@ -93,7 +93,7 @@ func (c *call) listUploads() error {
 		request.After = formatMarkerPath(c.path+core.Path(keyMarker), cmp.Or(idMarker, "~"))
 	}
 	result := listUploadsResult{
-		Bucket: xmlText(c.bucket), KeyMarker: page.encodeKey(keyMarker), UploadIDMarker: idMarker,
+		Bucket: echoName(c.bucket), KeyMarker: page.encodeKey(keyMarker), UploadIDMarker: idMarker,
 		MaxUploads: request.Limit, listPage: page,
 	}
 	// Completed uploads are omitted, so one page of the response may take several of the volume.

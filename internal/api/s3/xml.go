@@ -98,6 +98,45 @@ func (t xmlText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error 
 	}{escaped.String()}, start)
 }
 
+// isXMLCompatible reports whether XML 1.0 can represent text, which is UTF-8.
+func isXMLCompatible(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool {
+		isControl := character < ' ' && !strings.ContainsRune("\t\n\r", character)
+		return isControl || character == '\ufffe' || character == '\uffff'
+	})
+}
+
+// echoName returns the bucket or the key of the request for a response that has no encoding-type. It is empty if
+// XML 1.0 cannot represent it, because the client could not parse the rest of that response.
+func echoName(name string) xmlText {
+	if !isXMLCompatible(name) {
+		return ""
+	}
+	return xmlText(name)
+}
+
+// requestKey is a key in an XML request. A parser converts an unescaped carriage return to a line feed, and so would
+// name a different key. s3cmd sends those, so requestKey keeps them.
+type requestKey string
+
+func (k *requestKey) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	var element struct {
+		Text   string `xml:",chardata"`
+		Source string `xml:",innerxml"`
+	}
+	if err := decoder.DecodeElement(&element, &start); err != nil || !strings.Contains(element.Source, "\r") {
+		*k = requestKey(element.Text)
+		return err
+	}
+	// An XML writer on Windows may have converted a line feed to CRLF. In CDATA, a reference would be literal text.
+	if strings.Contains(element.Source, "\r\n") || strings.Contains(element.Source, "<") ||
+		len(element.Text) > core.MaxPathLength {
+		return fmt.Errorf("write each carriage return as &#13; in the key %.80q", element.Source)
+	}
+	escaped := "<Key>" + strings.ReplaceAll(element.Source, "\r", "&#13;") + "</Key>"
+	return xml.Unmarshal([]byte(escaped), (*string)(k))
+}
+
 // namedElement is an element whose name varies, such as <ChecksumCRC32>.
 type namedElement struct {
 	XMLName xml.Name
