@@ -43,7 +43,7 @@ func (n *Node) DrainMember(ctx context.Context, id core.NodeID) error {
 }
 
 // RemoveMember removes a draining or dead member permanently. It fails with core.ErrPrecondition while
-// a shard or an index entry still lists a replica on it, or it may have inherited blobs. It can be repeated.
+// a shard or an index entry still lists a replica on it, or it may have last copies. It can be repeated.
 func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 	if err := n.Mirror.Refresh(ctx); err != nil {
 		return err
@@ -68,7 +68,7 @@ func (n *Node) RemoveMember(ctx context.Context, id core.NodeID) error {
 
 // banFormerMember keeps a member that lost its address to another node from ever returning.
 func (n *Node) banFormerMember(ctx context.Context, id core.NodeID) error {
-	if err := n.checkUnreferenced(ctx, id); err != nil {
+	if err := n.checkRemovable(ctx, id); err != nil {
 		return err
 	}
 	if err := n.Control.SetRole(ctx, id, core.Removed); err != nil {

@@ -7,11 +7,13 @@ with them 21 of 600 files.
 
 **Cause.** The deletion was safe when it was queued, and nothing checked that again at its delivery.
 
-**Fix.** The index leader looks up each entry before it delivers. The row waits while the content has refs, and the nodes that are alive have too few listed blobs.
+**Fix.** The index leader looks up each entry before it delivers, and probes the listed blobs of content that has refs. The row waits while too few are confirmed.
 The holder's audit then [restores the content](resume-deleted-unlisted-last-copies.md).
 
-**Cost.** One batch of lookups in the leader's own shard for each batch of deletions.
+**First version.** It judged by liveness, to spare the probe. In a test, two running nodes had lost the listed replicas, and the deletion removed the third when its node returned.
 
-**Limit.** It judges by liveness, since a probe for each deletion would burden every encoding. It does not see a listed blob that a running node has lost.
+**Cost.** One batch of lookups in the leader's own shard for each batch of deletions, and one batch of probes for each host if they follow an encoding, a move or a trim.
 
-**Test.** `TestQueuedDeletionSparesTheLastReplica`.
+**Limit.** The probe hashes nothing. A holder that was only cut off, and has not restarted, keeps its copy but restores the content only in its next audit.
+
+**Tests.** `TestQueuedDeletionSparesTheLastReplica`, `TestQueuedDeletionWaitsWhileRunningNodesLackTheListedReplicas`.

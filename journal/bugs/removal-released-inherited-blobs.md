@@ -15,7 +15,7 @@ and removed their node before `resume`, and lost 18 of 250 files. The node now a
 
 **Cost.** One call. Such a node can be removed from 3 minutes after its start, and not between `declare-lost` and `resume`.
 
-**Limit.** A dead node is removed without that check, since its disks are presumed gone.
+A dead node cannot be asked, and needed [a further fix](dead-node-was-removed-with-last-copies.md).
 
 **Tests.** `TestRemovalWaitsForTheReplacementOfInheritedBlobs`, `TestRemovalIsRefusedWhileTheHolderOfInheritedBlobsRestarts`,
 `TestRemovalWaitsForTheReplacementOfUnlistedReplicas`.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
-	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
 )
 
@@ -87,7 +86,7 @@ func (s *Service) probeReadability(ctx context.Context, contents []core.Content)
 	ctx, cancel := context.WithTimeout(ctx, repair.ProbeTimeout)
 	defer cancel()
 	isReadable := map[core.Fingerprint]bool{}
-	for _, results := range s.config.Content.ProbeAll(ctx, contents, redundancy.MinReplicaCount) {
+	for _, results := range s.config.Content.ProbeAll(ctx, contents, 1) {
 		for _, probed := range results {
 			isReadable[probed.Fingerprint] = probed.CombinePresence() == core.Present
 		}

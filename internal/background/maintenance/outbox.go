@@ -106,8 +106,8 @@ func (s *Service) deliverDeletions(ctx context.Context, rows []shard.Record[core
 	return isDone
 }
 
-// findNeededDeletions reports the rows that must wait, because their content has refs and the nodes that are alive have
-// too few of its listed blobs. A row can be days old. Its node restores the content in its audit (last_copy.go).
+// findNeededDeletions reports the rows that must wait, because their content has refs and its hosts confirm too few
+// of the listed blobs. A row can be days old. Its node restores the content in its audit (last_copy.go).
 func (s *Service) findNeededDeletions(ctx context.Context, rows []shard.Record[core.NodeID]) []bool {
 	var fingerprints []core.Fingerprint
 	var positions []int
@@ -115,23 +115,32 @@ func (s *Service) findNeededDeletions(ctx context.Context, rows []shard.Record[c
 	for position, row := range rows {
 		switch {
 		case s.isRemoved(row.Value):
-		case s.isAlive(row.Value):
+		case s.isAlive(row.Value) && !s.failingNodes.isFailing(row.Value):
 			fingerprints, positions = append(fingerprints, index.DecodeKey(row.Key)), append(positions, position)
 		default:
 			mayBeNeeded[position] = true // The node may return before the delivery.
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	lookupCtx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
-	estimatePresence := func(location core.Location) core.Presence {
-		if s.isAlive(location.Node) && !s.isRemoved(location.Node) {
-			return core.Present
+	var probed []core.Content
+	var probedPositions []int
+	for rank, entry := range s.index.LookupAll(lookupCtx, fingerprints) {
+		if entry != nil && entry.RefCount == 0 {
+			continue
 		}
-		return core.Missing
+		if mayBeNeeded[positions[rank]] = true; entry == nil {
+			continue
+		}
+		// The prediction spares the other rows the timeout of a probe to dead nodes.
+		stored := entry.ToContent(fingerprints[rank])
+		if redundancy.PredictProbe(s.config.Members, stored).CombinePresence() == core.Present {
+			probed, probedPositions = append(probed, stored), append(probedPositions, positions[rank])
+		}
 	}
-	for rank, entry := range s.index.LookupAll(ctx, fingerprints) {
-		mayBeNeeded[positions[rank]] = entry == nil || entry.RefCount > 0 &&
-			redundancy.NewProbeResult(entry.ToContent(fingerprints[rank]), estimatePresence).CombinePresence() != core.Present
+	isReadable := s.probeReadability(ctx, probed)
+	for rank, position := range probedPositions {
+		mayBeNeeded[position] = !isReadable[probed[rank].Fingerprint]
 	}
 	return mayBeNeeded
 }

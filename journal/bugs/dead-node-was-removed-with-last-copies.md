@@ -1,0 +1,20 @@
+# `node remove` removed a dead node that had the last copies
+
+**Found by** a model's review of [the check for inherited blobs](removal-released-inherited-blobs.md), and then by tests.
+
+**Symptom.** A dead node had the only blobs of unreadable files: inherited from its former ID, unlisted by a forced recovery, or replaced by copies that were then lost.
+The command answered that it was removed, although the manual says that nothing depends on such a node. On its return it exited, and advised an empty data directory.
+
+**Cause.** Only a node that answers was asked for such blobs. A dead one was presumed to have lost its disks, which only `declare-lost` states.
+
+**Fix.** A node that does not answer is not removed while reclamation is suspended, the index lists too few blobs of any content outside dead and removed nodes, or
+`status` reports `content_lost`. The error names the remedies. The same holds for the ban of a displaced node.
+
+**Cost.** The query of `ok-to-stop` and one survey. While any file is lost, the removal of a dead node takes `declare-lost`, even if it never had that file.
+
+**Rejected.** Waiting until the index lists no dead node would delay each removal by the repair of all others.
+
+**Limit.** Damage that no read, audit or `fsck` has found yet does not delay the removal.
+
+**Tests.** `TestDeadHolderOfInheritedBlobsIsRemovedOnlyAfterTheirReplacement`, `TestDeadNodeIsRemovedAfterAForcedRecoveryOnlyIfDeclaredLost`,
+`TestDeadNodeIsNotRemovedWhileStatusReportsLostContent`.
