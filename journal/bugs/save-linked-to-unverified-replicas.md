@@ -8,7 +8,7 @@ listed 8 replicas, or the save had waited for another upload. Its file could be 
 **Cause.** Both cases assumed that some blobs had just been hashed on arrival, and then trusted all blobs of the entry. 8 replicas can be
 hours old, and the awaited upload's blobs can be down or damaged.
 
-**Fix.** A save trusts an unverified blob only if the index leader's first answer to that save did not list it. Otherwise it seals its own
+**Fix.** A save trusts an unverified blob only if the first [linearizable](deposed-leader-made-old-blobs-trusted.md) answer to that save did not list it. Otherwise it seals its own
 bytes. Beside 8 replicas it may not, so it waits for the verification, 1 s more for each MiB, and then fails with 503. A save by hash misses.
 
 **Cost.** Beside 8 replicas of slowly hashed content, a save lasts as long as the hashing instead of 15 s.

@@ -36,7 +36,7 @@ type step uint8
 
 const (
 	stepLookUp  step = iota // ask the index leader, and take the claim after a miss
-	stepRefresh             // read the entry linearizably, to confirm a miss
+	stepRefresh             // read the entry linearizably, to confirm a miss or before a wait for another upload
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
 	stepRecheck             // read the entry linearizably, since too few have
@@ -102,10 +102,12 @@ type save struct {
 	entry       index.Entry
 	claimAnswer index.ClaimAnswer
 	probed      redundancy.ProbeResult
-	// firstListing is the content as the index leader first listed it during this save. It has no blobs after a miss, and
-	// is valid only with hasFirstListing.
+	// firstListing is the content as the first linearizable answer to this save lists it. It has no blobs after a
+	// miss, and is valid only with hasFirstListing.
 	firstListing    core.Content
 	hasFirstListing bool
+	// afterRefresh is the wait that stepRefresh precedes, or zero.
+	afterRefresh step
 	// awaitsVerification means that the save can neither link nor seal before the hosts have hashed their blobs.
 	awaitsVerification bool
 	// isVerified means that a verification has passed. Its link may be fenced, and so might that of another.
@@ -168,7 +170,10 @@ func (s *save) enterStep(next step) {
 			next, s.afterQuota = stepAwaitQuota, next
 		}
 	}
-	if next = s.applyTurns(next); next < stepCount {
+	if next = s.applyTurns(next); (next == stepAwaitClaim || next == stepAwaitSeal) && !s.hasFirstListing {
+		next, s.afterRefresh = stepRefresh, next // lets isTrusted recognize the blobs of the awaited upload
+	}
+	if next < stepCount {
 		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
 			next = s.fail(fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
 				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts))
@@ -182,13 +187,10 @@ func (s *save) acceptLookup(answer index.ClaimAnswer) step {
 	case answer.Err != nil:
 		return s.fail(answer.Err)
 	case answer.Entry != nil:
-		s.recordListing(*answer.Entry)
 		return s.acceptEntry(*answer.Entry, nil)
 	case answer.IsHeld:
-		s.recordListing(index.Entry{})
 		return stepAwaitClaim
 	case s.source == bytesInBody || s.source == bytesStaged || s.acceptsStaleMiss:
-		s.recordListing(index.Entry{})
 		return s.handleMiss()
 	}
 	// The miss may come from a deposed leader. With a body that costs only an upload, but this save
@@ -196,10 +198,20 @@ func (s *save) acceptLookup(answer index.ClaimAnswer) step {
 	return stepRefresh
 }
 
-// recordListing keeps the first answer of the index leader. An entry from the cache would predate the save.
-func (s *save) recordListing(entry index.Entry) {
-	if !s.hasFirstListing {
-		s.firstListing, s.hasFirstListing = entry.ToContent(s.claim.Fingerprint), true
+func (s *save) acceptRefresh(current index.Answer) step {
+	s.recordListing(current)
+	wait := s.afterRefresh
+	if s.afterRefresh = 0; wait != 0 && s.hasFirstListing {
+		return wait
+	}
+	return s.acceptEntry(current.Entry, current.Err)
+}
+
+// recordListing keeps the first linearizable answer of the index. One from the cache or from a deposed leader would omit
+// blobs that predate the save.
+func (s *save) recordListing(current index.Answer) {
+	if !s.hasFirstListing && (current.Err == nil || errors.Is(current.Err, core.ErrContentMissing)) {
+		s.firstListing, s.hasFirstListing = current.Entry.ToContent(s.claim.Fingerprint), true
 	}
 }
 
@@ -234,6 +246,7 @@ func (s *save) acceptEntry(entry index.Entry, err error) step {
 
 func (s *save) acceptRenewal(answer index.Answer) step {
 	coverage.Mark("save renewed an entry")
+	s.recordListing(answer)
 	if errors.Is(answer.Err, core.ErrContentMissing) {
 		return stepLookUp // to take the claim
 	}
@@ -276,7 +289,7 @@ func (s *save) allowsLongVerification() bool {
 }
 
 func (s *save) acceptRecheck(current index.Answer) step {
-	s.recordListing(current.Entry)
+	s.recordListing(current)
 	switch {
 	case errors.Is(current.Err, core.ErrContentMissing):
 		return stepLookUp // to take the claim

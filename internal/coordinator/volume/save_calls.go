@@ -33,8 +33,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		claims := batching.Map(saves, func(s *save) index.Claim { return s.claim })
 		advanceSaves(ctx, v, saves, v.index.RequestClaims(ctx, claims), (*save).acceptLookup)
 	case stepRefresh:
-		accept := func(s *save, current index.Answer) step { return s.acceptEntry(current.Entry, current.Err) }
-		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), accept)
+		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRefresh)
 	case stepRenew:
 		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)),
 			(*save).acceptRenewal)

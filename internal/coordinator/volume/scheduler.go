@@ -80,7 +80,7 @@ func (v *Volume) scheduleSaves(saves []*save) {
 			s.finish()
 			continue
 		}
-		if s.next != stepLookUp && s.next != stepAwaitClaim {
+		if s.next != stepLookUp && s.next != stepAwaitClaim && s.afterRefresh != stepAwaitClaim {
 			s.job.prioritize.Do(func() { s.job.finishPriority = v.config.Content.PrioritizeSave(s.upload) })
 		}
 		s.queuedAt = now
