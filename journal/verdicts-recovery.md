@@ -24,3 +24,5 @@
 | `disk remove` does the same. | Refuted by reading | `checkDiskIsEmpty` counts the disk's catalog rows, which include adopted blobs, and refuses an online disk whose scan has not ended. |
 | After `resume`, nodes delete intact blobs of a linked content. | [Real, and fixed](bugs/resume-deleted-unlisted-last-copies.md) | `fsck` listed all 12 files as lost, although a node had a replica of each. |
 | The remedy for one lost trashed version removes the intact ones. | Real; the manual was wrong. | `trash purge` removes all versions of a path. By reading, `resume` needs no purge: it gives a trashed link its ref like any other. Only `content_lost` stays until the version expires. The manual now says to leave it. |
+| `node remove` does not check a dead node for last copies. | [Real, and fixed](bugs/dead-node-was-removed-with-last-copies.md) | Three tests removed the only holder of a file, or a node that could be. |
+| A new container that registers first after a reboot splits its machine's host. | [Real, and fixed](bugs/new-container-shared-a-quorum.md) for writes | In a test, that machine alone acknowledged a save. Two voters can still meet there until the old container has started. |

@@ -180,6 +180,7 @@ func (n *Node) openServices() (err error) {
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock,
 		c.Logger, c.OnFatal
 	c.Shard.HasCurrentMembers, c.Shard.IsExpirySuspended = n.Control.HasLeader, n.Control.IsReclaimSuspended
+	c.Shard.BootID, c.Shard.CheckBootID = c.BootID, contents.Placer.CheckBootID
 	c.Shard.Machines = n.buildMachines()
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks(), []shard.Task{startShardTime})
 	if n.Shards, err = shard.Open(c.Shard); err != nil {

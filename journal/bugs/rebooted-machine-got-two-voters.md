@@ -15,5 +15,6 @@ the others register their own again. Each record keeps the ID that its member la
 **Rejected.** A check of boot IDs before a promotion cannot ask a container that is down.
 
 **Limit.** If a container that is new to the machine registers first, the others look as if they had migrated to it, and count separately until each has registered.
+They [do not vote](new-container-shared-a-quorum.md) in a namespace shard until then.
 
 **Tests.** `TestRebootedMachineGetsNoSecondVoter` and `TestMigratedContainerChangesOnlyItsOwnHost`.

@@ -2738,11 +2738,17 @@ func (z *report) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z reportRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *reportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Shard))
+	o, err = z.Caller.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Caller")
+		return
+	}
+	o = msgp.AppendString(o, z.BootID)
 	return
 }
 
@@ -2767,6 +2773,22 @@ func (z *reportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Caller.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Caller")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BootID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BootID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2780,8 +2802,8 @@ func (z *reportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z reportRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+func (z *reportRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Caller.Msgsize() + msgp.StringPrefixSize + len(z.BootID)
 	return
 }
 

@@ -266,6 +266,9 @@ type termReport struct {
 
 type reportRequest struct {
 	Shard ID
+	// BootID, if not empty, is the Config.BootID of node Caller, which votes once it has the reports.
+	Caller core.NodeID
+	BootID string
 }
 
 // report is a node's answer in the recovery handshake.

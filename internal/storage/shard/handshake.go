@@ -42,6 +42,11 @@ func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*repo
 	if err := s.SyncIncarnations(); err != nil {
 		return nil, err
 	}
+	if s.config.CheckBootID != nil && received.BootID != "" {
+		if err := s.config.CheckBootID(received.Caller, received.BootID); err != nil {
+			return nil, err
+		}
+	}
 	r := s.findReplica(received.Shard)
 	if r == nil {
 		absent := &report{}
@@ -60,6 +65,13 @@ func (s *Store) serveReport(ctx context.Context, received *reportRequest) (*repo
 
 // collectReports asks the members of descriptor, of any newer one in the shard map, and otherNodes.
 func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, otherNodes []core.NodeID) *survey {
+	return s.requestReports(ctx, descriptor, otherNodes, &reportRequest{Shard: descriptor.ID})
+}
+
+// requestReports is collectReports with request.
+func (s *Store) requestReports(
+	ctx context.Context, descriptor Descriptor, otherNodes []core.NodeID, request *reportRequest,
+) *survey {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeoutTicks*s.config.TickInterval)
 	defer cancel()
 	newest := s.findOwner(&descriptor)
@@ -73,7 +85,7 @@ func (s *Store) collectReports(ctx context.Context, descriptor Descriptor, other
 	var calls sync.WaitGroup
 	for _, node := range slices.DeleteFunc(slices.Compact(nodes), collected.isLost) {
 		calls.Go(func() {
-			received, err := reportMethod.Call(ctx, s.endpoint, node, &reportRequest{Shard: descriptor.ID})
+			received, err := reportMethod.Call(ctx, s.endpoint, node, request)
 			if err != nil {
 				return
 			}
@@ -150,9 +162,12 @@ func (r *replica) startHandshake() {
 	for _, sender := range r.peers {
 		senders = append(senders, sender.node)
 	}
-	self := r.state.Self
+	self, request := r.state.Self, &reportRequest{Shard: descriptor.ID}
+	if descriptor.Kind == Namespace { // isReplicated counts hosts by the registered boot IDs.
+		request.Caller, request.BootID = r.store.endpoint.Self(), r.store.config.BootID
+	}
 	r.store.group.Go(func() {
-		collected := r.store.collectReports(r.ctx, descriptor, senders)
+		collected := r.store.requestReports(r.ctx, descriptor, senders, request)
 		if collected.descriptor.isOnlyVoter(self) {
 			collected = r.store.searchOtherVoters(r.ctx, collected)
 		}

@@ -43,6 +43,10 @@ type Config struct {
 	OnFatal func(error)
 	// HasCurrentMembers reports whether Members has been brought up to date since the start.
 	HasCurrentMembers func() bool
+	// BootID is that of the running kernel. CheckBootID, if not nil, fails while Members does not show that a node on
+	// such a kernel shares its host with another.
+	BootID      string
+	CheckBootID func(node core.NodeID, bootID string) error
 	// IsExpirySuspended, if not nil, returns true while nothing may be deleted for its age.
 	IsExpirySuspended func() bool
 	// NewObserver, if not nil, is called for each replica that is loaded.
