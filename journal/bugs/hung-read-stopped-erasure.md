@@ -8,14 +8,14 @@
 and the compressor, the scrubber and `fsck --verify` each blocked themselves.
 
 **Fix.** These reads under `--data` time out after 30 s, and the blob is avoided until the read returns. The collector then erases in place, the mover and the
-scrubber continue with other blobs, and a verifying audit fails with the blob's name. The blob is not marked as corrupt, because a compaction would
+scrubber continue with other blobs, and a verifying audit [reports the blob](stalled-blob-ended-an-audit.md). The blob is not marked as corrupt, because a compaction would
 then overwrite a copy that may be intact.
 
 **Regression.** A model's test of the fix found that an `EIO` after over 30 s, the default command timeout of Linux, was discarded, so the blob was never repaired.
 A read that has timed out now marks the blob when it fails (`TestReadThatFailsAfterItsTimeoutMarksTheBlob`).
 
-**Cost.** A goroutine and a copy in memory for each such read. While a segment that is due has a hung blob, the node compacts none with it.
+**Cost.** A goroutine and a copy in memory for each such read.
 
-**Limits.** The reads that open a file, such as that of a fragment's trailer, have no timeout. The hung blob is replaced only if a save verifies it.
+**Limit.** The hung blob is replaced only if a save verifies it.
 
-**Tests.** `TestHungReadOfACompactionStopsNoErasure`, `TestHungReadOfAMoveStopsNoOtherMove`, `TestHungReadFailsAVerifyingAuditAndMarksNothing`.
+**Tests.** `TestHungReadOfACompactionStopsNoErasure`, `TestHungReadOfAMoveStopsNoOtherMove`, `TestVerifyingAuditReportsAHungReadAndMarksNothing`.

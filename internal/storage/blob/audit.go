@@ -5,16 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/storage/disk"
 )
 
-const maxAuditExamples = 10
+const (
+	maxAuditExamples = 10
+	// maxAuditStalls ends an audit of a file system that hangs as a whole. Each stall holds a thread.
+	maxAuditStalls = 16
+)
 
 // Audit compares the catalog with the files in both directions, and with verify rereads all bytes. Blobs without
-// intact bytes are marked as corrupt. Concurrent writes and deletions cause no false report. Without verify, its
-// cost follows the number of extents, of blobs that have their own file, and of findings.
+// intact bytes are marked as corrupt. One whose read stalls is only reported so. Concurrent writes and deletions
+// cause no false report. Without verify, its cost follows the number of extents, of blobs that have their own file, and
+// of findings.
 func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 	if err := s.WaitForAdoption(ctx); err != nil {
 		return AuditReport{}, err
@@ -30,17 +36,21 @@ func (s *Store) Audit(ctx context.Context, verify bool) (AuditReport, error) {
 		a.addFinding(&a.report.MissingBlobs, count, fmt.Sprintf("%d blobs are on disk %s, which is offline", count, id))
 	}
 	err := s.visitBlobs(tableCorrupt, Key{}, func(b storedBlob) error {
+		a.stalled = slices.DeleteFunc(a.stalled, func(key Key) bool { return key == b.key })
 		switch err := s.CheckPresence(b.key); {
 		case errors.Is(err, disk.ErrOffline):
 		case errors.Is(err, fs.ErrNotExist):
 			a.addFinding(&a.report.MissingBlobs, 1, err.Error())
-		case errors.Is(err, core.ErrCorrupt), errors.Is(err, core.ErrUnavailable):
+		case errors.Is(err, core.ErrCorrupt), errors.Is(err, core.ErrUnavailable), errors.Is(err, errStalled):
 			a.addFinding(&a.report.CorruptBlobs, 1, err.Error())
 		case err != nil && !IsLost(err):
 			return err
 		}
 		return ctx.Err()
 	})
+	for _, key := range a.stalled {
+		a.addFinding(&a.report.CorruptBlobs, 1, newStallError(key).Error())
+	}
 	return a.report, err
 }
 
@@ -49,6 +59,8 @@ type auditor struct {
 	mounts   *mountTable
 	segments *segmentSet
 	report   AuditReport
+	// stalled has the blobs whose check has timed out.
+	stalled []Key
 }
 
 func (a *auditor) addFinding(counter *int64, count int64, description string) {
@@ -58,8 +70,15 @@ func (a *auditor) addFinding(counter *int64, count int64, description string) {
 	}
 }
 
-// ignoreFinding returns nil for an error that the table of corrupt blobs records, or that a change has caused.
-func ignoreFinding(err error) error {
+// ignoreFinding returns nil if err, the result of a check of the blob of key, is one that the table of corrupt blobs or
+// a.stalled records, or that a change has caused.
+func (a *auditor) ignoreFinding(key Key, err error) error {
+	if errors.Is(err, errStalled) && len(a.stalled) < maxAuditStalls {
+		if !slices.Contains(a.stalled, key) {
+			a.stalled = append(a.stalled, key)
+		}
+		return nil
+	}
 	if IsLost(err) || errors.Is(err, core.ErrUnavailable) {
 		return nil
 	}
@@ -79,7 +98,7 @@ func (a *auditor) auditMount(ctx context.Context, m *mount, verify bool) error {
 		if err == nil && m.canMove(b.record) && !hotWindow.contains(a.mounts.hotTier.getLastUse(b)) {
 			a.report.UnmovedBlobs++
 		}
-		return errors.Join(ignoreFinding(err), ctx.Err())
+		return errors.Join(a.ignoreFinding(b.key, err), ctx.Err())
 	}
 	var err error
 	if verify || m.isDraining() {
@@ -113,7 +132,9 @@ func (a *auditor) auditExtents(ctx context.Context, m *mount) error {
 		}
 		members, err := m.catalog.listMembers(m.getExtentID(segment))
 		for _, member := range members {
-			err = errors.Join(err, ignoreFinding(a.mounts.CheckPresence(member.key)))
+			if err == nil {
+				err = a.ignoreFinding(member.key, a.mounts.CheckPresence(member.key))
+			}
 		}
 		if err != nil {
 			return err

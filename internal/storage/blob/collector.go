@@ -63,7 +63,7 @@ func (c *collector) run(ctx context.Context) {
 		case <-c.mount.garbageAdded:
 		}
 		for delay, isFinished := c.delay, false; !isFinished && core.Sleep(ctx, delay); {
-			start := time.Now()
+			start, mayHaveSkipped := time.Now(), len(c.mount.listStalledExtents()) > 0
 			compactedCount, err := c.collectGarbage(ctx)
 			switch {
 			case err != nil && ctx.Err() == nil:
@@ -72,7 +72,7 @@ func (c *collector) run(ctx context.Context) {
 			case compactedCount > 0:
 				delay = time.Since(start) // leaves at least half of the disk's time to clients
 			default:
-				delay, isFinished = c.delay, c.mount.getGarbageBytes() == 0
+				delay, isFinished = c.delay, c.mount.getGarbageBytes() == 0 && !mayHaveSkipped
 			}
 		}
 	}
@@ -83,10 +83,12 @@ func (c *collector) run(ctx context.Context) {
 func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err error) {
 	isOnDisk := c.mount.disk != nil
 	removedCount, compactionErr := c.compactExtents(ctx, c.owner.needsCompaction)
+	stalled := c.mount.listStalledExtents()
 	erasureErr := c.eraseExtents(ctx, c.catalog.listExtents(c.mount.id, func(extent uint64, usage extentUsage) bool {
 		// Erasing a segment that awaits compaction is wasted work, unless a full disk prevents compaction.
-		// On a disk, one corrupt record can prevent it too.
-		return usage.QueuedBytes > 0 && (isOnDisk || compactionErr != nil || !c.owner.needsCompaction(extent, usage))
+		// So does a stalled read, or on a disk one corrupt record.
+		mayFail := isOnDisk || compactionErr != nil || slices.Contains(stalled, extent)
+		return usage.QueuedBytes > 0 && (mayFail || !c.owner.needsCompaction(extent, usage))
 	}))
 	if err := errors.Join(compactionErr, erasureErr); err != nil || removedCount > 0 || isOnDisk {
 		return removedCount, err
@@ -122,15 +124,18 @@ func (c *collector) compactExtents(ctx context.Context, isDue func(uint64, exten
 // planCompaction selects extents that satisfy isDue, and whose live records fit into maxOutputSize and into half of
 // the free space. That includes the reserve, so compaction proceeds on a disk that refuses new blobs.
 // Small segments join any compaction that has an output, because each occasional delete would otherwise leave one more.
+// An extent with a stalled blob is omitted, since it would fail the compaction of all.
 func (c *collector) planCompaction(isDue func(uint64, extentUsage) bool) (sources []uint64, _ error) {
 	m := c.mount
-	due := c.catalog.listExtents(m.id, isDue)
+	stalled := m.listStalledExtents()
+	isStalled := func(extent uint64) bool { return slices.Contains(stalled, extent) }
+	due := slices.DeleteFunc(c.catalog.listExtents(m.id, isDue), isStalled)
 	if len(due) == 0 {
 		return nil, nil
 	}
 	small := c.catalog.listExtents(m.id, func(extent uint64, usage extentUsage) bool {
 		_, isListed := slices.BinarySearch(due, extent)
-		return m.disk == nil && !isListed && m.config.isSmallOutput(extent, usage)
+		return m.disk == nil && !isListed && !isStalled(extent) && m.config.isSmallOutput(extent, usage)
 	})
 	usages := map[uint64]extentUsage{}
 	for _, extent := range slices.Concat(due, small) {

@@ -1,6 +1,10 @@
 package blob
 
-import "sync"
+import (
+	"maps"
+	"slices"
+	"sync"
+)
 
 // keySet is a multiset that is safe for concurrent use. Its zero value is empty.
 type keySet struct {
@@ -64,6 +68,12 @@ func (s *keySet) remove(keys ...Key) {
 		close(s.removed)
 		s.removed = nil
 	}
+}
+
+func (s *keySet) listKeys() []Key {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.counts))
 }
 
 func (s *keySet) contains(key Key) bool {

@@ -78,10 +78,17 @@ func (m *mount) getPath(b storedBlob) string {
 // checkCopy returns io.EOF if the file of b ends before its blocks and tables. It reads nothing if the file has the
 // expected length.
 func (m *mount) checkCopy(b storedBlob) error {
-	length, err := m.measureFile(b)
-	switch isComplete := length.bytes >= m.config.getCheckedEnd(b.record); {
-	case err != nil, isComplete && length.isExpected:
+	var length fileLength
+	measureFile := func() (err error) {
+		length, err = m.measureFile(b)
 		return err
+	}
+	if err := m.runWithTimeout(b, measureFile, func() {}); err != nil {
+		return err
+	}
+	switch isComplete := length.bytes >= m.config.getCheckedEnd(b.record); {
+	case isComplete && length.isExpected:
+		return nil
 	case isComplete:
 		err := m.extents.checkHeaders(b)
 		if errors.Is(err, errRecordErased) && m.hasIntactBlocks(context.Background(), b) {
@@ -91,7 +98,7 @@ func (m *mount) checkCopy(b storedBlob) error {
 	case b.Extent != 0:
 		return io.EOF
 	}
-	opened, err := m.openCopy(b) // The file may have been compressed since the row was written.
+	opened, err := m.openTimedCopy(b) // The file may have been compressed since the row was written.
 	if err != nil {
 		return err
 	}

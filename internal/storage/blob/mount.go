@@ -47,7 +47,7 @@ type mount struct {
 	// extentLock is held across an erasure or compaction, and on a disk across every change to an extent.
 	// It precedes segmentLog.lock and catalogLock.
 	extentLock ioLock
-	// stalledBlobs have a read of a timedFile that has timed out, and is still running.
+	// stalledBlobs have an operation of runWithTimeout that has timed out, and is still running.
 	stalledBlobs keySet
 	// garbageAdded wakes the collector.
 	garbageAdded chan struct{}

@@ -27,15 +27,21 @@ type Reader struct {
 }
 
 // openCopy returns a Reader that no readerTable has. It reads nothing from an extent.
-func (m *mount) openCopy(b storedBlob) (*Reader, error) {
+func (m *mount) openCopy(b storedBlob) (*Reader, error) { return m.openCopyWith(b, m.openBlobFile) }
+
+func (m *mount) openBlobFile(b storedBlob) (vfs.File, error) {
+	if b.isInDiskExtent() { // The kernel would read ahead into other blobs, and bypass the disk's queue.
+		return m.fs.Open(m.getPath(b), vfs.RandomReadsOption)
+	}
+	return m.fs.Open(m.getPath(b))
+}
+
+// openCopyWith is openCopy that gets the file from openFile.
+func (m *mount) openCopyWith(b storedBlob, openFile func(storedBlob) (vfs.File, error)) (*Reader, error) {
 	if err := checkFormat(headerVersion, headerVersion, b.Encoding); err != nil {
 		return nil, err
 	}
-	var options []vfs.OpenOption
-	if b.isInDiskExtent() { // The kernel would read ahead into other blobs, and bypass the disk's queue.
-		options = append(options, vfs.RandomReadsOption)
-	}
-	file, err := m.fs.Open(m.getPath(b), options...)
+	file, err := openFile(b)
 	if err != nil {
 		return nil, err
 	}

@@ -37,11 +37,6 @@ func (s *segmentSet) moveRecords(ctx context.Context, sources []uint64) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	for _, key := range keys { // The collector erases in place meanwhile.
-		if err := s.mount.checkStall(key); err != nil {
-			return err
-		}
-	}
 	output, file, err := s.createSegment(compactedSegment)
 	if err != nil {
 		return err
@@ -72,11 +67,10 @@ func (s *segmentSet) copyRecords(
 	buffer := make([]byte, 2*headerSize+s.config.BlockSize)
 	for _, key := range keys {
 		current, err := s.mount.mounts.accessBlob(key, func(m *mount, row storedBlob) error {
-			opened, err := m.fs.Open(m.getPath(row))
+			source, err := m.openTimedFile(row)
 			if err != nil {
 				return err
 			}
-			source := &timedFile{File: opened, mount: m, blob: row}
 			_, err = source.ReadAt(buffer[:row.getSpan().Size], row.getSpan().Offset)
 			return errors.Join(err, source.Close())
 		})

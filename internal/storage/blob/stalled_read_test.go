@@ -24,18 +24,6 @@ func (f *fixture) hangReads(key Key) (resume func()) {
 	return func() { close(resumed) }
 }
 
-// requireAuditEnds returns the error of an audit that must end within a minute.
-func (f *fixture) requireAuditEnds(verifiesBytes bool) error {
-	result := make(chan error, 1)
-	go func() {
-		_, err := f.Audit(f.t.Context(), verifiesBytes)
-		result <- err
-	}()
-	time.Sleep(time.Minute)
-	require.Len(f.t, result, 1, "the audit has not returned")
-	return <-result
-}
-
 func TestHungReadOfACompactionStopsNoErasure(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		keys := f.addBlobs(10, smallSize)
@@ -46,7 +34,7 @@ func TestHungReadOfACompactionStopsNoErasure(t *testing.T) {
 			require.NoError(t, f.Delete([]Key{f.addBlob(smallSize)}))
 			time.Sleep(20 * time.Second)
 			require.Zero(t, f.GetUsage().GarbageBytes)
-			require.NoError(t, f.requireAuditEnds(false))
+			f.requireAuditReport(false)
 		}()
 		f.requireErasure()
 		require.Equal(t, keys[:1], f.requireConsistent())
@@ -63,7 +51,7 @@ func TestHungReadOfAMoveStopsNoOtherMove(t *testing.T) {
 			for index, key := range keys {
 				require.Equal(t, index == 0, f.isInDirectory(key, testDirectory))
 			}
-			require.NoError(t, f.requireAuditEnds(false))
+			f.requireAuditReport(false)
 		}()
 		waitForDisks()
 		require.False(t, f.isInDirectory(keys[0], testDirectory))
@@ -71,11 +59,13 @@ func TestHungReadOfAMoveStopsNoOtherMove(t *testing.T) {
 	})
 }
 
-func TestHungReadFailsAVerifyingAuditAndMarksNothing(t *testing.T) {
+func TestVerifyingAuditReportsAHungReadAndMarksNothing(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := f.addBlob(largeSize)
 		defer f.hangReads(key)()
-		require.ErrorContains(t, f.requireAuditEnds(true), "has not returned")
+		report := f.requireAuditReport(true)
+		require.EqualValues(t, 1, report.CorruptBlobs)
+		require.Equal(t, []string{"a read of blob " + key.String() + " has not returned within 30s"}, report.Examples)
 		require.NoError(t, f.CheckPresence(key))
 	})
 }
@@ -91,7 +81,7 @@ func TestReadThatFailsAfterItsTimeoutMarksTheBlob(t *testing.T) {
 			time.Sleep(backgroundReadTimeout + 2*time.Second)
 			return syscall.EIO
 		})
-		require.ErrorContains(t, f.requireAuditEnds(true), "has not returned")
+		require.Contains(t, f.requireAuditReport(true).Examples[0], "has not returned")
 		require.ErrorIs(t, f.CheckPresence(key), core.ErrCorrupt)
 	})
 }

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,8 +12,10 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/buffer"
 )
 
-// backgroundReadTimeout bounds a read of background work in Config.Directory. A disk detects its own stalls.
+// backgroundReadTimeout bounds a file operation of background work in Config.Directory. A disk detects its own stalls.
 const backgroundReadTimeout = 30 * time.Second
+
+var errStalled = fmt.Errorf("has not returned within %v", backgroundReadTimeout)
 
 // timedFile keeps a read of blob that hangs from blocking its caller, and the locks that it holds. Since the stall may
 // end, blob is marked as corrupt only if that read then fails.
@@ -20,8 +23,8 @@ type timedFile struct {
 	vfs.File
 	mount *mount
 	blob  storedBlob
-	// stalledReads are those that have timed out. hasStalled means that there was one.
-	stalledReads sync.WaitGroup
+	// runningReads includes those that have timed out. hasStalled means that there was one.
+	runningReads sync.WaitGroup
 	hasStalled   atomic.Bool
 }
 
@@ -33,50 +36,91 @@ func (m *mount) checkStall(key Key) error {
 	return nil
 }
 
-func newStallError(key Key) error {
-	return fmt.Errorf("a read of blob %s has not returned within %v", key, backgroundReadTimeout)
+func newStallError(key Key) error { return fmt.Errorf("a read of blob %s %w", key, errStalled) }
+
+// listStalledExtents returns the extents that have a blob for which checkStall fails.
+func (m *mount) listStalledExtents() (extents []uint64) {
+	for _, key := range m.stalledBlobs.listKeys() {
+		// After an error, the compaction of the extent fails at checkStall.
+		if row, exists, _ := m.catalog.getRecord(key); exists && row.Disk == m.id && row.Extent != 0 {
+			extents = append(extents, row.Extent)
+		}
+	}
+	return extents
+}
+
+// runWithTimeout returns errStalled if access, a file operation for b, takes longer than backgroundReadTimeout. It then
+// calls discard once access has returned. Since access may outlast the store, it must not use Config.DB.
+func (m *mount) runWithTimeout(b storedBlob, access func() error, discard func()) error {
+	if m.disk != nil {
+		return access()
+	}
+	result := make(chan error, 1)
+	go func() { result <- access() }()
+	timer := time.NewTimer(backgroundReadTimeout)
+	defer timer.Stop()
+	select {
+	case err := <-result:
+		return err
+	case <-timer.C:
+	}
+	m.stalledBlobs.add(b.key)
+	go func() {
+		err := <-result
+		discard()
+		if lateReads := m.mounts.lateReads; lateReads.Enter() {
+			_ = m.checkRead(b, err) // The caller has left. The next read repeats a mark that fails.
+			lateReads.Leave()
+		}
+		m.stalledBlobs.remove(b.key)
+	}()
+	return newStallError(b.key)
+}
+
+// openTimedFile opens the file that holds b. In Config.Directory, it returns a timedFile.
+func (m *mount) openTimedFile(b storedBlob) (vfs.File, error) {
+	if m.disk != nil {
+		return m.openBlobFile(b)
+	}
+	if err := m.checkStall(b.key); err != nil {
+		return nil, err
+	}
+	var file vfs.File
+	openFile := func() (err error) {
+		file, err = m.openBlobFile(b)
+		return err
+	}
+	closeFile := func() {
+		if file != nil {
+			_ = file.Close() // read-only
+		}
+	}
+	if err := m.runWithTimeout(b, openFile, closeFile); err != nil {
+		return nil, err
+	}
+	return &timedFile{File: file, mount: m, blob: b}, nil
 }
 
 // openTimedCopy is openCopy for background work that continues with other blobs after an error.
 func (m *mount) openTimedCopy(b storedBlob) (*Reader, error) {
-	if err := m.checkStall(b.key); err != nil {
-		return nil, err
-	}
-	reader, err := m.openCopy(b)
-	if err == nil && m.disk == nil {
-		reader.file = &timedFile{File: reader.file, mount: m, blob: b}
-	}
-	return reader, err
+	return m.openCopyWith(b, m.openTimedFile)
 }
 
 func (f *timedFile) ReadAt(destination []byte, offset int64) (int, error) {
 	var count int
-	var err error
-	scratch, finished := buffer.New(len(destination)), make(chan struct{}) // The read may outlast destination.
-	go func() {
-		defer close(finished)
+	scratch := buffer.New(len(destination)) // The read may outlast destination.
+	f.runningReads.Add(1)
+	err := f.mount.runWithTimeout(f.blob, func() (err error) {
+		defer f.runningReads.Done()
 		count, err = f.File.ReadAt(scratch.Data, offset)
-	}()
-	timer := time.NewTimer(backgroundReadTimeout)
-	defer timer.Stop()
-	select {
-	case <-finished:
-		defer scratch.Release()
-		return copy(destination, scratch.Data[:count]), err
-	case <-timer.C:
+		return err
+	}, scratch.Release)
+	if errors.Is(err, errStalled) {
+		f.hasStalled.Store(true)
+		return 0, err
 	}
-	f.mount.stalledBlobs.add(f.blob.key)
-	f.hasStalled.Store(true)
-	f.stalledReads.Go(func() {
-		<-finished
-		scratch.Release()
-		if lateReads := f.mount.mounts.lateReads; lateReads.Enter() {
-			_ = f.mount.checkRead(f.blob, err) // The caller has left. The next read repeats a mark that fails.
-			lateReads.Leave()
-		}
-		f.mount.stalledBlobs.remove(f.blob.key)
-	})
-	return 0, newStallError(f.blob.key)
+	defer scratch.Release()
+	return copy(destination, scratch.Data[:count]), err
 }
 
 // Close leaves the file open until the reads that have timed out return.
@@ -85,7 +129,7 @@ func (f *timedFile) Close() error {
 		return f.File.Close()
 	}
 	go func() {
-		f.stalledReads.Wait()
+		f.runningReads.Wait()
 		_ = f.File.Close() // read-only
 	}()
 	return nil
