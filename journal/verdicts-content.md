@@ -19,6 +19,10 @@ Each came from reading the code or from one unexplained run. Runs are on real pr
 | A repair's copy trims surplus blobs without a verification. | [Fixed](bugs/copy-trimmed-intact-surplus.md) | In a test, a corrupt replica stayed listed and the intact one beside it was dropped. |
 | A hung read under `--data` blocks the mover, the compressor or the scrubber. | [Fixed](bugs/hung-read-stopped-erasure.md) | Reproduced in tests for the mover and a verifying audit, whose reads the compressor and the scrubber share. By the code, a `Delete` waits for none of them. |
 | One hung small blob blocks 31 other verifications. | [Fixed](bugs/unfinished-verification-confirmed-content.md) | In a test with one hung read on each of two hosts, none of the other 62 blobs was confirmed. |
+| A queued deletion misses a listed blob that a running node has lost. | [Fixed](bugs/queued-deletion-hit-the-last-replica.md) | In a test, it removed the last replica when its node returned. |
+| A deposed leader's answer makes old blobs count as listed during a save. | [Fixed](bugs/deposed-leader-made-old-blobs-trusted.md) | In a test, a save by hash was acknowledged with two corrupt replicas. |
+| One stalled blob ends `fsck --verify` and delays compactions, and an `open` has no timeout. | [Fixed](bugs/stalled-blob-ended-an-audit.md) | Each was reproduced in a test. |
+| Socket buffers exceed the memory bound. | [Real, and open](bugs/socket-buffers-exceed-the-memory-bound.md) | The sockets of 1,000 uploads on reused connections held 1,489 MiB. |
 
 ## Gaps in the tests
 
