@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -88,14 +87,14 @@ func (v *Verifier) VerifyToken(
 	if err != nil {
 		return nil, fmt.Errorf("%w: discover issuer %s: %.300s", core.ErrUnavailable, issuerURL, err.Error())
 	}
-	// Verify would repeat this step, but its error does not distinguish a failed fetch from a wrong signature.
+	// The error of Verify does not distinguish a failed fetch from a wrong signature. Here only the former has a cause.
 	payload, err := current.keys.VerifySignature(ctx, jwt)
-	if _, isFetchError := errors.AsType[*url.Error](err); isFetchError || errors.Is(err, context.DeadlineExceeded) {
+	if errors.Unwrap(err) != nil {
 		return nil, fmt.Errorf("%w: issuer %s: %.300s", core.ErrUnavailable, issuerURL, err.Error())
 	}
 	if err == nil {
 		config := &gooidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: current.algorithms, Now: clock}
-		_, err = gooidc.NewVerifier(issuerURL, current.keys, config).Verify(ctx, jwt)
+		_, err = gooidc.NewVerifier(issuerURL, verifiedPayload(payload), config).Verify(ctx, jwt)
 	}
 	if err == nil {
 		decoder := json.NewDecoder(bytes.NewReader(payload))
@@ -107,6 +106,11 @@ func (v *Verifier) VerifyToken(
 	}
 	return claims, nil
 }
+
+// verifiedPayload is the key set for the one JWT whose signature is already verified, so no keys are fetched again.
+type verifiedPayload []byte
+
+func (p verifiedPayload) VerifySignature(context.Context, string) ([]byte, error) { return p, nil }
 
 func newIssuer(issuerURL string) *issuer {
 	transport := issuerTransport{rate.NewLimiter(rate.Every(fetchInterval), fetchBurst)}
