@@ -13,11 +13,19 @@ const (
 	// maxClockError is the difference from the namespace's time up to which the local clock counts as correct.
 	maxClockError      = time.Second
 	clockCheckInterval = 5 * time.Second
+	// firstTimeTimeout limits the wait for the namespace's first answer, since an operator's commands need no quorum.
+	firstTimeTimeout = 2 * time.Second
 )
 
-// readClusterTime returns the local time, unless the last answer of a namespace leader contradicts it. It never waits.
+// readClusterTime returns the local time, unless the last answer of a namespace leader contradicts it. It waits
+// only if there has been no answer yet.
 func (n *Node) readClusterTime() time.Time {
 	n.wasClockRead.Store(true)
+	if likely, _ := n.Router.EstimateTime(); likely == 0 {
+		ctx, cancel := context.WithTimeout(n.group.Context(), firstTimeTimeout)
+		defer cancel()
+		_, _ = namespace.NewClient(n.Router).ReadTime(ctx, "") // Without an answer, the local clock applies.
+	}
 	now, _ := n.checkClock()
 	return now
 }
@@ -35,11 +43,17 @@ func (n *Node) checkClock() (now time.Time, isConfirmed bool) {
 }
 
 // trackClusterTime asks the namespace for its time while the local clock is in use or not confirmed. A node that refuses
-// all tokens might otherwise get no further answer.
+// all tokens might otherwise get no further answer. It also asks after a change of the replicas, because the last answer
+// may be from an only voter with a wrong clock.
 func (n *Node) trackClusterTime(ctx context.Context) {
+	var askedGeneration uint64
 	for core.Sleep(ctx, core.ComputeTickDelay(clockCheckInterval)) {
-		if _, isConfirmed := n.checkClock(); n.wasClockRead.Swap(false) || !isConfirmed {
-			_, _ = namespace.NewClient(n.Router).ReadTime(ctx, "") // The next check repeats it.
+		first, _ := n.Router.Map().Lookup(shard.Namespace, "")
+		_, isConfirmed := n.checkClock()
+		if n.wasClockRead.Swap(false) || !isConfirmed || first.Generation != askedGeneration {
+			if _, err := namespace.NewClient(n.Router).ReadTime(ctx, ""); err == nil { // Else the next check repeats it.
+				askedGeneration = first.Generation
+			}
 		}
 	}
 }

@@ -27,8 +27,6 @@ func TestOneWrongClockChangesNoTokenExpiry(t *testing.T) {
 			require.NoError(t, f.Nodes[1].Control.CreateToken(t.Context(), token))
 			time.Sleep(time.Minute)
 			f.bearer = token.FormatBearer()
-			f.sendRequest("GET /v1/tokens") // The node may last have asked while it was the only voter.
-			time.Sleep(10 * time.Second)
 			f.requireCode(http.StatusOK, "GET /v1/tokens")
 
 			f.StopNode(1)
@@ -40,6 +38,24 @@ func TestOneWrongClockChangesNoTokenExpiry(t *testing.T) {
 			if nodeCount++; nodeCount == 1 {
 				config.Clock = func() time.Time { return time.Now().Add(offset) }
 			}
+		})
+	}
+}
+
+func TestFirstTokenCheckAfterAStartIgnoresAWrongClock(t *testing.T) {
+	for offset, expected := range map[time.Duration]int{time.Hour: http.StatusOK, -time.Hour: http.StatusUnauthorized} {
+		runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+			token := auth.NewToken("expiring", auth.AllGrants)
+			token.Expires = core.NewTimestamp(time.Now().Add(offset / 2))
+			require.NoError(t, f.Nodes[0].Control.CreateToken(t.Context(), token))
+			time.Sleep(10 * time.Second)
+			f.StopNode(0)
+			time.Sleep(10 * time.Second)
+			require.NoError(t, f.StartNode(0, func(config *node.Config) {
+				config.Clock = func() time.Time { return time.Now().Add(offset) }
+			}))
+			f.bearer = token.FormatBearer()
+			f.requireCode(expected, "GET /v1/tokens")
 		})
 	}
 }

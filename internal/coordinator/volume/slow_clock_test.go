@@ -36,6 +36,25 @@ func TestSlowCoordinatorClockShortensNoLifetime(t *testing.T) {
 	})
 }
 
+func TestSlowCoordinatorRefusesAnExpiredKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeCount := 0
+		slow := nodetest.Start(t, 3, func(config *node.Config) {
+			if nodeCount++; nodeCount == 3 {
+				config.Clock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
+			}
+		}).Nodes[2]
+		request := volume.PutRequest{Body: strings.NewReader("")}
+		request.Path = "file"
+		request.Idempotency = volume.Idempotency{Key: "first", Expires: core.NewTimestamp(time.Now().Add(time.Minute))}
+		_, err := slow.Volume.Put(t.Context(), request)
+		require.NoError(t, err)
+		request.Idempotency = volume.Idempotency{Key: "second", Expires: core.NewTimestamp(time.Now().Add(-time.Second))}
+		_, err = slow.Volume.Put(t.Context(), request)
+		require.ErrorIs(t, err, core.ErrKeyExpired)
+	})
+}
+
 func TestSlowCoordinatorRecordsEveryNeededRead(t *testing.T) {
 	const clockLag = 50 * time.Minute
 	synctest.Test(t, func(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -104,12 +103,13 @@ func (v *Volume) validateIdempotency(idempotency Idempotency) error {
 	if idempotency.Key == "" || idempotency.HasStoredExpiry {
 		return nil
 	}
-	now, expires := v.config.Clock(), idempotency.Expires.Time()
-	isValidAt := func(now time.Time) bool { return expires.After(now) && expires.Sub(now) <= MaxKeyLifetime }
-	// Either time may be wrong, and the namespace itself refuses a key whose result it has pruned.
-	if likely, _ := v.config.Router.EstimateTime(); !isValidAt(now) && !isValidAt(likely.Time()) {
+	localTime := core.NewTimestamp(v.config.Clock())
+	likely, _ := v.config.Router.EstimateTime()
+	now, expires := cmp.Or(likely, localTime), idempotency.Expires
+	// The likely time can be too early, so the limit also allows for the local clock.
+	if expires <= now || expires > max(now, localTime).Add(MaxKeyLifetime) {
 		return fmt.Errorf("%w: expiry %s is not within %s after the node's time %s",
-			core.ErrKeyExpired, expires, MaxKeyLifetime, now.UTC())
+			core.ErrKeyExpired, expires.Time(), MaxKeyLifetime, now.Time())
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 )
@@ -93,8 +92,9 @@ func (t *Token) buildDerived(id, keyID string, terms Terms) *Token {
 }
 
 // ResolveKeyID returns the unexpired stored or derived token that keyID names. The caller must verify its secret.
+// clock is read only for a token with an expiry.
 func ResolveKeyID(
-	ctx context.Context, keyID string, now time.Time, lookupStored func(context.Context, string) (*Token, error),
+	ctx context.Context, keyID string, clock core.WallClock, lookupStored func(context.Context, string) (*Token, error),
 ) (*Token, error) {
 	id, terms, isDerived := parseKeyID(keyID)
 	storedID := keyID
@@ -108,7 +108,7 @@ func ResolveKeyID(
 	if isDerived {
 		token = token.buildDerived(id, keyID, terms)
 	}
-	if err := token.checkExpiry(now); err != nil {
+	if err := token.checkExpiry(clock); err != nil {
 		return nil, err
 	}
 	return token, nil

@@ -20,7 +20,7 @@ type singleSource struct {
 }
 
 func (s singleSource) LookupToken(ctx context.Context, keyID string) (*Token, error) {
-	return ResolveKeyID(ctx, keyID, s.now, func(_ context.Context, id string) (*Token, error) {
+	return ResolveKeyID(ctx, keyID, func() time.Time { return s.now }, func(_ context.Context, id string) (*Token, error) {
 		if id != s.stored.ID {
 			return nil, core.ErrUnauthenticated
 		}

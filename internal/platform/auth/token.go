@@ -108,8 +108,8 @@ func Authenticate(ctx context.Context, source TokenSource, id, secret string) (*
 }
 
 // checkExpiry returns core.ErrUnauthenticated if the token has expired at the time now.
-func (t *Token) checkExpiry(now time.Time) error {
-	if t.Expires != 0 && t.Expires <= core.NewTimestamp(now) {
+func (t *Token) checkExpiry(clock core.WallClock) error {
+	if t.Expires != 0 && t.Expires <= core.NewTimestamp(clock()) {
 		return fmt.Errorf("%w: token %s expired at %s",
 			core.ErrUnauthenticated, t.ID, t.Expires.Time().Format(time.RFC3339))
 	}

@@ -82,7 +82,7 @@ func (m *Mirror) CheckInitialization(token *auth.Token) error {
 // LookupToken implements auth.TokenSource. For an id that it has never seen it refreshes the mirror
 // first, and returns core.ErrUnavailable if the control shard does not answer.
 func (m *Mirror) LookupToken(ctx context.Context, keyID string) (*auth.Token, error) {
-	return auth.ResolveKeyID(ctx, keyID, m.clock(), m.lookupStoredToken)
+	return auth.ResolveKeyID(ctx, keyID, m.clock, m.lookupStoredToken)
 }
 
 func (m *Mirror) lookupStoredToken(ctx context.Context, id string) (*auth.Token, error) {

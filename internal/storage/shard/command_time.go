@@ -77,11 +77,15 @@ type leaderEstimate struct{ likely, latest timeSample }
 
 // recordEstimate keeps the times of received, whose request was sent at sentAt.
 func (r *Router) recordEstimate(received *response, sentAt time.Time) {
-	if received.LatestTime != 0 {
-		r.estimate.Store(&leaderEstimate{
-			likely: newTimeSample(received.LikelyTime), latest: timeSample{time: received.LatestTime, takenAt: sentAt},
-		})
+	if received.LatestTime == 0 {
+		return
 	}
+	likely := newTimeSample(received.LikelyTime)
+	if previous := r.estimate.Load(); previous != nil {
+		// A pause can have delayed the answer by up to the whole call. The previous estimate shows by how much.
+		likely.time = min(max(likely.time, previous.likely.extrapolateTime()), likely.time.Add(time.Since(sentAt)))
+	}
+	r.estimate.Store(&leaderEstimate{likely: likely, latest: timeSample{time: received.LatestTime, takenAt: sentAt}})
 }
 
 // EstimateTime returns the likely time, and a time that a majority of the clocks has not passed. Both advance by the
