@@ -70,6 +70,7 @@ func (c *Checker) RunAndRepair(ctx context.Context, verifyBytes bool) (*Report, 
 
 func (c *Checker) runAudit(ctx context.Context, a *audit) (*Report, error) {
 	a.Checker, a.report = c, &Report{Problems: map[string]Finding{}}
+	a.isAsked, a.isReachable = map[core.NodeID]bool{}, map[core.NodeID]bool{}
 	for _, check := range []func(context.Context) error{a.checkNodes, a.checkLinks, a.checkEntries, a.checkBacklog} {
 		if err := check(ctx); err != nil {
 			return nil, fmt.Errorf("fsck: %w", err)
@@ -87,8 +88,8 @@ type audit struct {
 	*Checker
 	report      *Report
 	verifyBytes bool
-	// isReachable has the nodes that answered in checkNodes.
-	isReachable map[core.NodeID]bool
+	// isAsked has the nodes that checkNodes has called, and isReachable those that answered.
+	isAsked, isReachable map[core.NodeID]bool
 	// topology is renewed for each page of entries.
 	topology *redundancy.Topology
 	// isRestorable has those of the current page's unreadable contents of which the nodes hold enough blobs.

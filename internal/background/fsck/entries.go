@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -24,18 +25,21 @@ func (a *audit) checkEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.topology, a.isRestorable = a.config.GetTopology(), map[core.Fingerprint]bool{}
+		a.isRestorable = map[core.Fingerprint]bool{}
 		probed, isIntact, err := a.probeEntries(ctx, entries)
 		if err != nil {
 			return err
 		}
+		a.topology = a.config.GetTopology()
 		for _, entry := range entries {
 			refCount, path, err := refs.countRefs(ctx, entry.Key)
 			if err != nil {
 				return err
 			}
 			fingerprint := index.DecodeKey(entry.Key)
-			a.checkEntry(fingerprint, &entry.Value, refCount)
+			if err := a.checkEntry(ctx, fingerprint, &entry.Value, refCount); err != nil {
+				return err
+			}
 			a.checkBlobs(fingerprint, probed[fingerprint], refCount, path, isIntact)
 		}
 		a.requestRepairs(ctx)
@@ -56,6 +60,9 @@ func (a *audit) probeEntries(
 		probed[fingerprint], pending = &entry.Value, append(pending, fingerprint)
 	}
 	for len(pending) > 0 {
+		if err := a.checkNodes(ctx); err != nil { // for those that have joined or returned
+			return nil, nil, err
+		}
 		keysByNode := map[core.NodeID][]blob.Key{}
 		for _, fingerprint := range pending {
 			for _, location := range probed[fingerprint].ListLocations() {
@@ -117,14 +124,44 @@ func isReadable(content core.Content, isIntact map[core.BlobID]bool) bool {
 	}).CombinePresence()
 }
 
-func (a *audit) checkEntry(fingerprint core.Fingerprint, entry *index.Entry, refCount int64) {
+func (a *audit) checkEntry(ctx context.Context, fingerprint core.Fingerprint, entry *index.Entry, refCount int64) error {
 	report := a.report
 	report.EntryCount++
 	report.DistinctBytes += entry.Size
-	if refCount != entry.RefCount {
+	if refCount == entry.RefCount {
+		return nil
+	}
+	isWrong, err := a.confirmWrongRefCount(ctx, fingerprint)
+	if isWrong {
 		report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has count %d and %d refs",
 			fingerprint, entry.RefCount, refCount)
 	}
+	return err
+}
+
+// confirmWrongRefCount rereads an entry and its refs, because the scans read them at different times. A missing
+// entry has the count zero.
+func (c *Checker) confirmWrongRefCount(ctx context.Context, fingerprint core.Fingerprint) (isWrong bool, _ error) {
+	for range confirmationCount {
+		before, beforeErr := c.index.Lookup(ctx, fingerprint)
+		var refCount int64
+		for _, err := range c.index.ListRefs(ctx, fingerprint, core.RefID{}) {
+			if err != nil {
+				return false, err
+			}
+			refCount++
+		}
+		after, afterErr := c.index.Lookup(ctx, fingerprint)
+		for _, err := range []error{beforeErr, afterErr} {
+			if err != nil && !errors.Is(err, core.ErrContentMissing) {
+				return false, err
+			}
+		}
+		if refCount >= min(before.RefCount, after.RefCount) && refCount <= max(before.RefCount, after.RefCount) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 func (a *audit) checkBlobs(
@@ -196,6 +233,9 @@ type refCursor struct {
 	*audit
 	nextPage func() ([]index.Ref, error, bool)
 	page     []index.Ref
+	// isWrong is the result of confirmWrongRefCount for lastConfirmed.
+	lastConfirmed core.Fingerprint
+	isWrong       bool
 }
 
 // countRefs returns the number of refs of the entry at key, and the path of one. The refs before it,
@@ -211,11 +251,24 @@ func (c *refCursor) countRefs(ctx context.Context, key shard.Key) (count int64, 
 		case refKey == key:
 			count, path = count+1, c.page[0].Path
 		case refKey < key || key == "":
-			c.report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", c.page[0].Fingerprint)
+			if err := c.checkRefWithoutEntry(ctx, c.page[0].Fingerprint); err != nil {
+				return count, path, err
+			}
 		default:
 			return count, path, nil
 		}
 	}
+}
+
+func (c *refCursor) checkRefWithoutEntry(ctx context.Context, fingerprint core.Fingerprint) (err error) {
+	if fingerprint != c.lastConfirmed {
+		c.lastConfirmed = fingerprint
+		c.isWrong, err = c.confirmWrongRefCount(ctx, fingerprint)
+	}
+	if c.isWrong {
+		c.report.recordProblem(WrongRefCounts, 1, "SHA-256 %s has a ref and no entry", fingerprint)
+	}
+	return err
 }
 
 func (c *refCursor) loadPage(ctx context.Context) (err error) {

@@ -28,16 +28,16 @@ var (
 	presenceMethod = rpc.NewMethod[keyList, keyList]("fsck.presence")
 )
 
-// checkNodes has every node that is not dead or removed audit its own disk.
+// checkNodes has every node that is not dead or removed audit its own disk, unless an earlier call has asked it.
 func (a *audit) checkNodes(ctx context.Context) error {
-	a.isReachable = map[core.NodeID]bool{}
 	members, _ := a.config.Members.ListMembers()
 	var mu sync.Mutex
 	var audits sync.WaitGroup
 	for _, member := range members {
-		if member.Role == core.Removed || member.Liveness == core.Dead {
+		if member.Role == core.Removed || member.Liveness == core.Dead || a.isAsked[member.ID] {
 			continue
 		}
+		a.isAsked[member.ID] = true
 		audits.Go(func() {
 			local, err := a.auditNode(ctx, member.ID)
 			mu.Lock()
