@@ -31,6 +31,16 @@ type Progress struct {
 	requested sync.Map
 }
 
+func (p *Progress) addRequest(fingerprint core.Fingerprint) {
+	p.QueuedCount.Add(1)
+	p.requested.Store(fingerprint, nil)
+}
+
+func (p *Progress) removeRequest(fingerprint core.Fingerprint) {
+	p.requested.Delete(fingerprint)
+	p.QueuedCount.Add(-1)
+}
+
 // countUnrequested sets queued to the number of candidates in batches that no request counts, and reports which those are.
 func (p *Progress) countUnrequested(batches []batch, queued *contribution) (isCounted []bool) {
 	count := 0

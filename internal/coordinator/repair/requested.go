@@ -75,7 +75,13 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 	byFingerprint := map[core.Fingerprint]index.RepairRequest{}
 	for _, request := range requests {
 		fingerprints, byFingerprint[request.Fingerprint] = append(fingerprints, request.Fingerprint), request
+		w.Progress.addRequest(request.Fingerprint)
 	}
+	defer func() {
+		for fingerprint := range byFingerprint { // those without a goroutine
+			w.Progress.removeRequest(fingerprint)
+		}
+	}()
 	for target := range w.iterateGoals(ctx, w.orderRequests(ctx, fingerprints), &w.running) {
 		request := byFingerprint[target.fingerprint]
 		w.started.Store(request.Fingerprint, nil)
@@ -83,12 +89,10 @@ func (w *requestWorker) startRequests(ctx context.Context, requests []index.Repa
 			return
 		}
 		w.startedCount.Add(1)
-		w.Progress.QueuedCount.Add(1)
-		w.Progress.requested.Store(request.Fingerprint, nil)
+		delete(byFingerprint, request.Fingerprint)
 		w.running.Go(func() {
 			w.runRequest(ctx, request, target)
-			w.Progress.requested.Delete(request.Fingerprint)
-			w.Progress.QueuedCount.Add(-1)
+			w.Progress.removeRequest(request.Fingerprint)
 			w.startedCount.Add(-1)
 			w.started.Delete(request.Fingerprint)
 		})
