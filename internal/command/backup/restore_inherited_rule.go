@@ -46,6 +46,9 @@ func (r *restorer) checkInheritedRule(ctx context.Context, plan *policyPlan) err
 	current, hint := findRule(plan.existing[ruleKind], plan.scope), inherited.formatCommandHint()
 	switch {
 	case !isReplacement(current), current.isEqual(inherited.policy):
+	case current.isSuspension() && current.getPrefix() != plan.scope && !current.hasSamePrefix(inherited.policy):
+		r.OnWarning(fmt.Errorf("%q: the suspension of %q, which also covers other paths, applies instead of the "+
+			"backup's retention rule of %q%s", plan.scope, current.getPrefix(), inherited.getPrefix(), hint))
 	case current.isSuspension():
 		if !current.hasSamePrefix(inherited.policy) {
 			hint += " && dedupvol retention rm " + formatPrefixArgument(current.getPrefix())
@@ -65,8 +68,8 @@ func (r *restorer) checkInheritedRule(ctx context.Context, plan *policyPlan) err
 // checkUnrecordedRule suspends plan.scope if a rule was removed between the cluster's enclosing rule and
 // plan.unrecordedPrefix. The backup may have inherited that rule, and what it kept is unknown.
 func (r *restorer) checkUnrecordedRule(ctx context.Context, plan *policyPlan) error {
-	enclosing := findRule(plan.existing[ruleKind], plan.scope)
-	if enclosing == nil || enclosing.isSuspension() {
+	enclosing := findRule(plan.listLastingRules(), plan.scope)
+	if enclosing == nil {
 		return nil
 	}
 	for length := len(plan.unrecordedPrefix) - 1; length > len(enclosing.getPrefix()); length-- {

@@ -23,10 +23,16 @@ func (plan *policyPlan) isSuspended(p plannedPolicy) bool {
 	return p.kind == ruleKind && findSamePrefix(plan.existing[ruleKind], p.policy).isSuspension()
 }
 
+// listLastingRules returns the cluster's rules without the suspensions. Nothing may rely on the suspension of an
+// enclosing prefix, because the operator is told to remove it.
+func (plan *policyPlan) listLastingRules() []policy {
+	return slices.DeleteFunc(slices.Clone(plan.existing[ruleKind]), policy.isSuspension)
+}
+
 // needsSuspension reports whether p is a rule without which another may delete restored data that p keeps.
 func (plan *policyPlan) needsSuspension(p plannedPolicy) bool {
-	enclosing := findEnclosing(plan.existing[ruleKind], p.policy, "max_age")
-	if p.kind != ruleKind || enclosing == nil || p.hasSamePrefix(enclosing) {
+	enclosing := findEnclosing(plan.listLastingRules(), p.policy, "max_age")
+	if p.kind != ruleKind || enclosing == nil || findSamePrefix(plan.existing[ruleKind], p.policy) != nil {
 		return false
 	}
 	return p.keepsMoreThan(enclosing) || slices.ContainsFunc(plan.beforeData, func(other plannedPolicy) bool {
