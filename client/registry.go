@@ -56,7 +56,7 @@ func (c *Client) PutBlob(ctx context.Context, repository, digest string, source 
 	body := putBody{contentHash: contentHash{sha256: digest}} // Only the server hashes the bytes.
 	defer body.removeSpool()
 	if err = body.loadSource(ctx, source); err == nil {
-		err = c.sendRegistryWrite(ctx, &request{
+		err = c.sendIdempotentWrite(ctx, &request{
 			method: http.MethodPost,
 			route:  formatRegistryRoute(repository, "blobs", "uploads/") + "?digest=" + url.QueryEscape(digest),
 			data:   body.data, section: body.section,
@@ -85,7 +85,7 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	if len(manifest.AbsentChildren) > 0 {
 		header.Set(wire.AbsentChildrenHeader, strings.Join(manifest.AbsentChildren, ","))
 	}
-	return wrapError("put", route, c.sendRegistryWrite(ctx, &request{
+	return wrapError("put", route, c.sendIdempotentWrite(ctx, &request{
 		method: http.MethodPut,
 		route:  route + "?" + url.Values{"tag": tags}.Encode(),
 		header: header,
@@ -93,7 +93,8 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	}))
 }
 
-func (c *Client) sendRegistryWrite(ctx context.Context, call *request) error {
+// sendIdempotentWrite sends a write that may be repeated without an idempotency key.
+func (c *Client) sendIdempotentWrite(ctx context.Context, call *request) error {
 	call.write, call.isLong, call.mayWait = &writeState{}, true, true
 	return call.write.qualifyError(wire.Put, c.exchangeJSON(ctx, call, nil))
 }

@@ -12,6 +12,12 @@
 | Files expire early after most clocks ran ahead | Real for `--keep-last`, [fixed](bugs/clocks-ahead-displaced-newer-files.md) | In process. Ages are right again as soon as the clocks are. |
 | `restore --overwrite` judges a nested rule by an enclosing one that it replaces | Real, [fixed](bugs/restore-omitted-nested-rule.md) | `TestRemovedRuleIsComparedWithTheEnclosingRuleOfTheBackup` |
 | Tags of a format 3 backup outrank a tag that it lacks | Real, [fixed](bugs/old-backup-displaced-absent-tag.md) | `TestTagsOfAnOldBackupDisplaceNoTagThatItLacks` |
+| Identical files and untagged images keep an earlier rank | Real, [fixed](bugs/restore-keeps-rank-of-identical-tag.md) | `repushed_tag_test.go` |
+| Tags in several segments get inconsistent estimates | Real for a prefix or a damaged segment, [fixed](bugs/estimates-depended-on-skipped-tags.md) | In process |
+| A reported `retention rm` exposes other paths, and a repeated restore omits its suspension | Real, [fixed](bugs/restore-relied-on-enclosing-suspension.md) | `nested_suspension_test.go` |
+| A tag's restore gets a false 404 during a delete | Real, [fixed](bugs/tag-restore-missed-deleted-manifest.md) | In process, with the delete before each access to the manifest |
+| A restore without policies suspends nothing | True, and unchanged | By the code. Without `admin` no rule can be read or set, and `--no-policies` asks for none. The cluster's rule then applies a whole age after the restore, as after a save. |
+| Nodes of disk format 3 suspend nothing | True for one case, and unchanged | By the code. They count each absent rule of the backup as removed, so those are suspended. A rule that an old prefix backup did not record is known to neither side. |
 | `X-Restore-Modified` lets a writer weaken a policy | Refuted | See below. |
 
 ## Times that a writer chooses

@@ -9,6 +9,9 @@ import (
 // "NAME:", and no name contains a colon.
 const RegistryPrefix = HiddenPrefix + "oci/1/"
 
+// DigestKey is the key in Attributes.Metadata by which a path of the registry names a manifest.
+const DigestKey = "digest"
+
 // SplitRepository returns the parts of the path RegistryPrefix + "NAME:REST".
 func (p Path) SplitRepository() (name, rest string, isInRepository bool) {
 	suffix, isInRegistry := strings.CutPrefix(string(p), string(RegistryPrefix))
@@ -40,6 +43,12 @@ func (p Path) GetImageReference() string {
 		return name + "@" + digest
 	}
 	return ""
+}
+
+// IsTag reports whether p is the path of a tag.
+func (p Path) IsTag() bool {
+	_, rest, isInRepository := p.SplitRepository()
+	return isInRepository && strings.HasPrefix(rest, "tags/")
 }
 
 var signatureTagPattern = regexp.MustCompile(`^tags/sha256-[0-9a-f]{64}\.(sig|att)$`)

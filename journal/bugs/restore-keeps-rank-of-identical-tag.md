@@ -1,14 +1,18 @@
-# A restore keeps the earlier rank of an identical tag (partly fixed)
+# A restore kept the earlier rank of an identical tag, image or file
 
-- **Found by:** A model's independent test of the fixes to restores. The release of disk format 3 behaves the same.
-- **Symptom:** A primary pushes a tag again with the same manifest. After the restore of its backup into a standby that has the tag,
-  `--keep-last` there ranks the tag by its earlier push, and can delete it although it is the backup's newest.
-- **Cause:** A restore did not write a tag that the cluster has with the same manifest.
-- **Fix:** With `--overwrite` it does, if the backup has the tag's time. The registry keeps the later of both times.
-- **Cost:** One push of a manifest for each such tag, which restarts its age.
-- **Regression, open:** A model's test of the fix found that the push clears the tag's mark as restored from the trash, so a repeated `trash restore -r --overwrite`
-  moves it again (`TestOverwritingRestoreKeepsTheTrashMarkOfAnIdenticalTag`, expected to fail). The fix stays, because the trash keeps what that replaces.
-  Writing the tag only if the backup's time is later would avoid it; that was not attempted. Nodes of e20d869 date the push anew, so the changelog has that upgrade step.
-- **Open:** Without `--overwrite`, the write must be conditional on the tag's version, which was not attempted. A backup without times cannot tell
-  whether the tag was pushed again. By the code, an identical file keeps its earlier rank too.
-- **Tests:** `TestOverwritingRestoreRaisesTheRankOfAnIdenticalTag`. `TestRestoreRaisesTheRankOfAnIdenticalTag` is expected to fail.
+- **Found by:** A model's independent test of the fixes to restores, for tags. Files and untagged images followed from the code, and
+  reproduced. The release of disk format 3 behaves the same.
+- **Symptom:** A primary saves an item again, unchanged. After the restore of its backup into a standby that has the item,
+  `--keep-last` there ranked it by its earlier save, and could delete it although it is the backup's newest.
+- **Cause:** A restore did not write what the cluster had in the same version.
+- **Fix:** The item gets [the later of both ranks](../../docs/internals/policies.md#ranks-after-a-restore), by a write that is conditional on
+  its version. For files that is `POST /v1/rank`. A backup without times adds its estimate to the tag's exact time, and the namespace
+  compares two tags by their digests alone, so that this needs no trash entry and works under immutability.
+- **Cost:** One push of a manifest for each tag that the cluster has, and one request for each file that the backup has a later save of.
+  Up to N more tags stay after the restore of a backup without times.
+- **Failed attempts:** Pushing each identical tag with `--overwrite` cleared its mark of a restore from the trash, so a repeated
+  `trash restore -r --overwrite` moved it again, and nodes of disk format 3 ranked it as the newest. Replacing an exact time with an estimate
+  was rejected: the backup's order would displace a tag that the standby itself had pushed later.
+- **Limits:** A backup without times has no order of untagged images. An immutable file keeps its rank, as in an identical save.
+- **Tests:** `repushed_tag_test.go`, `TestRaiseOfATagsRankKeepsAConcurrentPush`, and `TestRestoresMatchModel`, whose backups now have
+  repeated saves, and which compares the listed times with the true order in each round.

@@ -65,8 +65,7 @@ type tagNode struct {
 	// subjectDigest is the result of parseSubject. subject is set if the inventory has that manifest.
 	subjectDigest digest.Digest
 	subject       *manifestNode
-	// estimateSource is the result of getEstimateSource.
-	estimateSource string
+	rank          tagRank
 }
 
 // loadInventory adds the inventory to memory.
@@ -126,7 +125,7 @@ func splitPath(path core.Path) (directory, name string) {
 func (graph inventory) addFile(file core.File) {
 	directory, name := splitPath(file.Path)
 	ownerDigest, mark := getDigest(file), file.Attributes.Metadata[keyIsReferrer]
-	estimateSource := getEstimateSource(file)
+	rank := parseTagRank(file.Modified, file.Attributes.Metadata)
 	file.Attributes = core.Attributes{}
 	if directory == "tags" && graph[ownerDigest] == nil {
 		// A tag that has moved to a new manifest during the listing must not be missing from it.
@@ -149,7 +148,7 @@ func (graph inventory) addFile(file core.File) {
 		}
 	case directory == "tags":
 		tag := &tagNode{name: name, file: file, manifest: owner, subjectDigest: parseSubject(name, ownerDigest)}
-		tag.estimateSource = estimateSource
+		tag.rank = rank
 		owner.tags, owner.isRemoved = append(owner.tags, tag), false
 		if tag.subject = graph[tag.subjectDigest]; tag.subject != nil {
 			tag.subject.referrerTags = append(tag.subject.referrerTags, tag)

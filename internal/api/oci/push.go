@@ -65,7 +65,9 @@ func (r repository) renewManifest(ctx context.Context, m *manifest) (generation,
 	}
 	fenceDeletes := func(core.File) error {
 		cause := m.newRenewal()
-		cause.content = m.content
+		if cause.content = m.content; m.hasExactTime {
+			cause.restoredTime, cause.restoredMark = m.restoredTime, m.referrerMark
+		}
 		return g.checkLive(r.fenceDeletes(ctx, m.digest, cause))
 	}
 	if len(missing) == 0 {

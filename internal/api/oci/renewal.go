@@ -29,6 +29,9 @@ const (
 type renewal struct {
 	// keepsRank keeps the modification time, by which core.Policy.KeepLastCount ranks the manifest.
 	keepsRank bool
+	// restoredTime, if it is later, replaces that time nevertheless, and restoredMark then replaces keyIsReferrer.
+	restoredTime core.Timestamp
+	restoredMark string
 	// tagPaths are the tags that the manifest gains or loses. If there are any, they decide keyIsReferrer.
 	tagPaths []core.Path
 	// content, if not nil, has the bytes of the manifest, which replace damaged replicas.
@@ -42,6 +45,8 @@ func (n renewal) newTarget(file core.File) volume.Target {
 	target := newRewriteTarget(file)
 	if !n.keepsRank {
 		target.Modified = 0
+	} else if n.restoredTime > file.Modified {
+		target.Modified, target.Attributes.Metadata[keyIsReferrer] = n.restoredTime, n.restoredMark
 	}
 	if len(n.tagPaths) > 0 {
 		tags := batching.Map(n.tagPaths, func(tagPath core.Path) string { return path.Base(string(tagPath)) })
@@ -54,7 +59,8 @@ func (n renewal) newTarget(file core.File) volume.Target {
 // the rank may be that of a restore, whose rollback spares only the manifests that other requests have written.
 func (n renewal) isAppliedIn(previous, current core.File) bool {
 	expectedMark := n.newTarget(current).Attributes.Metadata[keyIsReferrer]
-	return current.Attributes.Metadata[keyIsReferrer] == expectedMark && current.Modified > previous.Modified
+	return current.Attributes.Metadata[keyIsReferrer] == expectedMark && current.Modified > previous.Modified &&
+		current.Modified >= n.restoredTime
 }
 
 // fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,
@@ -106,9 +112,7 @@ func (c *call) renewAfterHead(ctx context.Context, link core.File) error {
 	}
 	target := newRewriteTarget(link)
 	delete(target.Attributes.Metadata, keyMayRollBack)
-	if link.IsFromTrash {
-		target.FallbackTrashAge = leaseLifetime // Any age keeps that mark, and an identical link is never trashed.
-	}
+	keepTrashMark(&target, link)
 	err := c.linkContent(volume.MarkAuxiliary(ctx), target, link)
 	if err != nil && isOptional && !errors.Is(err, core.ErrPrecondition) {
 		api.RecordError(c.response, err)

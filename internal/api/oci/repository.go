@@ -29,7 +29,7 @@ const (
 // The keys of core.Attributes.Metadata.
 const (
 	keyClaimant    = "claimant"
-	keyDigest      = "digest"
+	keyDigest      = core.DigestKey
 	keyFingerprint = "fingerprint"
 	keyGeneration  = "generation"
 	keyOffset      = "offset"
@@ -43,11 +43,11 @@ const (
 	// keyMayRollBack marks a manifest from the trash until a writer's HEAD has rewritten it. A restore that is refused
 	// deletes the manifests that no other request has written.
 	keyMayRollBack = "may-roll-back"
-	// keyEstimatedTime is the modification time of a tag whose restore knew only that upper bound. A push of the tag
-	// keeps it, because an immutable tag must stay identical, and outdates it by a later modification time.
-	keyEstimatedTime = "estimated-time"
-	// keyEstimateSource names the origin of keyEstimatedTime. Only the estimates of one source are in the tags' order.
+	// keyEstimatedTime and keyEstimateSource hold the estimate of a tagRank. keyHasExactTime marks a tag with those
+	// whose modification time is its exact time.
+	keyEstimatedTime  = "estimated-time"
 	keyEstimateSource = "estimate-source"
+	keyHasExactTime   = "has-exact-time"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"
 )
@@ -129,6 +129,13 @@ func newRewriteTarget(file core.File) volume.Target {
 	target.Attributes.Metadata = map[string]string{}
 	maps.Copy(target.Attributes.Metadata, file.Attributes.Metadata)
 	return target
+}
+
+// keepTrashMark gives the IsFromTrash of file to target, which rewrites it.
+func keepTrashMark(target *volume.Target, file core.File) {
+	if file.IsFromTrash {
+		target.FallbackTrashAge = leaseLifetime // Any age keeps that mark, and an identical link is never trashed.
+	}
 }
 
 // deleteIfCurrent removes file.Path unless it is absent or, for a nonzero file.Ref, was overwritten.

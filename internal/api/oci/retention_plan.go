@@ -131,34 +131,41 @@ func (s keptSet) addManifest(node *manifestNode) {
 	}
 }
 
-// getRankedFile returns nil for the tag of a referrer: signatures must not displace the images that they sign.
-func (t *tagNode) getRankedFile() *core.File {
+// getRankTime is tagRank.getTime, but zero for the tag of a referrer: signatures must not displace the images that they
+// sign.
+func (t *tagNode) getRankTime(source string) core.Timestamp {
 	if referrerTagPattern.MatchString(t.name) {
-		return nil
+		return 0
 	}
-	return &t.file
+	return t.rank.getTime(source)
 }
 
-// getRankedFile returns nil unless n is an untagged image that is part of no other.
-func (n *manifestNode) getRankedFile() *core.File {
+// getRankTime returns zero unless n is an untagged image that is part of no other.
+func (n *manifestNode) getRankTime() core.Timestamp {
 	if len(n.tags) > 0 || len(n.parents) > 0 || n.subjectDigest != "" || n.role == roleReferrer {
-		return nil
+		return 0
 	}
-	return &n.file
+	return n.file.Modified
 }
 
-// selectNewestTags returns the newest count of tags. One whose time is estimated displaces only others of its source.
+// selectNewestTags returns the newest count of tags by their exact times, and those that are among the newest by their
+// estimates. An estimate displaces only others of its source.
 func selectNewestTags(tags []*tagNode, count int) []*tagNode {
+	selectBySource := func(candidates []*tagNode, source string) []*tagNode {
+		return selectNewest(candidates, count, func(tag *tagNode) core.Timestamp { return tag.getRankTime(source) })
+	}
 	tagsBySource := map[string][]*tagNode{}
 	for _, tag := range tags {
-		tagsBySource[tag.estimateSource] = append(tagsBySource[tag.estimateSource], tag)
+		tagsBySource[tag.rank.source] = append(tagsBySource[tag.rank.source], tag)
 	}
-	exact := selectNewest(tagsBySource[""], count, (*tagNode).getRankedFile)
 	delete(tagsBySource, "")
+	exact := selectBySource(tags, "")
 	newest := slices.Clone(exact)
 	for _, source := range slices.Sorted(maps.Keys(tagsBySource)) {
-		for _, tag := range selectNewest(slices.Concat(tagsBySource[source], exact), count, (*tagNode).getRankedFile) {
-			if tag.estimateSource == source {
+		hasSource := func(tag *tagNode) bool { return tag.rank.source == source }
+		candidates := slices.Concat(tagsBySource[source], slices.DeleteFunc(slices.Clone(exact), hasSource))
+		for _, tag := range selectBySource(candidates, source) {
+			if hasSource(tag) && !slices.Contains(exact, tag) {
 				newest = append(newest, tag)
 			}
 		}
@@ -171,7 +178,7 @@ func selectNewestTags(tags []*tagNode, count int) []*tagNode {
 func selectNewestImages(nodes []*manifestNode, count int) []*manifestNode {
 	selectExcept := func(roles ...manifestRole) []*manifestNode {
 		isOmitted := func(node *manifestNode) bool { return slices.Contains(roles, node.role) }
-		return selectNewest(slices.DeleteFunc(slices.Clone(nodes), isOmitted), count, (*manifestNode).getRankedFile)
+		return selectNewest(slices.DeleteFunc(slices.Clone(nodes), isOmitted), count, (*manifestNode).getRankTime)
 	}
 	images := selectExcept(roleAmbiguous, roleUnproven)
 	newest := slices.Clone(images)
@@ -182,17 +189,17 @@ func selectNewestImages(nodes []*manifestNode, count int) []*manifestNode {
 	}
 	for _, node := range nodes {
 		isDisplaced := len(images) == count && (count == 0 || images[count-1].file.Modified > node.file.Modified)
-		if node.referrerMark == "" && node.getRankedFile() != nil && !isDisplaced && !slices.Contains(images, node) {
+		if node.referrerMark == "" && node.getRankTime() != 0 && !isDisplaced && !slices.Contains(images, node) {
 			newest = append(newest, node)
 		}
 	}
 	return newest
 }
 
-// selectNewest returns the count items whose files were written last, among those that have a file.
-func selectNewest[Item any](items []Item, count int, getFile func(Item) *core.File) []Item {
-	ranked := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return getFile(item) == nil })
-	slices.SortStableFunc(ranked, func(a, b Item) int { return cmp.Compare(getFile(b).Modified, getFile(a).Modified) })
+// selectNewest returns the count items with the latest times, among those whose time is not zero.
+func selectNewest[Item any](items []Item, count int, getTime func(Item) core.Timestamp) []Item {
+	ranked := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return getTime(item) == 0 })
+	slices.SortStableFunc(ranked, func(a, b Item) int { return cmp.Compare(getTime(b), getTime(a)) })
 	return ranked[:min(count, len(ranked))]
 }
 

@@ -46,7 +46,7 @@ func formatReferrerMark(tags []string, manifestDigest digest.Digest) string {
 // assignRoles reads the ranked manifests among nodes that have roleUnknown, and sets their roles.
 func (r repository) assignRoles(ctx context.Context, nodes []*manifestNode) error {
 	return runParallel(nodes, func(_ int, node *manifestNode) error {
-		if node.role != roleUnknown || node.getRankedFile() == nil {
+		if node.role != roleUnknown || node.getRankTime() == 0 {
 			return nil
 		}
 		node.role = roleUnproven // It may have been deleted since the inventory.

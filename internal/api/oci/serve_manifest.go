@@ -159,10 +159,13 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err := m.parseRestoreHeaders(c.request.Header); err != nil {
 		return err
 	}
-	if len(tags) > 0 { // The mark precedes the tags, so that an interrupted push of a referrer leaves no image.
+	switch {
+	case len(tags) > 0: // The mark precedes the tags, so that an interrupted push of a referrer leaves no image.
 		m.referrerMark = formatReferrerMark(tags, m.digest)
-	} else if m.restoredTime == 0 {
+	case m.restoredTime == 0:
 		m.referrerMark = neverTaggedMark
+	default:
+		m.hasExactTime = m.referrerMark != ""
 	}
 	targets, err := c.buildTagTargets(ctx, tags, m)
 	if err != nil {
@@ -240,16 +243,16 @@ func (m *manifest) parseRestoreHeaders(header http.Header) error {
 }
 
 // buildTagTargets returns the distinct tags that a push of m writes, in order. "If-None-Match: *" keeps existing tags,
-// and refuses the push if one names another manifest.
+// whose ranks only a restore may raise, and refuses the push if one names another manifest.
 func (c *call) buildTagTargets(ctx context.Context, tags []string, m *manifest) (targets []volume.Target, _ error) {
 	for _, tag := range slices.Compact(slices.Sorted(slices.Values(tags))) {
 		target := newTagTarget(c.joinPath("tags", tag), m.digest)
 		if target.Modified = m.restoredTime; m.estimateSource != "" {
-			target.Attributes.Metadata[keyEstimateSource] = m.estimateSource
-			target.Attributes.Metadata[keyEstimatedTime] = formatEstimatedTime(m.restoredTime)
+			tagRank{estimate: m.restoredTime, source: m.estimateSource}.amendTarget(&target)
 		}
 		target.Precondition.MustNotExist = api.ParsePrecondition(c.request.Header).MustNotExist
-		if existing, err := c.checkTagAbsence(ctx, target); err == nil {
+		existing, err := c.checkTagAbsence(ctx, target)
+		if err == nil || existing == m.digest && m.restoredTime != 0 {
 			targets = append(targets, target)
 		} else if existing != m.digest { // Otherwise an earlier attempt of this push may have written the tag.
 			return nil, err

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/opencontainers/go-digest"
 
@@ -79,37 +77,36 @@ func (r repository) deleteTag(ctx context.Context, tag string) error {
 	return err
 }
 
-func (r repository) putTag(ctx context.Context, tag volume.Target) error {
+// putTag writes tag. A restore, which has a modification time, never lowers the rank of the current tag. That of a
+// backup leaves a tag of the same manifest as it is, apart from a higher rank.
+func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 	successor := digest.Digest(tag.Attributes.Metadata[keyDigest])
-	current, err := r.renewTaggedManifest(ctx, tag.Path, successor)
-	if err != nil {
-		return err
+	isFromBackup := tag.Modified != 0 && !g.manifest.isFromTrash
+	for range maxPushAttempts {
+		current, err := g.renewTaggedManifest(ctx, tag.Path, successor)
+		if err != nil {
+			return err
+		}
+		target, currentRank := tag, parseTagRank(current.Modified, current.Attributes.Metadata)
+		rank := currentRank.merge(parseTagRank(tag.Modified, tag.Attributes.Metadata))
+		if tag.Modified != 0 {
+			rank.amendTarget(&target)
+		}
+		isIdentical := getDigest(current) == successor
+		if isFromBackup && isIdentical {
+			if rank == currentRank {
+				return nil
+			}
+			target.Precondition = core.Precondition{Ref: current.Ref}
+			keepTrashMark(&target, current)
+		}
+		_, err = api.SaveMarker(ctx, g.volume, target)
+		mayRetry := isFromBackup && (isIdentical || current.Path == "")
+		if !mayRetry || !errors.Is(err, core.ErrPrecondition) {
+			return err
+		}
 	}
-	isIdentical := current.Path != "" && getDigest(current) == successor
-	isEstimated := getEstimateSource(core.File{Attributes: tag.Attributes, Modified: tag.Modified}) != ""
-	// A restore must not lower the rank of a tag that a retention rule keeps, or turn an estimate into an exact time.
-	if tag.Modified != 0 && (tag.Modified < current.Modified || isIdentical && isEstimated) {
-		tag.Modified, tag.Attributes.Metadata = current.Modified, maps.Clone(current.Attributes.Metadata)
-		tag.Attributes.Metadata[keyDigest] = successor.String()
-	}
-	if isIdentical {
-		tag.Attributes = current.Attributes // with its keyEstimatedTime
-	}
-	_, err = api.SaveMarker(ctx, r.volume, tag)
-	return err
-}
-
-func formatEstimatedTime(modified core.Timestamp) string {
-	return strconv.FormatInt(int64(modified), 10)
-}
-
-// getEstimateSource returns "" unless file is a tag that may be older than its modification time.
-func getEstimateSource(file core.File) string {
-	source := file.Attributes.Metadata[keyEstimateSource]
-	if source == "" || file.Attributes.Metadata[keyEstimatedTime] != formatEstimatedTime(file.Modified) {
-		return ""
-	}
-	return source
+	return newRestoreConflictError(tag.Path.GetImageReference())
 }
 
 // checkTagAbsence evaluates the MustNotExist of tag before anything is stored. With core.ErrPrecondition, it returns

@@ -38,17 +38,13 @@ func RestoreImage(
 	tag.Modified = trashed.Modified
 	tags := []volume.Target{tag}
 	err := r.runWithTagClaims(ctx, policies, tags, &manifest{digest: manifestDigest}, func() error {
-		file, err := r.restoreManifest(ctx, manifestDigest)
-		if err != nil {
-			return err
-		}
 		memory := admission.NewReservation(ctx)
 		defer memory.Release()
-		g, err := r.loadGeneration(ctx, file, &memory)
+		g, err := r.restoreGeneration(ctx, manifestDigest, &memory)
 		if err != nil {
 			return err
 		}
-		g.manifest.restoredTime = trashed.Modified
+		g.manifest.restoredTime, g.manifest.isFromTrash = trashed.Modified, true
 		return g.addTags(ctx, tags)
 	})
 	if errors.Is(err, core.ErrPrecondition) {
@@ -65,6 +61,27 @@ func IsReservation(file core.File) bool { return file.Path.IsHidden() && isPlace
 // MayRollBack reports whether file is a manifest that the restore of an index may have stored, and may yet delete.
 func MayRollBack(file core.File) bool { return file.Path.IsHidden() && mayRollBack(file) }
 
+// restoreGeneration calls restoreManifest until no delete precedes the load of its result, which it adds to memory.
+func (r *restoration) restoreGeneration(
+	ctx context.Context, manifestDigest digest.Digest, memory *admission.Reservation,
+) (generation, error) {
+	for range maxPushAttempts {
+		file, err := r.restoreManifest(ctx, manifestDigest)
+		if err != nil {
+			return generation{}, err
+		}
+		if g, err := r.loadGeneration(ctx, file, memory); !errors.Is(err, core.ErrNotFound) {
+			return g, err
+		}
+	}
+	return generation{}, newRestoreConflictError(manifestDigest.String())
+}
+
+func newRestoreConflictError(name string) error {
+	return fmt.Errorf("%w: the restore of %s conflicted with other requests %d times",
+		core.ErrUnavailable, name, maxPushAttempts)
+}
+
 // restoreManifest returns the stored manifest, with a new age. It takes the manifest out of the trash.
 func (r *restoration) restoreManifest(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
 	file, err := r.ensureStored(ctx, manifestDigest)
@@ -73,14 +90,16 @@ func (r *restoration) restoreManifest(ctx context.Context, manifestDigest digest
 	}
 	for _, purge := range r.purges {
 		if err == nil {
-			err = purge()
+			err = api.IgnoreNotFound(purge()) // A manifest that was deleted again keeps its trashed versions.
 		}
 	}
+	r.purges = nil
 	return file, err
 }
 
 // ensureStored is restoreManifest that only adds the purge to r.purges.
 func (r *restoration) ensureStored(ctx context.Context, manifestDigest digest.Digest) (core.File, error) {
+	hasMissed := false
 	for range maxPushAttempts {
 		// A concurrent restore stores the manifest and then purges it, so the reads need this order.
 		versions, err := r.listTrashedVersions(ctx, manifestDigest)
@@ -94,6 +113,9 @@ func (r *restoration) ensureStored(ctx context.Context, manifestDigest digest.Di
 			return file, nil
 		case !errors.Is(err, errManifestUnknown):
 			return file, err
+		case len(versions) == 0 && !hasMissed: // A delete may have trashed it between both reads.
+			hasMissed = true
+			continue
 		case len(versions) == 0:
 			return file, fmt.Errorf("%w: %s@%s is neither stored nor in the trash",
 				core.ErrNotFound, r.name, manifestDigest)
@@ -103,8 +125,7 @@ func (r *restoration) ensureStored(ctx context.Context, manifestDigest digest.Di
 			return file, err
 		}
 	}
-	return core.File{}, fmt.Errorf("%w: the restore of %s conflicted with other requests %d times",
-		core.ErrUnavailable, manifestDigest, maxPushAttempts)
+	return core.File{}, newRestoreConflictError(manifestDigest.String())
 }
 
 // listTrashedVersions returns one file for each generation of a manifest that is in the trash.

@@ -316,7 +316,7 @@ func TestTagThatMovesBetweenPages(t *testing.T) {
 		options, _ := newOptions(directoryStore{t.TempDir()})
 		summary, err := Create(t.Context(), remote, options)
 		require.NoError(t, err)
-		records, err := readSegment(t.Context(), options.Store, summary.Segments[0], "")
+		records, err := readSegment(t.Context(), options.Store, summary.Segments[0])
 		require.NoError(t, err)
 		require.Len(t, records, 3, name)
 		require.Equal(t, newDigest, records[2].Tag.Digest, name)

@@ -33,11 +33,13 @@ type creator struct {
 // rest, and returns both its summary and an error.
 func Create(ctx context.Context, remote *client.Client, options Options) (*Summary, error) {
 	ctx = client.KeepLastRead(ctx)
-	source, err := fetchIdentity(ctx, remote)
+	source, err := fetchDescription(ctx, remote)
 	if err != nil {
 		return nil, err
 	}
-	summary := &Summary{Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC(), Cluster: source}
+	summary := &Summary{
+		Version: formatVersion, Prefix: options.Prefix, Started: time.Now().UTC(), Cluster: source.ClusterIdentity,
+	}
 	c := creator{job: newJob(options), remote: remote, segments: segmentWriter{store: options.Store, summary: summary}}
 	c.stored, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
 	steps := []func(context.Context) error{

@@ -104,8 +104,21 @@ type tagRecord struct {
 	content
 	AbsentChildren []string  `json:"absent_children,omitempty"`
 	Modified       time.Time `json:"modified,omitzero"`
-	// EstimateSource is that of schema.Tag.
-	EstimateSource string `json:"estimate_source,omitempty"`
+	// EstimateSource and EstimatedTime are those of schema.Tag.
+	EstimateSource string    `json:"estimate_source,omitempty"`
+	EstimatedTime  time.Time `json:"estimated_time,omitzero"`
+
+	// position is set by job.visitSegments.
+	position tagPosition
+}
+
+// tagPosition orders the tags of a backup, whatever prefix a run selects.
+type tagPosition struct {
+	// number counts the tags that were read, from 1.
+	number int
+	// firstSegment is the index that follows the last damaged segment before the tag, or zero. The numbers of two runs
+	// are comparable only if it is equal.
+	firstSegment int
 }
 
 // getPath returns the path by which a prefix selects r.

@@ -207,7 +207,7 @@ func TestPathThatAlwaysChangesKeepsItsHeaders(t *testing.T) {
 		return false
 	})
 	options, _ := newOptions(directoryStore{t.TempDir()})
-	records, err := readSegment(t.Context(), options.Store, proxied.createBackup(options).Segments[0], "")
+	records, err := readSegment(t.Context(), options.Store, proxied.createBackup(options).Segments[0])
 	require.NoError(t, err)
 	file := records[0].File
 	require.Equal(t, describeBytes([]byte(file.Headers["content-language"])), getContent(file))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -130,14 +131,23 @@ func (j *job) visitSegments(ctx context.Context, summary *Summary, visit func(co
 	for id, err := range summary.damagedEarlier {
 		j.reportFailure(id, fmt.Errorf("this earlier backup may cover other prefixes: %w", err))
 	}
+	var position tagPosition
 	for index, segment := range summary.Segments {
-		records, err := readSegment(ctx, j.Store, segment, j.Prefix)
+		records, err := readSegment(ctx, j.Store, segment)
 		if errors.Is(err, errDamaged) {
+			position.firstSegment = index + 1
 			j.reportFailure(fmt.Sprintf("segment %d, of up to %d records", index, segmentLength), err)
 			continue
 		}
+		for _, r := range records {
+			if r.Tag != nil {
+				position.number++
+				r.Tag.position = position
+			}
+		}
 		if err == nil {
-			err = visit(ctx, records)
+			isOutside := func(r record) bool { return !strings.HasPrefix(r.getPath(), j.Prefix) }
+			err = visit(ctx, slices.DeleteFunc(records, isOutside))
 		}
 		if err != nil {
 			return err
@@ -160,10 +170,10 @@ func getStatus(err error) int {
 	return 0
 }
 
-// fetchIdentity returns the zero value for a release without that route.
-func fetchIdentity(ctx context.Context, remote *client.Client) (identity schema.ClusterIdentity, err error) {
-	if err = remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &identity); IsRefusal(err) {
+// fetchDescription returns the zero value for a release without that route.
+func fetchDescription(ctx context.Context, remote *client.Client) (description schema.ClusterDescription, err error) {
+	if err = remote.CallJSON(ctx, http.MethodGet, schema.ClusterRoute, nil, &description); IsRefusal(err) {
 		err = nil
 	}
-	return identity, err
+	return description, err
 }

@@ -38,6 +38,8 @@ type modelItem struct {
 	content string
 	// created and ranked order the items for keep_last. The age starts no earlier than written.
 	created, ranked, written time.Time
+	// isUndated marks a manifest from an old backup. No restore of it raises a rank.
+	isUndated bool
 }
 
 type modelRule struct {
@@ -69,8 +71,8 @@ type restoreModel struct {
 	backups []modelBackup
 	// operationTime is the start of the current operation.
 	operationTime time.Time
-	// expiredCount and restoredCount show that the history has had an effect.
-	expiredCount, restoredCount int
+	// expiredCount, restoredCount and raisedCount show that the history has had an effect.
+	expiredCount, restoredCount, raisedCount int
 }
 
 func isTagName(name string) bool              { return strings.Contains(name, "app:") }
@@ -181,10 +183,11 @@ func (m *restoreModel) changeRule() {
 // addBackup creates a backup, in half of the cases as the releases before disk format 4 did.
 func (m *restoreModel) addBackup() {
 	backup := modelBackup{modelState{maps.Clone(m.items), m.rule}, m.createBackup(m.options), m.random.IntN(2) == 0}
+	m.repeatRandomSaves(&backup)
 	if m.logOperation("backup", len(m.backups), "old:", backup.isOld); backup.isOld {
 		backup.summary = removeImageTimes(m.t, m.options, backup.summary)
 		for name, item := range backup.items {
-			item.created = item.ranked
+			item.created, item.isUndated = item.ranked, isManifestName(name)
 			backup.items[name] = item
 		}
 	}
@@ -203,6 +206,10 @@ func (m *restoreModel) restoreBackup(index int) {
 	for _, name := range names {
 		switch current, exists := m.items[name]; {
 		case current.content == backup.items[name].content:
+			if later := backup.items[name]; later.ranked.After(current.ranked) && !later.isUndated {
+				current.ranked, m.raisedCount = later.ranked, m.raisedCount+1
+				m.items[name] = current
+			}
 		case exists && !mode.Overwrites:
 			expectedFailureCount++
 		default:
@@ -332,7 +339,7 @@ func (m *restoreModel) compareTrash() {
 }
 
 func TestRestoresMatchModel(t *testing.T) {
-	var expiredCount, restoredCount int
+	var expiredCount, restoredCount, raisedCount int
 	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -351,11 +358,14 @@ func TestRestoresMatchModel(t *testing.T) {
 					}
 					m.compareItems(false)
 					m.compareTrash()
+					m.compareRanks()
 				}
 				expiredCount, restoredCount = expiredCount+m.expiredCount, restoredCount+m.restoredCount
+				raisedCount += m.raisedCount
 			})
 		})
 	}
 	require.Positive(t, expiredCount)
 	require.Positive(t, restoredCount)
+	require.Positive(t, raisedCount)
 }

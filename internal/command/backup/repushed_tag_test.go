@@ -1,67 +1,209 @@
 package backup
 
 import (
-	"errors"
-	"fmt"
+	"io"
 	"net/http"
-	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/client"
-	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
+	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
+	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
-// restoreRepushedTag returns an error unless keep_last keeps the backup's newest tag, which the cluster had before.
-func restoreRepushedTag(t *testing.T, mode RestoreMode) (violation error) {
+// runWithStandby calls test with two clusters, and the options for a new target.
+func runWithStandby(t *testing.T, test func(t *testing.T, primary, standby testCluster, options Options)) {
 	synctest.Test(t, func(t *testing.T) {
-		primary, standby := startSimulatedCluster(t), startSimulatedCluster(t)
-		standby.pushSpacedImage("stable", "stable")
-		primary.pushSpacedImage("v1", "v1")
-		primary.pushSpacedImage("stable", "stable")
 		options, _ := newOptions(directoryStore{t.TempDir()})
-		primary.createBackup(options)
-		require.NoError(t, standby.restoreLatest(options, mode))
-		if names := standby.listKeptTags("1"); !slices.Contains(names, "stable") {
-			violation = fmt.Errorf("keep_last=1 has kept %v, expected the backup's newest tag, stable", names)
-		}
+		test(t, startSimulatedCluster(t), startSimulatedCluster(t), options)
 	})
-	return violation
 }
 
-func TestOverwritingRestoreRaisesTheRankOfAnIdenticalTag(t *testing.T) {
-	require.NoError(t, restoreRepushedTag(t, RestoreMode{Overwrites: true}))
+// withInterceptor is useProxy for a simulated cluster.
+func (c testCluster) withInterceptor(intercept func(http.ResponseWriter, *http.Request) bool) testCluster {
+	handler := c.handler
+	c.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !intercept(w, r) {
+			handler.ServeHTTP(w, r)
+		}
+	})
+	return c.connectInMemory(c.RootToken)
+}
+
+func (c testCluster) restoreSummary(summary *Summary, options Options, mode RestoreMode) {
+	_, err := Restore(c.t.Context(), c.remote, summary, options, mode)
+	require.NoError(c.t, err)
+}
+
+func (c testCluster) pushSpacedImages(tags ...string) {
+	for _, tag := range tags {
+		c.pushSpacedImage(tag, tag)
+	}
+}
+
+func (c testCluster) saveSpacedFiles(names ...string) {
+	for _, name := range names {
+		c.saveFile("team/"+name, name)
+		time.Sleep(time.Second)
+	}
+}
+
+func (c testCluster) listTrash() []schema.TrashEntry {
+	var page schema.TrashList
+	require.NoError(c.t, c.remote.CallJSON(c.t.Context(), http.MethodGet, "/v1/trash?prefix=team/", nil, &page))
+	return page.Entries
+}
+
+// repeatTrashRestore sends the request of "trash restore -r --overwrite" for name.
+func (c testCluster) repeatTrashRestore(name string) error {
+	return c.remote.CallJSON(c.t.Context(), http.MethodPost, "/v1/trash/restore?unless_restored=true&path="+name, nil, nil)
 }
 
 func TestRestoreRaisesTheRankOfAnIdenticalTag(t *testing.T) {
-	knownbug.Expect(t, restoreRepushedTag(t, RestoreMode{}))
+	for _, testCase := range []struct {
+		isOld, overwrites bool
+		protection        string
+	}{
+		{false, false, "immutable=true"},
+		{false, true, "trash_age=1d"},
+		{true, false, "trash_age=1d"},
+		{true, true, "immutable=true"},
+	} {
+		runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+			standby.pushSpacedImages("stable", "v1")
+			primary.pushSpacedImages("v1", "stable")
+			summary := primary.createBackup(options)
+			if testCase.isOld {
+				summary = removeImageTimes(t, options, summary)
+			}
+			standby.setPolicies("protections?prefix=team/&" + testCase.protection)
+			standby.restoreSummary(summary, options, RestoreMode{Overwrites: testCase.overwrites})
+			assert.Empty(t, standby.listTrash(), testCase)
+			standby.deleteResources("/v1/protections?prefix=team/")
+			assert.Contains(t, standby.listKeptTags("1"), "stable", testCase)
+		})
+	}
+}
+
+func TestOldBackupAddsARankToAnIdenticalTag(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		primary.pushSpacedImages("v0", "standby-newest", "backup-newest")
+		standby.pushSpacedImages("v0", "backup-newest", "standby-newest")
+		expectedNames, _ := standby.listImageTimes()
+		standby.restoreSummary(removeImageTimes(t, options, primary.createBackup(options)), options, RestoreMode{})
+		third := startSimulatedCluster(t)
+		third.restoreSummary(standby.createBackup(options), options, RestoreMode{})
+		for _, cluster := range []testCluster{standby, third} {
+			names, _ := cluster.listImageTimes()
+			assert.Equal(t, expectedNames, names)
+			assert.Equal(t, []string{"backup-newest", "standby-newest"}, cluster.listKeptTags("1"))
+		}
+	})
+}
+
+func TestRestoreRaisesTheRankOfAnIdenticalUntaggedImage(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		newest := standby.pushImage("newest").Digest.String()
+		for _, config := range []string{"older", "newest"} {
+			time.Sleep(time.Second)
+			primary.pushImage(config)
+		}
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		standby.listKeptTags("1&untagged=true")
+		require.Equal(t, map[string][]string{newest: nil}, standby.readState().tagsByDigest)
+	})
+}
+
+func TestRestoreRaisesTheRankOfAnIdenticalFile(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		headers := map[string]string{"cache-control": "no-store"}
+		_, err := standby.remote.Put(t.Context(), "team/stable", strings.NewReader("stable"),
+			&client.WriteOptions{Headers: headers})
+		require.NoError(t, err)
+		primary.saveSpacedFiles("stable", "v1", "stable")
+		writer := standby.connectInMemory(standby.CreateToken(auth.Read|auth.Write, "team/"))
+		writer.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		standby.listKeptTags("1")
+		files := standby.readState().files
+		require.Equal(t, []string{"team/stable", "team/v1"}, listFilePaths(files))
+		require.Equal(t, headers, files[0].Headers)
+	})
 }
 
 func TestOverwritingRestoreKeepsTheTrashMarkOfAnIdenticalTag(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		cluster := startSimulatedCluster(t)
-		cluster.setPolicies("protections?prefix=team/&trash_age=1d")
-		cluster.pushSpacedImage("good", "stable")
-		expected := cluster.readManifest("stable")
-		options, _ := newOptions(directoryStore{t.TempDir()})
-		cluster.createBackup(options)
-		cluster.pushSpacedImage("bad", "stable")
-		rollBack := func() error {
-			route := "/v1/trash/restore?path=team/app:stable&unless_restored=true"
-			return cluster.remote.CallJSON(t.Context(), http.MethodPost, route, nil, nil)
+	for _, isBackupLater := range []bool{false, true} {
+		runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+			saveVersion := func(cluster testCluster, text string) {
+				cluster.saveFile("team/file", text)
+				cluster.pushSpacedImage(text, "stable")
+			}
+			standby.setPolicies("protections?prefix=team/&trash_age=1d")
+			saveVersion(primary, "good")
+			saveVersion(standby, "good")
+			saveVersion(standby, "bad")
+			names := []string{"team/app:stable", "team/file"}
+			for _, name := range names {
+				require.NoError(t, standby.repeatTrashRestore(name))
+			}
+			if time.Sleep(time.Second); isBackupLater {
+				saveVersion(primary, "good")
+			}
+			expectedTrash := standby.listTrash()
+			standby.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
+			assert.Equal(t, expectedTrash, standby.listTrash())
+			for _, name := range names {
+				assert.ErrorIs(t, standby.repeatTrashRestore(name), client.ErrPrecondition, name)
+			}
+		})
+	}
+}
+
+func TestRaiseOfARankKeepsAConcurrentWrite(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		for _, cluster := range []testCluster{standby, primary} {
+			cluster.pushSpacedImages("moved")
+			cluster.saveSpacedFiles("deleted", "overwritten", "saved-again")
 		}
-		require.NoError(t, rollBack())
-		require.ErrorIs(t, rollBack(), client.ErrPrecondition)
-		require.NoError(t, cluster.restoreLatest(options, RestoreMode{Overwrites: true}))
-		require.Equal(t, expected, cluster.readManifest("stable"))
-		if err := rollBack(); err == nil {
-			violation = errors.New("the repeated restore from the trash has moved the tag again")
-		} else {
-			require.ErrorIs(t, err, client.ErrPrecondition)
-		}
+		summary, start := primary.createBackup(options), time.Now()
+		standby.withInterceptor(func(_ http.ResponseWriter, r *http.Request) bool {
+			switch path := r.URL.Query().Get("path"); {
+			case r.URL.Query().Has("tag"):
+				standby.pushImage("new", "moved", "new")
+			case path == "team/deleted":
+				standby.deleteResources("/v1/files/" + path)
+			case path == "team/overwritten":
+				standby.saveFile(path, "new")
+			case path == "team/saved-again":
+				standby.saveSpacedFiles("saved-again")
+			}
+			return false
+		}).restoreSummary(summary, options, RestoreMode{Overwrites: true})
+		require.Equal(t, standby.readManifest("new"), standby.readManifest("moved"))
+		files := standby.readState().files
+		require.Len(t, files, 3)
+		require.Equal(t, primary.readState().files[0], files[0])
+		require.Equal(t, describeBytes([]byte("new")), getContent(&files[1]))
+		require.False(t, files[2].Modified.Before(start.Truncate(time.Millisecond)))
 	})
-	knownbug.Expect(t, violation)
+}
+
+func TestRestoreWritesNoIdenticalItemToAnEarlierRelease(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		for _, cluster := range []testCluster{standby, primary} {
+			cluster.pushSpacedImages("stable")
+			cluster.saveSpacedFiles("file")
+		}
+		standby.withInterceptor(func(w http.ResponseWriter, r *http.Request) bool {
+			assert.False(t, r.URL.Query().Has("tag") || r.URL.Path == "/v1/rank", r.URL)
+			if r.URL.Path == schema.ClusterRoute {
+				_, _ = io.WriteString(w, `{"id_sha256": "0"}`)
+			}
+			return r.URL.Path == schema.ClusterRoute
+		}).restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
+	})
 }

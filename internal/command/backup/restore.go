@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -41,13 +40,11 @@ type restorer struct {
 	mode    RestoreMode
 	isAdmin bool
 	canLink bool
+	// canRaiseRanks is that of schema.ClusterDescription.
+	canRaiseRanks bool
 	// uploaded holds contents that this run has saved.
 	uploaded *lru.Cache[content, struct{}]
-	// latestDefaultTime is the last time that assignMissingTimes has given to a tag.
-	latestDefaultTime time.Time
-	backupEndTime     time.Time
-	// estimateSource identifies the backup in the tags that assignMissingTimes dates.
-	estimateSource string
+	summary  *Summary
 	// result and restoredUsage are guarded by job.mu.
 	result RestoreResult
 	// restoredUsage is the part of result under the prefix of each policy that may delete data.
@@ -64,12 +61,16 @@ func Restore(
 	if err != nil {
 		return nil, err
 	}
-	r := restorer{job: newJob(options), remote: remote, mode: mode, result: RestoreResult{ID: summary.ID}}
+	cluster, err := fetchDescription(ctx, remote)
+	if err != nil {
+		return nil, err
+	}
+	r := restorer{job: newJob(options), remote: remote, mode: mode, summary: summary}
+	r.result.ID = summary.ID
 	r.isAdmin, r.canLink = slices.Contains(grants, "admin"), slices.Contains(grants, "link")
+	r.canRaiseRanks = cluster.CanRaiseRanks
 	r.uploaded, _ = lru.New[content, struct{}](recentContentCount) // fails only for a size below 1
 	r.restoredUsage = map[string]*restoredUsage{}
-	r.latestDefaultTime = summary.Started.Add(-time.Duration(summary.TagCount) * time.Millisecond)
-	r.backupEndTime, r.estimateSource = summary.Finished, summary.Started.Format(time.RFC3339Nano)
 	if !r.isAdmin {
 		options.OnWarning(errors.New("S3 headers are left out, because the token lacks the admin grant"))
 	}

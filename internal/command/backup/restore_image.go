@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/wutong-build/dedupvol/client"
@@ -28,14 +30,16 @@ func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
 	})
 }
 
+// restoreTag also pushes a tag that the cluster has, because the backup may have a later push of it. The registry then
+// only raises its rank.
 func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
+	isStored := false
 	if existing, err := r.remote.GetManifest(ctx, tag.Repository, tag.Name); err == nil {
 		_ = existing.Close()
-		// The backup may have a later push of an identical tag. The registry keeps the later of both times.
-		switch isIdentical := existing.SHA256 == tag.SHA256; {
-		case isIdentical && (!r.mode.Overwrites || tag.EstimateSource != ""):
+		switch isStored = existing.SHA256 == tag.SHA256; {
+		case isStored && !r.canRaiseRanks:
 			return nil
-		case !r.mode.Overwrites:
+		case !isStored && !r.mode.Overwrites:
 			return errDiffers
 		}
 	} else if ignoreAbsence(err) != nil {
@@ -45,14 +49,23 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	if err != nil {
 		return err
 	}
-	err = r.remote.PutManifest(ctx, tag.Repository, client.Manifest{
-		Digest: tag.Digest, MediaType: tag.MediaType, Data: data, EstimateSource: tag.EstimateSource,
-		Modified: tag.Modified, AbsentChildren: tag.AbsentChildren, KeepsExistingTags: !r.mode.Overwrites,
-	}, tag.Name)
-	if errors.Is(err, client.ErrPrecondition) {
-		return errDiffers
+	manifest := client.Manifest{
+		Digest: tag.Digest, MediaType: tag.MediaType, Data: data, AbsentChildren: tag.AbsentChildren,
+		Modified: cmp.Or(tag.EstimatedTime, tag.Modified), EstimateSource: tag.EstimateSource,
+		KeepsExistingTags: isStored || !r.mode.Overwrites,
 	}
-	return err
+	err = r.remote.PutManifest(ctx, tag.Repository, manifest, tag.Name)
+	if err == nil && !tag.EstimatedTime.IsZero() && r.canRaiseRanks { // The tag has an exact time too.
+		isStored, manifest.Modified, manifest.EstimateSource, manifest.KeepsExistingTags = true, tag.Modified, "", true
+		err = r.remote.PutManifest(ctx, tag.Repository, manifest, tag.Name)
+	}
+	switch {
+	case !errors.Is(err, client.ErrPrecondition):
+		return err
+	case isStored: // A push has moved the tag since it had the backup's version.
+		return nil
+	}
+	return errDiffers
 }
 
 // assignMissingTimes gives the images and tags of an old backup the latest times that they can have had. An image
@@ -61,10 +74,14 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 func (r *restorer) assignMissingTimes(records []record) {
 	for _, item := range records {
 		if item.Image != nil && item.Image.Modified.IsZero() {
-			item.Image.Modified, item.Image.isUndated = r.backupEndTime, true
+			item.Image.Modified, item.Image.isUndated = r.summary.Finished, true
 		} else if item.Tag != nil && item.Tag.Modified.IsZero() {
-			r.latestDefaultTime = r.latestDefaultTime.Add(time.Millisecond)
-			item.Tag.Modified, item.Tag.EstimateSource = r.latestDefaultTime, r.estimateSource
+			successorCount := r.summary.TagCount - int64(item.Tag.position.number)
+			item.Tag.Modified = r.summary.Started.Add(-time.Duration(successorCount) * time.Millisecond)
+			item.Tag.EstimateSource = r.summary.Started.Format(time.RFC3339Nano)
+			if firstSegment := item.Tag.position.firstSegment; firstSegment > 0 {
+				item.Tag.EstimateSource += "/" + strconv.Itoa(firstSegment)
+			}
 		}
 	}
 }

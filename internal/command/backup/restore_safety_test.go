@@ -73,6 +73,7 @@ func removeImageTimes(t *testing.T, options Options, summary *Summary) *Summary 
 				continue
 			} else if item.Tag != nil {
 				zeroTime = strings.Replace(zeroTime, "image", "tag", 1)
+				item.Tag.EstimateSource, item.Tag.EstimatedTime = "", time.Time{}
 			}
 			require.NoError(t, json.Unmarshal([]byte(zeroTime), &item))
 		}
@@ -109,8 +110,8 @@ func TestRestoredImagesKeepTheirRanks(t *testing.T) {
 		}
 	}
 	time.Sleep(time.Second) // the shortest age of a rule
-	// The old backup cannot prove that v1 is older than v2, or that v3 is newer.
-	for keepLastCount, expected := range map[string][]string{"1": {"v1", "v2", "v3"}, "2": {"v1"}, "3": nil} {
+	// The old backup proves that v1 is older than v2, but not that v3 is newer than the cluster's v2.
+	for keepLastCount, expected := range map[string][]string{"1": {"v1", "v2", "v3"}, "2": {"v1"}, "3": {"v1"}} {
 		var preview schema.RulePreview
 		route := "/v1/retention/preview?prefix=team/&max_age=1s&keep_last=" + keepLastCount
 		require.NoError(t, cluster.remote.CallJSON(t.Context(), http.MethodGet, route, nil, &preview))

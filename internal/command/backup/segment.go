@@ -6,8 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
-	"strings"
 )
 
 // segmentLength is the number of records in a full segment, and so the number that a run holds in memory.
@@ -55,8 +53,7 @@ func (w *segmentWriter) flushSegment(ctx context.Context) error {
 	return storeBytes(ctx, w.store, buffer.Bytes())
 }
 
-// readSegment returns the records of segment that are under prefix.
-func readSegment(ctx context.Context, store Store, segment content, prefix string) (records []record, _ error) {
+func readSegment(ctx context.Context, store Store, segment content) (records []record, _ error) {
 	data, err := readVerified(ctx, store, segment)
 	if err != nil {
 		return nil, err
@@ -72,5 +69,5 @@ func readSegment(ctx context.Context, store Store, segment content, prefix strin
 		}
 		records = append(records, r)
 	}
-	return slices.DeleteFunc(records, func(r record) bool { return !strings.HasPrefix(r.getPath(), prefix) }), nil
+	return records, nil
 }

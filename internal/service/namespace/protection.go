@@ -131,6 +131,9 @@ func isIdentical(tx *shard.Transaction, a, b *core.File) bool {
 	if tx.IsBeforeFormat3() && !maps.Equal(a.Attributes.Metadata, b.Attributes.Metadata) {
 		return false
 	}
+	if a.Path.IsTag() && a.Size == 0 && b.Size == 0 { // Its other metadata, new in format 4, holds only times.
+		return a.Attributes.Metadata[core.DigestKey] == b.Attributes.Metadata[core.DigestKey]
+	}
 	return a.Fingerprint == b.Fingerprint && a.Attributes.IsEquivalent(&b.Attributes)
 }
 
