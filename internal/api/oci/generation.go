@@ -116,7 +116,8 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 		}
 		g := generation{repository: r, id: rand.Text(), manifest: m, isNew: true}
 		err = g.writeOwnedPaths(ctx, g.mapOwnedPaths(), func(intent core.File) error {
-			return g.commitManifest(ctx, reservation, intent)
+			// A canceled commit could apply without an answer, and so without the steps that follow it.
+			return g.commitManifest(context.WithoutCancel(ctx), reservation, intent)
 		})
 		if g.isNew = false; !errors.Is(err, core.ErrQuotaExceeded) || attemptCount == maxQuotaAttempts {
 			return g, err

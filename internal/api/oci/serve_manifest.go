@@ -176,7 +176,8 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := c.clearUploadMarks(ctx, m); err != nil {
+		// A client that has disconnected finds the manifest with a HEAD, and does not repeat this request.
+		if err := c.clearUploadMarks(context.WithoutCancel(ctx), m); err != nil {
 			api.RecordError(c.response, err) // the marks expire with their leases
 		}
 		return g.addTags(ctx, targets)

@@ -57,7 +57,7 @@ func (c *call) receiveWholeBlob(ctx context.Context, u *upload) error {
 	}
 	err := c.completeUpload(ctx, u)
 	if err != nil {
-		_ = u.deleteSession(context.WithoutCancel(ctx), true) // No client can resume it, and it expires in any case.
+		_ = u.deleteSession(ctx, true) // No client can resume it, and it expires in any case.
 	}
 	return err
 }

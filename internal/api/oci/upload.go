@@ -159,7 +159,8 @@ func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body 
 	// The lease takes over the bytes of the chunks, which the quotas have accepted.
 	lease := u.newLeaseTarget(blobDigest, core.Precondition{})
 	namespace.SetUploadMark(&lease.Attributes)
-	if err := u.linkContent(ctx, lease, whole); err != nil {
+	// The link of a client that disconnects could apply without an answer, and so without the delete of the chunks.
+	if err := u.linkContent(context.WithoutCancel(ctx), lease, whole); err != nil {
 		return err
 	}
 	return u.deleteSession(ctx, true)
@@ -194,6 +195,7 @@ func (u *upload) putRenewingClaims(ctx context.Context, request volume.PutReques
 
 // deleteSession ends the upload. hasData is false if it has no file besides the session.
 func (u *upload) deleteSession(ctx context.Context, hasData bool) error {
+	ctx = context.WithoutCancel(ctx) // No request repeats this, and the data count in the quotas until they expire.
 	if err := u.deleteIfCurrent(ctx, core.File{Path: u.getSessionPath()}); err != nil || !hasData {
 		return err
 	}
