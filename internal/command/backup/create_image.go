@@ -182,10 +182,7 @@ func (r *repositoryCopier) copyReferences(ctx context.Context, image *imageRecor
 		manifest.Layers = append(manifest.Layers, manifest.Config)
 	}
 	for _, blob := range manifest.Layers {
-		err := r.copyBlob(ctx, image, blob)
-		if descriptor.IsForeign(blob) && getStatus(err) == http.StatusNotFound { // A lost one gets 500.
-			image.lacksForeignLayer = true
-		} else if err != nil {
+		if err := image.acceptForeignAbsence(blob, r.copyBlob(ctx, image, blob)); err != nil {
 			return err
 		}
 	}
@@ -214,7 +211,16 @@ func (r *repositoryCopier) copyItem(ctx context.Context, index *imageRecord, ite
 	if childErr == nil && errors.Is(err, client.ErrContentMissing) {
 		return nil
 	}
-	return err
+	return index.acceptForeignAbsence(item, err)
+}
+
+// acceptForeignAbsence returns copyErr, unless it means that the repository lacks blob, and may do so.
+func (i *imageRecord) acceptForeignAbsence(blob imagespec.Descriptor, copyErr error) error {
+	if descriptor.IsForeign(blob) && getStatus(copyErr) == http.StatusNotFound { // A lost one gets 500.
+		i.lacksForeignLayer = true
+		return nil
+	}
+	return copyErr
 }
 
 func (r *repositoryCopier) copyBlob(ctx context.Context, image *imageRecord, blob imagespec.Descriptor) error {

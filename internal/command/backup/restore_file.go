@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/textproto"
 	"slices"
 	"strings"
 
@@ -39,10 +40,11 @@ func (r *restorer) buildOptions(file *client.File) *client.WriteOptions {
 		}
 		return value
 	}
-	// Only Headers can carry what S3 accepts and the native API does not.
+	// Only Headers can carry what S3 accepts and the native API does not, or what HTTP would trim.
 	moveToHeaders := func(name, value string, hasValidName bool) bool {
 		encoded := encodeValue(name, value)
-		isMoved := encoded != value || !hasValidName || !httpguts.ValidHeaderFieldValue(value)
+		isMoved := encoded != value || !hasValidName || !httpguts.ValidHeaderFieldValue(value) ||
+			textproto.TrimString(value) != value
 		if isMoved {
 			options.Headers[name] = encoded
 		}
