@@ -4,7 +4,8 @@
 
 **Symptoms.** About 7 saves got 507, and 9 of 1,135 in another run got 503, although the files of all clients together fitted the quota.
 
-**Causes.** The answers of the first run were not kept. Each of these was then reproduced in process:
+**Causes.** The answers of the first run were not kept. Five further runs on real processes, with CPU contention or paused nodes, showed
+neither answer, so it is not known which cause they had. Each of these was reproduced in process:
 
 - After a poll that had timed out, the previous measurement refused the save, although it included files that were deleted since.
 - A save that had linked but not ended counted twice, as a file and as a reservation. After 2 s of that, another save got 507.

@@ -94,6 +94,21 @@ func (c Client) LinkAll(ctx context.Context, links []*LinkCall) []Linked {
 	return results
 }
 
+// FenceAbandoned orders a command without an effect at each of paths. Where isFenced is true, no request for that
+// path that was sent earlier with a shard.Header.Caller applies afterwards (shard/abandoned.go).
+func (c Client) FenceAbandoned(ctx context.Context, paths []core.Path) (isFenced []bool) {
+	calls := make([]shard.Call[linkRequest, linkResult], len(paths))
+	for index, path := range paths {
+		calls[index].Header = shard.Header{Key: shard.Key(path), Caller: ctx}
+		calls[index].Request.Refusal = core.NewFailure(core.ErrFenced) // Without an ID, it is not recorded.
+	}
+	linkCommand.CallBatch(ctx, c.router, calls)
+	for index := range calls {
+		isFenced = append(isFenced, calls[index].IsAnswered)
+	}
+	return isFenced
+}
+
 // UnlinkCall removes the path Key if the precondition Request holds.
 type UnlinkCall = shard.Call[core.Precondition, codec.Empty]
 

@@ -15,6 +15,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+	"github.com/wutong-build/dedupvol/internal/testsupport/rpctest"
 )
 
 func TestAbandonedSaveHoldsItsQuotaUntilItCommits(t *testing.T) {
@@ -54,6 +55,31 @@ func TestAbandonedSaveHoldsItsQuotaUntilItCommits(t *testing.T) {
 		_, err := coordinator.Volume.Stat(t.Context(), "team/abandoned")
 		require.NoError(t, err)
 		require.NoError(t, saveBytes(t, coordinator, "team/remainder", 40))
+	})
+}
+
+func TestDelayedLinkOfAnAbandonedSaveExceedsNoQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		setQuota(t, cluster.Nodes[0], "team/", 100)
+		time.Sleep(time.Minute) // The replicas settle, and the collector's node learns of the quota.
+		coordinator := cluster.Nodes[(slices.Index(cluster.Nodes, findNamespaceLeader(cluster))+1)%3]
+		require.NoError(t, saveBytes(t, coordinator, "original", 60))
+		request := volume.PutRequest{Body: strings.NewReader(strings.Repeat("x", 60)), Size: 60}
+		request.Path, request.GetMD5 = "team/abandoned", func() core.MD5 {
+			cluster.Network.SetFaults(rpctest.Faults{MinDelay: 6 * time.Second})
+			return core.MD5{}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
+		defer cancel()
+		_, err := coordinator.Volume.Put(ctx, request)
+		require.ErrorIs(t, err, core.ErrOutcomeUnknown)
+		cluster.Network.SetFaults(rpctest.Faults{})
+
+		require.NoError(t, saveBytes(t, coordinator, "team/second", 60))
+		time.Sleep(10 * time.Second)
+		_, err = coordinator.Volume.Stat(t.Context(), "team/abandoned")
+		require.ErrorIs(t, err, core.ErrNotFound)
 	})
 }
 

@@ -23,8 +23,6 @@ const (
 	// After maxPollCount polls, a save that fits only without the node's other saves gets priority over later ones.
 	// It also bounds the consecutive polls that fail to measure the prefix of a save.
 	maxPollCount = 3
-	// lateCommitTimeout covers a failover.
-	lateCommitTimeout = 1500 * time.Millisecond
 	// maxPathChangeCount bounds the polls that a save does not fit, but during which its path has changed.
 	maxPathChangeCount = 20
 	// contentionTimeout bounds the wait for other saves. A request may wait twice, and clients time out after a minute.
@@ -38,12 +36,15 @@ type Guard struct {
 	listPolicies func() core.Policies
 	polls        *rounds
 	lastTicket   atomic.Uint64
+	// abandonedSignal has an element if abandoned has gained one.
+	abandonedSignal chan struct{}
 
 	mu       sync.Mutex
 	accounts map[core.Path]*account
 	// reservedByPath sums the reservations by Charge.Path, because the saves of one path replace each other.
 	// reservedByOwner sums them by Charge.UploadOwner.
 	reservedByPath, reservedByOwner byteCounts
+	abandoned                       []abandonedSave
 }
 
 // byteCounts has no zero values.
@@ -97,11 +98,15 @@ func NewGuard(router *shard.Router, listPolicies func() core.Policies) *Guard {
 	g := &Guard{router: router, namespace: namespace.NewClient(router), listPolicies: listPolicies}
 	g.polls, g.accounts = newRounds(pollTimeout, g.pollUsage), map[core.Path]*account{}
 	g.reservedByPath, g.reservedByOwner = byteCounts{}, byteCounts{}
+	g.abandonedSignal = make(chan struct{}, 1)
 	return g
 }
 
 // Run polls until ctx ends. It sends nothing while there is no quota.
 func (g *Guard) Run(ctx context.Context) {
+	var fencing sync.WaitGroup
+	defer fencing.Wait()
+	fencing.Go(func() { g.runFences(ctx) })
 	for core.Sleep(ctx, core.ComputeTickDelay(pollInterval)) {
 		_ = g.polls.awaitRound(ctx) // fails only if ctx ends
 	}
@@ -243,13 +248,6 @@ func (r Reservation) Finish(mayHaveLinked bool) {
 		if mayHaveLinked {
 			charged.added += r.byteCount
 		}
-	}
-}
-
-// FinishUnknown is Finish for a save whose link may still commit after the next measurement.
-func (r Reservation) FinishUnknown() {
-	if r.guard != nil {
-		time.AfterFunc(lateCommitTimeout, func() { r.Finish(true) })
 	}
 }
 
