@@ -30,3 +30,13 @@ func TestFiguresAccountForTheTrash(t *testing.T) {
 		assert.Empty(t, contents[0].ExamplePath)
 	})
 }
+
+func TestStatusCountsATrashWhosePolicyWasRemoved(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+		f.requireCode(http.StatusNoContent, "PUT /v1/protections?prefix=builds/&trash_age=1d")
+		f.saveFile("builds/1", "trashed")
+		f.saveFile("builds/1", "new")
+		f.requireCode(http.StatusNoContent, "DELETE /v1/protections?prefix=builds/")
+		require.EqualValues(t, len("trashed"), fetchJSON[schema.Status](f, "GET /v1/status").TrashBytes)
+	})
+}

@@ -86,18 +86,16 @@ func (h *Handler) buildUsageReport(r *http.Request) (*schema.UsageReport, error)
 	return report, err
 }
 
-// measureTrash returns the logical size of all trashed versions, or zero if no prefix has a trash or a shard is silent.
+// measureTrash returns the logical size of all trashed versions, or zero if a shard is silent.
 func (h *Handler) measureTrash(ctx context.Context) int64 {
-	if len(h.config.Mirror.ListPolicies().Select(func(policy *core.Policy) bool { return policy.TrashAge > 0 })) == 0 {
+	// Trashed versions outlast their policy, so only a cluster that has never had a policy has none.
+	if _, version := h.config.Mirror.GetVersionedPolicies(); version.Sequence == 0 {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, inheritedQuotaTimeout)
 	defer cancel()
-	total, err := h.namespace.MeasureUsage(ctx, "")
-	if err != nil {
-		return 0
-	}
-	return total.TrashBytes
+	totals, _ := h.namespace.PollUsage(ctx, core.Policies{{Prefix: ""}}) // After an error, totals is empty.
+	return totals[""].TrashBytes
 }
 
 // measurePolicies returns the usage of the prefixes of policies. With an error, it returns those that answered.
