@@ -12,15 +12,17 @@ import (
 )
 
 func TestRestoreKeepsWhitespaceAroundAMetadataValue(t *testing.T) {
-	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
-		_, err := primary.remote.Put(t.Context(), "team/large", strings.NewReader(strings.Repeat("x", maxSmallSize+1)),
-			&client.WriteOptions{Headers: map[string]string{"x-amz-meta-a": " x\t"}})
-		require.NoError(t, err)
-		summary := primary.createBackup(options)
-		standby.restoreSummary(summary, options, RestoreMode{})
-		require.Equal(t, map[string]string{"a": " x\t"}, standby.readState().files[0].Metadata)
-		standby.restoreSummary(summary, options, RestoreMode{})
-	})
+	cluster := startCluster(t)
+	_, err := cluster.remote.Put(t.Context(), "team/large", strings.NewReader(strings.Repeat("x", maxSmallSize+1)),
+		&client.WriteOptions{Headers: map[string]string{"x-amz-meta-a": " x\t"}})
+	require.NoError(t, err)
+	options, _ := newOptions(directoryStore{t.TempDir()})
+	summary := cluster.createBackup(options)
+	cluster.deleteResources("/v1/files/team/large")
+	for range 2 {
+		cluster.restoreSummary(summary, options, RestoreMode{})
+		require.Equal(t, map[string]string{"a": " x\t"}, cluster.readState().files[0].Metadata)
+	}
 }
 
 func TestIndexWithAnAbsentForeignItemIsRestored(t *testing.T) {
