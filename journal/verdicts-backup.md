@@ -18,6 +18,7 @@
 | A tag's restore gets a false 404 during a delete | Real, [fixed](bugs/tag-restore-missed-deleted-manifest.md) | In process, with the delete before each access to the manifest |
 | A restore without policies suspends nothing | True, and unchanged | By the code. Without `admin` no rule can be read or set, and `--no-policies` asks for none. The cluster's rule then applies a whole age after the restore, as after a save. |
 | Nodes of disk format 3 suspend nothing | True for one case, and unchanged | By the code. They count each absent rule of the backup as removed, so those are suspended. A rule that an old prefix backup did not record is known to neither side. |
+| `trash restore` refuses an index of disk format 1 whose child was deleted before it | True, and unchanged | By the code. The trash does not record which children an index lacked, so this equals a child that has expired there. Accepting both would return an incomplete index as restored. The refusal names the child. |
 | `X-Restore-Modified` lets a writer weaken a policy | Refuted | See below. |
 
 ## Times that a writer chooses
