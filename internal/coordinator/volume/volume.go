@@ -122,6 +122,6 @@ func (i Idempotency) buildHeader(operation string, path core.Path, epoch core.Ep
 	digest := sha256.Sum256([]byte(operation + ":" + i.Key))
 	return shard.Header{
 		Key: shard.Key(path), Epoch: epoch, ID: core.CommandID(digest[:16]),
-		Expires: i.Expires, AlternateExpires: i.AlternateExpires,
+		Expires: i.Expires, AlternateExpires: i.AlternateExpires, MayBeRetry: i.Attempt != FirstAttempt,
 	}
 }

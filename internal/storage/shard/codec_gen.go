@@ -1657,8 +1657,8 @@ func (z neighborRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, z.Code)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendBytes(o, z.Payload)
@@ -1685,6 +1685,7 @@ func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsResultQuery)
 	o = msgp.AppendBool(o, z.MayMiss)
+	o = msgp.AppendBool(o, z.MayBeRetry)
 	return
 }
 
@@ -1781,6 +1782,14 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeRetry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeRetry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1795,7 +1804,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *operation) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize + z.AlternateExpires.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Key)) + msgp.BytesPrefixSize + len(z.Payload) + z.Epoch.Msgsize() + z.ID.Msgsize() + z.Expires.Msgsize() + msgp.BoolSize + z.AlternateExpires.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

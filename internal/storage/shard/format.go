@@ -159,6 +159,7 @@ type operation struct {
 	AlternateExpires core.Timestamp
 	IsResultQuery    bool
 	MayMiss          bool
+	MayBeRetry       bool
 }
 
 type result struct {

@@ -23,6 +23,8 @@ type Header struct {
 	Expires core.Timestamp
 	// AlternateExpires, if nonzero, is the other value of Expires that an attempt of the command may have.
 	AlternateExpires core.Timestamp
+	// MayBeRetry means that an earlier attempt may exist. The command then also fails after AlternateExpires.
+	MayBeRetry bool
 	// IsResultQuery keeps the command from running. Without a recorded result, it fails with core.ErrFenced.
 	IsResultQuery bool
 	// MayMiss makes a result of core.ErrContentMissing final only for the repeats that have this flag too.
@@ -134,6 +136,7 @@ func (c caller[Request, Response]) encodeCall(header Header, request *Request) *
 	return &routedCall{isCommand: c.isCommand, isStale: c.isStale, caller: header.Caller, operation: operation{
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
 		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery, MayMiss: header.MayMiss,
+		MayBeRetry: header.MayBeRetry,
 		Payload: codec.Encode(codec.AsMessage(request)),
 	}}
 }

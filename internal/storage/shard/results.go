@@ -23,11 +23,15 @@ func (a *application) applyOnce(command *operation) result {
 		row.Table, row.Partition = expiringResultTable, uint64(command.Expires/expiryPeriod)
 		prunedBelow = a.state.ExpiryFloor
 	}
+	firstPartition := row.Partition
+	if command.MayBeRetry && command.AlternateExpires != 0 {
+		firstPartition = min(firstPartition, uint64(command.AlternateExpires/expiryPeriod))
+	}
 	recorded, isRecorded := a.findResult(command, row)
 	switch {
 	case isRecorded && (command.IsSpeculative || command.MayMiss || !recorded.IsProvisional):
 		coverage.Mark("repeated command got its recorded result")
-	case row.Partition < prunedBelow && !a.isInExpiryGap(command):
+	case firstPartition < prunedBelow && !a.isInExpiryGap(command):
 		coverage.Mark("command refused after its result was pruned")
 		recorded.Failure = core.NewFailure(fmt.Errorf("%w: the shard no longer records results of that age",
 			core.ErrOutcomeUnknown))

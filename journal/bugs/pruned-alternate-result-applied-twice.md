@@ -1,0 +1,17 @@
+# An S3 retry applied twice after most clocks had been ahead
+
+**Found by** a model's independent test of histories. e20d869 has the bug too.
+
+**Symptom.** Two of three clocks ran 45 minutes ahead for a short time. The retry of an earlier PutObject then applied again, and undid a later save.
+
+**Cause.** Attempts that are signed on either side of a half hour have different expiries, and each looks for a result under both. The shard refused a retry only
+if the results under its own expiry were pruned. The first attempt's had gone 30 minutes earlier.
+
+**Fix.** A command that may be a retry is also refused once the results under its other expiry are pruned.
+
+**Rejected.** The same rule for all commands would fail first attempts of long uploads, whose other expiry can be only 15 minutes away. An attempt that says
+`attempt=1` is therefore exempt. The script that found the bug sent that header in its retry too, and now sends `attempt=2`, as SDKs do.
+
+**Cost.** One field in each command. With correct clocks, a retry that takes over 15 minutes from its signature can get 503, and is then repeated.
+
+**Test.** `TestRetryIsRefusedOnceTheAlternateResultIsPruned`.
