@@ -110,7 +110,7 @@ func (h *harness) shiftClock(sign int) {
 		10 * time.Minute, 30 * time.Hour, 10 * 365 * 24 * time.Hour,
 	}[h.random.IntN(3)]
 	readCount := victim.GetReport().ShiftedClockReadCount
-	h.load.RecordEvent("clock offset", "endpoint", victim.Endpoint.URL, "offset", offset.String())
+	h.load.RecordEvent("clock offset", "endpoint", victim.URL, "offset", offset.String())
 	victim.SetFaults(faultinject.Settings{ClockOffset: offset})
 	victim.WaitForReport(func(report faultinject.Report) bool { return report.ShiftedClockReadCount > readCount })
 	h.holdFault()

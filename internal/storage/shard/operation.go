@@ -137,7 +137,7 @@ func (c caller[Request, Response]) encodeCall(header Header, request *Request) *
 		Code: c.code, Key: header.Key, ID: header.ID, Epoch: header.Epoch, Expires: header.Expires,
 		AlternateExpires: header.AlternateExpires, IsResultQuery: header.IsResultQuery, MayMiss: header.MayMiss,
 		MayBeRetry: header.MayBeRetry,
-		Payload: codec.Encode(codec.AsMessage(request)),
+		Payload:    codec.Encode(codec.AsMessage(request)),
 	}}
 }
 

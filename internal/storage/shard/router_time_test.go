@@ -38,8 +38,8 @@ func TestTwoWrongClocksOfFiveChangeNoLikelyTime(t *testing.T) {
 				for range 10 {
 					offsets := map[core.NodeID]time.Duration{}
 					for _, index := range random.Perm(5)[:2] {
-						sign := time.Duration(1 - 2*random.IntN(2))
-						offsets[core.NodeID(index+1)] = sign * offsetChoices[random.IntN(len(offsetChoices))]
+						sign := 1 - 2*random.IntN(2)
+						offsets[core.NodeID(index+1)] = time.Duration(sign) * offsetChoices[random.IntN(len(offsetChoices))]
 					}
 					c.setClockOffsets(offsets)
 					c.Log("clock offsets", offsets)
