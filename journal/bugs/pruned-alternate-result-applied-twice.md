@@ -14,4 +14,4 @@ if the results under its own expiry were pruned. The first attempt's had gone 30
 
 **Cost.** One field in each command. With correct clocks, a retry that takes over 15 minutes from its signature can get 503, and is then repeated.
 
-**Test.** `TestRetryIsRefusedOnceTheAlternateResultIsPruned`.
+**Tests.** `TestRetryIsRefusedOnceTheAlternateResultIsPruned`, and `TestSlowRetryIsRefusedAfterTheAlternateExpiry` for a slow retry under correct clocks.

@@ -7,6 +7,18 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+func TestSlowRetryIsRefusedAfterTheAlternateExpiry(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		header := c.newHeader("a")
+		header.Expires = core.NewTimestamp(time.Now().Add(time.Minute))
+		c.requireIncrement(header, 1, nil)
+		time.Sleep(3 * time.Minute)
+		header.Expires, header.AlternateExpires = header.Expires.Add(30*time.Minute), header.Expires
+		header.Epoch, header.MayBeRetry = c.newHeader("a").Epoch, true
+		c.requireIncrement(header, 0, core.ErrOutcomeUnknown)
+	})
+}
+
 func TestRetryIsRefusedOnceTheAlternateResultIsPruned(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		first := c.newHeader("a")
