@@ -90,7 +90,6 @@ func Open(config Config) (*Node, error) {
 	n.startLoop(n.trackLosses)
 	n.startLoop(n.trackClusterTime)
 	n.startLoop(n.quotas.Run)
-	n.startLoop(n.Volume.SendQueuedReads)
 	n.startLoop(n.wakeOrphanedShards)
 	return n, nil
 }

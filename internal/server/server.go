@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -149,11 +148,6 @@ func startAccessLog(config *Config) (stop func(), err error) {
 
 func stopGracefully(config *Config, local *node.Node, httpServer *http.Server) error {
 	start := time.Now()
-	// If all nodes stop at once, only the first flush still has a quorum.
-	var firstFlush sync.WaitGroup
-	firstFlush.Go(func() { local.Volume.FlushReads(context.Background()) })
-	defer firstFlush.Wait()
-	defer local.Volume.FlushReads(context.Background())
 	handover, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
 	local.Drain(handover)

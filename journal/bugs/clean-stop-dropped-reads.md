@@ -5,5 +5,5 @@
 - **Cause:** The node did not write its queue of deferred reads.
 - **Fix:** A stop flushes the queue at its start, while a cluster that stops as a whole still has quorums, and after the
   last request.
-- **Cost:** Without a quorum, a stop with queued reads takes up to 5 s longer.
-- **Tests:** `TestGracefulStopRecordsDeferredReads`, `TestFlushWritesDeferredReads`.
+- **Later:** [No read is deferred any more](cut-off-node-lost-a-read.md), so the flush is gone.
+- **Tests:** `TestGracefulStopRecordsDeferredReads`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`.

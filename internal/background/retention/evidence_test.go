@@ -127,7 +127,7 @@ func TestRestoredFileExpiresOneAgeAfterItsRestore(t *testing.T) {
 	})
 }
 
-func TestFlushWritesDeferredReads(t *testing.T) {
+func TestReadCountsAlthoughItsNodeCrashesAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 3)
 		member, reader := cluster.Nodes[1], cluster.Nodes[2]
@@ -135,7 +135,6 @@ func TestFlushWritesDeferredReads(t *testing.T) {
 		saveInOrder(t, member, "file")
 		time.Sleep(25 * time.Second)
 		readPath(t, reader, "file")
-		reader.Volume.FlushReads(t.Context())
 		cluster.StopNode(2)
 		time.Sleep(59 * time.Second)
 		require.Equal(t, 1, countPaths(t, member, ""))

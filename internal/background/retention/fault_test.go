@@ -35,6 +35,22 @@ func TestReadOfAnOldFileFailsIfItsRecordDoes(t *testing.T) {
 	})
 }
 
+func TestReadCountsAlthoughItsNodeIsCutOffAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 3)
+		setRule(t, cluster.Nodes[0], core.Policy{MaxAge: time.Minute, IsSinceRead: true})
+		saveInOrder(t, cluster.Nodes[0], "file")
+		time.Sleep(25 * time.Second)
+		readPath(t, cluster.Nodes[2], "file")
+		for _, address := range cluster.Addresses[:2] {
+			cluster.Network.SetBlocked(cluster.Addresses[2], address, true)
+			cluster.Network.SetBlocked(address, cluster.Addresses[2], true)
+		}
+		time.Sleep(59 * time.Second)
+		require.Equal(t, 1, countPaths(t, cluster.Nodes[0], ""))
+	})
+}
+
 // startWithSkewedClocks returns a node of a cluster, and a function that runs action while all clocks are a year ahead.
 func startWithSkewedClocks(t *testing.T) (*node.Node, func(action func())) {
 	var skew atomic.Int64

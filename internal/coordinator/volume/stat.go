@@ -74,7 +74,7 @@ func (v *Volume) sendResolutions(ctx context.Context, calls []*pathCall[resoluti
 func (v *Volume) recordReads(ctx context.Context, links []resolution) {
 	var unrecorded []resolution
 	for _, link := range links {
-		if link.Err == nil && !link.File.Path.IsHidden() && !v.deferRead(ctx, &link.File) {
+		if link.Err == nil && !link.File.Path.IsHidden() && v.needsReadRecord(ctx, &link.File) {
 			unrecorded = append(unrecorded, link)
 		}
 	}

@@ -50,10 +50,6 @@ type Volume struct {
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	turns   turnTable
-	// queuedReads holds the paths whose reads are not recorded yet.
-	queuedReads chan core.Path
-	// readFlushes receives the requests of FlushReads. The answer is whether queuedReads is empty.
-	readFlushes chan chan bool
 	// The refusals of saves and of deletes have separate budgets, so that a flood of saves fails no delete.
 	saveRefusals, shortDeleteRefusals, longDeleteRefusals refusalBudget
 	// These queues hold the operations that wait for their next call.
@@ -68,8 +64,6 @@ func New(config Config) *Volume {
 	v := &Volume{
 		config: config, epochs: config.Router.Endpoint().Epochs(), entries: entries,
 		namespace: namespace.NewClient(config.Router), index: index.NewClient(config.Router),
-		queuedReads: make(chan core.Path, maxQueuedReads),
-		readFlushes: make(chan chan bool),
 	}
 	v.saves = newJobQueue(v.performStep)
 	v.resolutions = newPathQueue(config.Router.Map(), "resolve", v.sendResolutions)

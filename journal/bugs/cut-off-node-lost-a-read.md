@@ -1,0 +1,18 @@
+# A node that was cut off after a read lost its record
+
+**Found by** a model's independent test of histories, as a lead from reading the code, and reproduced in process. e20d869 has the bug too.
+
+**Symptom.** Under `--since-read` with an age of a minute, a file was deleted less than a minute after a read. The reading node had been cut off just after it.
+
+**Cause.** In the first half of a file's life, the record was queued for a second. A node that then stayed cut off until the expiry could not write it. A crash
+or a full queue lost it too, though the manual admitted only the crash.
+
+**Fix.** Every read that needs a record waits for it, as those in the second half did. The queue and its flush at a stop are gone. The wait has the usual timeout
+of a command instead of 2 s, so that slow writes delay reads and do not fail them.
+
+**Rejected.** To answer after a failed record, and retry later, would still lose the reads that are in progress when a partition begins.
+
+**Cost.** Under such a rule, a file's first read in each tenth of the age, or each hour if that is less, waits for one write to the log, and gets 503 without it.
+Other reads are unchanged.
+
+**Tests.** `TestReadCountsAlthoughItsNodeIsCutOffAfterIt`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`.
