@@ -118,7 +118,7 @@ func (c *call) newCompletion(current upload, list partList) *completion {
 	return &completion{
 		call: c, list: list, listHash: listHash, precondition: parsePrecondition(conditions),
 		requestHash: computeHash(current.getID(), listHash, conditions),
-		callHash:    computeHash(c.token.ID, cmp.Or(c.request.Header.Get(invocationHeader), rand.Text())),
+		callHash:    computeHash(c.token.GetStoredID(), cmp.Or(c.request.Header.Get(invocationHeader), rand.Text())),
 	}
 }
 

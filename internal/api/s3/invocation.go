@@ -23,6 +23,7 @@ const (
 )
 
 // getIdempotency makes the attempts of this request one write to path. bodySize may be core.UnknownSize.
+// An SDK may refresh a derived token between them, so the key names the stored one.
 //
 // The attempts share no expiry, and each has its own time of signing. That time is therefore rounded to a window
 // of two retry spans. Any attempt within one span is in the same window or in the nearer adjacent one.
@@ -37,7 +38,7 @@ func (c *call) getIdempotency(path core.Path, bodySize int64) volume.Idempotency
 		return core.NewTimestamp(windowEnd.Add(span + maxClockSkew))
 	}
 	idempotency := volume.Idempotency{
-		Key:              c.token.ID + "\x00s3\x00" + string(path) + "\x00" + invocation,
+		Key:              c.token.GetStoredID() + "\x00s3\x00" + string(path) + "\x00" + invocation,
 		Expires:          computeExpiry(c.signedAt),
 		AlternateExpires: computeExpiry(c.signedAt.Add(span)),
 		Attempt:          c.parseAttempt(),
