@@ -30,11 +30,20 @@ func (c Client) MeasureParts(ctx context.Context, path core.Path) (byteCount int
 // PollUsage is MeasureUsage for the prefixes of policies. It wakes no idle shard, so a deposed leader may
 // answer. With an error, it returns the prefixes whose shards have all answered.
 func (c Client) PollUsage(ctx context.Context, policies core.Policies) (map[core.Path]Usage, error) {
+	return c.measurePrefixes(ctx, staleTotalQuery, listPrefixes(policies))
+}
+
+// MeasureQuotas is PollUsage that includes every write that was acknowledged before the call.
+func (c Client) MeasureQuotas(ctx context.Context, policies core.Policies) (map[core.Path]Usage, error) {
+	return c.measurePrefixes(ctx, totalQuery, listPrefixes(policies))
+}
+
+func listPrefixes(policies core.Policies) []core.Path {
 	prefixes := make([]core.Path, len(policies))
 	for index := range policies {
 		prefixes[index] = policies[index].Prefix
 	}
-	return c.measurePrefixes(ctx, staleTotalQuery, prefixes)
+	return prefixes
 }
 
 func (c Client) measurePrefixes(

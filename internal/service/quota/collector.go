@@ -18,7 +18,7 @@ func (g *Guard) RegisterCollector(machine *shard.Machine) {
 	var latest atomic.Pointer[measurement]
 	measurements := newRounds(measureTimeout, func(ctx context.Context) {
 		// The status reports an unavailable shard.
-		totals, _ := g.namespace.PollUsage(ctx, g.listPolicies().Select((*core.Policy).HasQuota))
+		totals, _ := g.namespace.MeasureQuotas(ctx, g.listPolicies().Select((*core.Policy).HasQuota))
 		measured := &measurement{BytesByPrefix: map[string]int64{}, UploadBytesByPrefix: map[string]int64{}}
 		for prefix, total := range totals {
 			measured.BytesByPrefix[string(prefix)] = total.LogicalBytes

@@ -370,7 +370,7 @@ func (g *Guard) pollUsage(ctx context.Context) {
 	// The collector may be unavailable or slow, or not know of a new quota yet. The status reports an unavailable shard.
 	var directTotals map[core.Path]namespace.Usage
 	var directPoll sync.WaitGroup
-	directPoll.Go(func() { directTotals, _ = g.namespace.PollUsage(ctx, directQuotas) })
+	directPoll.Go(func() { directTotals, _ = g.namespace.MeasureQuotas(ctx, directQuotas) })
 	response, _ := measureQuery.Call(ctx, g.router, shard.Header{}, &codec.Empty{})
 	directPoll.Wait()
 	g.mu.Lock()
