@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
-	"github.com/wutong-build/dedupvol/internal/service/control"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 )
 
@@ -62,13 +60,15 @@ func (n *Node) checkContentReadable(ctx context.Context, id core.NodeID) error {
 	if n.Control.IsReclaimSuspended() {
 		return newRefusal("run `dedupvol recover resume` first")
 	}
-	// With Stopping, a queued repair counts as a further missing blob.
-	effect, err := index.NewClient(n.Router).EvaluateOutage(ctx, index.Outage{Stopping: n.listGoneMembers()})
+	effect, err := index.NewClient(n.Router).EvaluateOutage(ctx, index.Outage{Unavailable: n.listGoneMembers()})
 	if err != nil {
 		return err
 	}
-	hasLostContent := func(report control.Report) bool { return report.Usage.HasLostContent }
-	if len(effect.Unreadable) > 0 || slices.ContainsFunc(n.Control.CollectSurvey(ctx).Reports, hasLostContent) {
+	hasDamage, err := n.Maintenance.MayHaveUnreadableContent(ctx)
+	if err != nil {
+		return err
+	}
+	if len(effect.Unreadable) > 0 || hasDamage {
 		return newRefusal("retry when repair has ended and `dedupvol fsck` lists no lost_entries")
 	}
 	return nil

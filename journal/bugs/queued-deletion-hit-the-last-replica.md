@@ -11,6 +11,7 @@ with them 21 of 600 files.
 The holder's audit then [restores the content](resume-deleted-unlisted-last-copies.md).
 
 **First version.** It judged by liveness, to spare the probe. In a test, two running nodes had lost the listed replicas, and the deletion removed the third when its node returned.
+A model's independent test on real processes lost 13 files in that way.
 
 **Cost.** One batch of lookups in the leader's own shard for each batch of deletions, and one batch of probes for each host if they follow an encoding, a move or a trim.
 

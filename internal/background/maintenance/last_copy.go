@@ -17,6 +17,9 @@ import (
 // Retained blobs are checked again after retainedCheckInterval, or retainedPauseFactor times the last check's duration.
 const retainedCheckInterval, retainedPauseFactor = time.Minute, 10
 
+// maxProbedRequests takes a few seconds.
+const maxProbedRequests = 16384
+
 // CheckNoLastCopies is for a node that no entry lists. It returns core.ErrPrecondition unless it finds, before ctx ends,
 // that no local blob may be needed: as an adopted blob that is not resolved, or by content that is unreadable.
 func (s *Service) CheckNoLastCopies(ctx context.Context) error {
@@ -38,6 +41,25 @@ func (s *Service) CheckNoLastCopies(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// MayHaveUnreadableContent reports whether the hosts confirm too few blobs of any content that has refs and a queued
+// repair. It also returns true if more than maxProbedRequests repairs are queued.
+func (s *Service) MayHaveUnreadableContent(ctx context.Context) (bool, error) {
+	requestCount := 0
+	for fingerprints, err := range s.index.ScanRepairRequests(ctx) {
+		if requestCount += len(fingerprints); err != nil || requestCount > maxProbedRequests {
+			return true, err
+		}
+		infos := make([]blob.Info, len(fingerprints))
+		for position, fingerprint := range fingerprints {
+			infos[position].Key.Fingerprint = fingerprint
+		}
+		if _, needed, _, err := s.selectNeededBlobs(ctx, infos, false); err != nil || len(needed) > 0 {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // replaceLastCopies takes blobs that no entry lists or can come to list, and returns those that nothing needs. A forced

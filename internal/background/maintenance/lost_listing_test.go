@@ -61,13 +61,15 @@ func TestQueuedDeletionWaitsWhileRunningNodesLackTheListedReplicas(t *testing.T)
 	})
 }
 
-func TestDeadNodeIsNotRemovedWhileStatusReportsLostContent(t *testing.T) {
+func TestDeadNodeIsNotRemovedWhileAQueuedRepairHasNoSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, member, deadIndex, dead := startWithStaleReplica(t)
 		_, err := member.Fsck.RunAndRepair(t.Context(), false)
 		require.NoError(t, err)
-		time.Sleep(time.Minute)
-		require.ErrorContains(t, member.RemoveMember(t.Context(), dead), "may hold the last copies")
+		for range 2 { // before and after the status reports it
+			require.ErrorContains(t, member.RemoveMember(t.Context(), dead), "may hold the last copies")
+			time.Sleep(time.Minute)
+		}
 
 		require.NoError(t, cluster.StartNode(deadIndex))
 		waitUntilFileIsReadable(t, cluster, member)

@@ -72,3 +72,18 @@ func ScanEntriesOnNodes(reader *shard.Reader, nodes []core.NodeID) iter.Seq2[cor
 		}
 	}
 }
+
+// ScanRepairRequests yields the contents whose repair is queued.
+func (c *Client) ScanRepairRequests(ctx context.Context) iter.Seq2[[]core.Fingerprint, error] {
+	return func(yield func([]core.Fingerprint, error) bool) {
+		for records, err := range shard.ScanTable[core.CommandID](ctx, c.router, shard.Index, repairTable) {
+			fingerprints := make([]core.Fingerprint, len(records))
+			for position, record := range records {
+				fingerprints[position] = DecodeKey(record.Key)
+			}
+			if !yield(fingerprints, err) {
+				return
+			}
+		}
+	}
+}
