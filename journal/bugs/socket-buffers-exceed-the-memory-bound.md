@@ -16,12 +16,17 @@ mainly for a container with a limit far below its machine's memory. That was not
 
 **Cause.** The kernel accepts a window of each body before the node has seen the request, and enlarges the window of a fast connection.
 
-**Considered, and not built.**
+**Tried** on bare loopback sockets, one run each. The limit was 8 KiB until the reader began, and then 4 MiB. Without one, a new socket held 125 KiB, a reused one 3 to 7 MiB,
+and the next 64 MiB took 0.08 s.
 
-| Option | Reason |
-|---|---|
-| A fixed `SO_RCVBUF` | 16,384 connections would fit into 224 MiB only with 14 KiB each, which limits an upload to 14 MB/s at a round trip of 1 ms. |
-| A smaller buffer while a request waits | The bytes have arrived by then. |
-| Charging each waiting request its buffer | All but 1,800 new connections, or 150 reused ones, would get 429 at once instead of waiting. The 350 admitted transfers could still hold 1.7 GiB. |
+| Limit | Unread bytes | Result |
+|---|---|---|
+| `SO_RCVBUF` once the request has arrived, as when it is queued | Unchanged | The bytes have arrived by then. |
+| `SO_RCVBUF` on the accepted socket, before each request | 31 KiB new, 64 KiB reused | The new connection then stalled for over 5 s, presumably since the kernel drops what it has already invited. |
+| `SO_RCVBUF` on the listener | 12 KiB | The handshake chooses no window scaling, so every upload is limited to 64 KiB for each round trip. |
+| `TCP_WINDOW_CLAMP`, before or after | No fewer | |
+
+**Not built.** Admission could charge each waiting request its buffer. All but 1,800 new connections, or 150 reused ones, would then get 429 at once instead of waiting, and
+the 350 admitted transfers could still hold 1.7 GiB.
 
 **Test.** `TestSocketsOfQueuedUploadsFitIntoTheMemoryForWaitingRequests`, expected to fail.
