@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,6 +15,8 @@ import (
 const (
 	identityKey = "ni"
 	epochKey    = "ne"
+
+	epochWriteTimeout = 10 * time.Second
 )
 
 // loadIdentity restores epochs, and gives an empty node its ID.
@@ -36,8 +39,18 @@ func (n *Node) advanceEpochs(ctx context.Context) {
 	epochs := n.Endpoint.Epochs()
 	for delay := epochs.Advance(); core.Sleep(ctx, delay); {
 		delay = epochs.Advance()
+		n.epochWriteStart.Store(new(time.Now()))
 		if err := n.db.Set([]byte(epochKey), codec.Encode(new(epochs.Now())), pebble.Sync); err != nil {
 			n.config.OnFatal(fmt.Errorf("store the epoch: %w", err))
 		}
+		n.epochWriteStart.Store(nil)
 	}
+}
+
+// checkDataDirectory fails while the write of an epoch hangs. The node can then neither vote nor seal.
+func (n *Node) checkDataDirectory() error {
+	if start := n.epochWriteStart.Load(); start != nil && time.Since(*start) > epochWriteTimeout {
+		return fmt.Errorf("%w: a write under --data has not returned within %v", core.ErrUnavailable, epochWriteTimeout)
+	}
+	return nil
 }

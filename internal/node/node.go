@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
@@ -58,7 +59,9 @@ type Node struct {
 	initGuard initGuard
 	// hasStarted is set once the checks that only a starting node makes have passed.
 	hasStarted atomic.Bool
-	isDraining atomic.Bool
+	// epochWriteStart is nil unless advanceEpochs waits for the disk.
+	epochWriteStart atomic.Pointer[time.Time]
+	isDraining      atomic.Bool
 	// wasClockRead is set by readClusterTime.
 	wasClockRead atomic.Bool
 }
@@ -129,6 +132,7 @@ func (n *Node) openControl() error {
 			HasDisks: len(c.Blob.Disks.Directories) > 0,
 		},
 		AdoptCluster: n.adoptCluster, DescribeNode: n.describeNode, HeartbeatFanout: c.HeartbeatFanout,
+		CheckDisk: n.checkDataDirectory,
 	})
 	if err := n.loadLosses(); err != nil {
 		return err
@@ -179,7 +183,7 @@ func (n *Node) openServices() (err error) {
 	c.Shard.Router, c.Shard.Members, c.Shard.Clock, c.Shard.Logger, c.Shard.OnFatal = n.Router, n.Mirror, c.Clock,
 		c.Logger, c.OnFatal
 	c.Shard.HasCurrentMembers, c.Shard.IsExpirySuspended = n.Control.HasLeader, n.Control.IsReclaimSuspended
-	c.Shard.BootID, c.Shard.CheckBootID = c.BootID, contents.Placer.CheckBootID
+	c.Shard.BootID, c.Shard.CheckBootID = c.BootID, contents.CheckBootID
 	c.Shard.Machines = n.buildMachines()
 	c.Shard.Tasks = slices.Concat(c.Shard.Tasks, n.listLeaderTasks(), []shard.Task{startShardTime})
 	if n.Shards, err = shard.Open(c.Shard); err != nil {

@@ -30,6 +30,9 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if message := n.getCertificateError(); message != "" {
 		return fmt.Errorf("%w: %s", core.ErrUnavailable, message)
 	}
+	if err := n.checkDataDirectory(); err != nil {
+		return err
+	}
 	if err := cmp.Or(n.Control.CheckAdmission(), n.Control.CheckMembership(), n.Control.CheckMajority()); err != nil {
 		return err
 	}

@@ -155,7 +155,8 @@ func (b *statusBuilder) diagnoseNode(node *schema.Node) {
 		b.addProblem("node_dead", name+" is dead, and other hosts take over its data",
 			fmt.Sprintf("restart it, or run `dedupvol node remove %s` once its data is copied", node.ID))
 	case !isAlive(node):
-		b.addProblem("node_unreachable", name+" does not answer", "check its process and the network to "+node.Address)
+		b.addProblem("node_unreachable", name+" does not answer",
+			"check its process, its --data disk and the network to "+node.Address)
 	case node.CorruptBlobCount > 0:
 		b.addProblem("corrupt_blobs", fmt.Sprintf("%s has %s",
 			name, english.Plural(int(node.CorruptBlobCount), "corrupt blob", "")),

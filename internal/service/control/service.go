@@ -58,7 +58,9 @@ type Config struct {
 	AdoptCluster func(context.Context, core.ClusterID) error
 	// DescribeNode returns the contents of the node's Report without blocking.
 	DescribeNode func() (Usage, []shard.Status)
-	Logger       *slog.Logger
+	// CheckDisk, if not nil, stops the heartbeats while it fails.
+	CheckDisk func() error
+	Logger    *slog.Logger
 }
 
 // Service keeps a node's Mirror current, submits control commands and, on the control leader,
