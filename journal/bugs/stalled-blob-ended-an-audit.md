@@ -10,6 +10,9 @@ hung, it never returned. While the stalled blob's segment was due, no other segm
 **Fix.** Those three operations have the timeout too. The audit lists a stalled blob under `corrupt_blobs`, without a mark, and continues. After 16 it fails as before,
 since each holds a thread. Compaction omits the segment until the read returns.
 
+**First version.** Each check of a blob repeated its hung `stat`. In a model's independent test on real processes, `fsck` then timed out after the audit and gave no report.
+Such a check now fails at once (`TestPresenceCheckDoesNotRepeatAStalledStat`).
+
 **Cost.** A goroutine for each `stat` of an audit, and for each `open` of background work under `--data`.
 
 **Limit.** The `stat` of a probe, the reads of clients and the operations on directories have no such timeout. Their callers have their own, or the whole file system hangs.

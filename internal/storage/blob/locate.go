@@ -78,12 +78,15 @@ func (m *mount) getPath(b storedBlob) string {
 // checkCopy returns io.EOF if the file of b ends before its blocks and tables. It reads nothing if the file has the
 // expected length.
 func (m *mount) checkCopy(b storedBlob) error {
+	if m.stalledStats.contains(b.key) {
+		return newStallError(b.key)
+	}
 	var length fileLength
 	measureFile := func() (err error) {
 		length, err = m.measureFile(b)
 		return err
 	}
-	if err := m.runWithTimeout(b, measureFile, func() {}); err != nil {
+	if err := m.runWithTimeout(b, &m.stalledStats, measureFile, func() {}); err != nil {
 		return err
 	}
 	switch isComplete := length.bytes >= m.config.getCheckedEnd(b.record); {

@@ -47,8 +47,8 @@ type mount struct {
 	// extentLock is held across an erasure or compaction, and on a disk across every change to an extent.
 	// It precedes segmentLog.lock and catalogLock.
 	extentLock ioLock
-	// stalledBlobs have an operation of runWithTimeout that has timed out, and is still running.
-	stalledBlobs keySet
+	// stalledBlobs have an open or a read that has timed out and is still running, and stalledStats such a stat.
+	stalledBlobs, stalledStats keySet
 	// garbageAdded wakes the collector.
 	garbageAdded chan struct{}
 	// queuedMoveCount is the number of files that the mover has yet to take. It may be too high until its next scan.

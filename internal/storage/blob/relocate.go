@@ -34,7 +34,7 @@ func (m *mount) claimBlobs(blobs []storedBlob) (claimed []storedBlob, release fu
 
 // openSource opens b for a copy, which verifies no hash. It therefore checks that the bytes are still there.
 func (m *mount) openSource(b storedBlob) (reader *Reader, err error) {
-	if err = m.checkStall(b.key); err == nil && b.Extent != 0 {
+	if b.Extent != 0 {
 		err = m.checkCopy(b)
 	}
 	if err == nil {

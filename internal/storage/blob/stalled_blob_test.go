@@ -93,3 +93,19 @@ func TestStalledBlobDelaysOnlyTheCompactionOfItsSegment(t *testing.T) {
 		f.requireReadable(stalled, other)
 	})
 }
+
+// fsck asks for the presence of each blob after the audit, and waits less than backgroundReadTimeout for the answer.
+func TestPresenceCheckDoesNotRepeatAStalledStat(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := f.addBlob(largeSize)
+		func() {
+			defer f.hangOperations(key, errorfs.OpStat)()
+			require.EqualValues(t, 1, f.requireAuditReport(false).CorruptBlobs)
+			start := time.Now()
+			require.ErrorIs(t, f.CheckPresence(key), errStalled)
+			require.Zero(t, time.Since(start))
+		}()
+		time.Sleep(time.Second)
+		require.NoError(t, f.CheckPresence(key))
+	})
+}

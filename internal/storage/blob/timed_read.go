@@ -49,9 +49,9 @@ func (m *mount) listStalledExtents() (extents []uint64) {
 	return extents
 }
 
-// runWithTimeout returns errStalled if access, a file operation for b, takes longer than backgroundReadTimeout. It then
-// calls discard once access has returned. Since access may outlast the store, it must not use Config.DB.
-func (m *mount) runWithTimeout(b storedBlob, access func() error, discard func()) error {
+// runWithTimeout returns errStalled if access, a file operation for b, takes longer than backgroundReadTimeout. b is then
+// in stalled until access has returned, and discard has run. Since access may outlast the store, it must not use Config.DB.
+func (m *mount) runWithTimeout(b storedBlob, stalled *keySet, access func() error, discard func()) error {
 	if m.disk != nil {
 		return access()
 	}
@@ -64,7 +64,7 @@ func (m *mount) runWithTimeout(b storedBlob, access func() error, discard func()
 		return err
 	case <-timer.C:
 	}
-	m.stalledBlobs.add(b.key)
+	stalled.add(b.key)
 	go func() {
 		err := <-result
 		discard()
@@ -72,7 +72,7 @@ func (m *mount) runWithTimeout(b storedBlob, access func() error, discard func()
 			_ = m.checkRead(b, err) // The caller has left. The next read repeats a mark that fails.
 			lateReads.Leave()
 		}
-		m.stalledBlobs.remove(b.key)
+		stalled.remove(b.key)
 	}()
 	return newStallError(b.key)
 }
@@ -95,7 +95,7 @@ func (m *mount) openTimedFile(b storedBlob) (vfs.File, error) {
 			_ = file.Close() // read-only
 		}
 	}
-	if err := m.runWithTimeout(b, openFile, closeFile); err != nil {
+	if err := m.runWithTimeout(b, &m.stalledBlobs, openFile, closeFile); err != nil {
 		return nil, err
 	}
 	return &timedFile{File: file, mount: m, blob: b}, nil
@@ -110,7 +110,7 @@ func (f *timedFile) ReadAt(destination []byte, offset int64) (int, error) {
 	var count int
 	scratch := buffer.New(len(destination)) // The read may outlast destination.
 	f.runningReads.Add(1)
-	err := f.mount.runWithTimeout(f.blob, func() (err error) {
+	err := f.mount.runWithTimeout(f.blob, &f.mount.stalledBlobs, func() (err error) {
 		defer f.runningReads.Done()
 		count, err = f.File.ReadAt(scratch.Data, offset)
 		return err
