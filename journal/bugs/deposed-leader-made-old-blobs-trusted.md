@@ -9,8 +9,12 @@ verification timed out, and the save was acknowledged.
 
 **Fix.** Only a linearizable answer counts as the first. A save that is about to wait for a claim or for another save's seal reads the entry first.
 
-**Cost.** One batched read for each save that waits for another upload. A save whose first lookup found the entry no longer trusts blobs that were listed
-during its first verification, so it may seal one more pair, as a save with a cached entry does.
+**Regression.** A save whose lookup found the entry had no linearizable answer until its first verification had timed out. In a model's independent test with replicas that took 85 s to
+hash, overlapping saves then sealed further copies, and 1 or 2 of 12 got 503. For content of 1 MiB or more, the read now follows that lookup
+(`TestSaveTrustsReplicasThatAreListedDuringItsFirstVerification`).
+
+**Cost.** One batched read for each save that waits for another upload, and for each large duplicate whose entry is not cached. A small duplicate does not trust blobs that were
+listed during its first verification, so it may seal one more pair, as a save with a cached entry does.
 
 **Rejected.** The leader's term in each answer would spare the read, but adds a field to every stored entry.
 

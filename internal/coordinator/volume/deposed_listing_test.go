@@ -45,3 +45,18 @@ func TestMissOnDeposedIndexLeaderMakesNoUnverifiedBlobTrusted(t *testing.T) {
 		require.ErrorIs(c, <-holderErr, core.ErrContentMissing)
 	}, disableScrubber, useSmallBlocks, func(config *node.Config) { delayBlobReads(config, 5*time.Second, isSlow.Load) })
 }
+
+// The second save looks the entry up before the first seals, and rereads it only afterwards.
+func TestSaveTrustsReplicasThatAreListedDuringItsFirstVerification(t *testing.T) {
+	data := generateData(4 << 20)
+	runWithSlowReplicas(t, data, false, 5*time.Second, func(c testCluster, coordinator int) {
+		firstErr := make(chan error, 1)
+		go func() {
+			_, err := c.getVolume(0).Put(c.Context(), newPut("first", data))
+			firstErr <- err
+		}()
+		time.Sleep(5 * time.Second)
+		require.True(c, c.putFile(coordinator, "second", data).Deduplicated)
+		require.NoError(c, <-firstErr)
+	}, useSmallBlocks, func(config *node.Config) { config.Maintenance.ReclaimDelay = 2 * time.Minute }) // needs no renewal
+}

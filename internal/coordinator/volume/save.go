@@ -36,7 +36,7 @@ type step uint8
 
 const (
 	stepLookUp  step = iota // ask the index leader, and take the claim after a miss
-	stepRefresh             // read the entry linearizably, to confirm a miss or before a wait for another upload
+	stepRefresh             // read the entry linearizably, to confirm a miss or to set firstListing
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
 	stepRecheck             // read the entry linearizably, since too few have
@@ -186,6 +186,8 @@ func (s *save) acceptLookup(answer index.ClaimAnswer) step {
 	switch s.claimAnswer = answer; {
 	case answer.Err != nil:
 		return s.fail(answer.Err)
+	case answer.Entry != nil && !s.hasFirstListing && s.source != bytesUnavailable && !isSmallSize(answer.Entry.Size):
+		return stepRefresh // The verification may be long, and others may seal meanwhile.
 	case answer.Entry != nil:
 		return s.acceptEntry(*answer.Entry, nil)
 	case answer.IsHeld:
