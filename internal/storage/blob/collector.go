@@ -68,7 +68,9 @@ func (c *collector) run(ctx context.Context) {
 			switch {
 			case err != nil && ctx.Err() == nil:
 				c.mount.config.Logger.Warn("erasure or compaction failed", "directory", c.mount.directory, "error", err)
-				delay = max(c.delay, compactionRetryDelay)
+				if delay = max(c.delay, compactionRetryDelay); errors.Is(err, errStalled) {
+					delay = 0 // The next round omits that extent only while the read lasts.
+				}
 			case compactedCount > 0:
 				delay = time.Since(start) // leaves at least half of the disk's time to clients
 			default:

@@ -109,3 +109,23 @@ func TestPresenceCheckDoesNotRepeatAStalledStat(t *testing.T) {
 		require.NoError(t, f.CheckPresence(key))
 	})
 }
+
+func TestReadThatAlwaysOutlastsItsTimeoutStopsNoOtherCompaction(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := f.addBlobs(testSegmentSize/smallSize+10, smallSize)
+		slowPath, _ := f.locateBlob(keys[0])
+		otherPath, _ := f.locateBlob(keys[len(keys)-1])
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Path == slowPath {
+				time.Sleep(backgroundReadTimeout + 5*time.Second)
+			}
+			return nil
+		})
+		require.NoError(t, f.Delete(keys[1:len(keys)-1]))
+		time.Sleep(3 * time.Minute)
+		f.setInterceptor(nil)
+		path, _ := f.locateBlob(keys[len(keys)-1])
+		time.Sleep(time.Minute) // The last slow read ends.
+		require.NotEqual(t, otherPath, path)
+	})
+}
