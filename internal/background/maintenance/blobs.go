@@ -100,7 +100,7 @@ func (s *Service) selectBelowWatermark(ctx context.Context, unlisted []blob.Info
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
 	defer cancel()
 	if err := s.config.Watermark.WaitUntilAbove(ctx, lastEpoch); err != nil {
-		return nil, err
+		return slices.DeleteFunc(selected, func(info blob.Info) bool { return !s.config.Watermark.IsAbove(info.Epoch) }), err
 	}
 	return selected, err
 }

@@ -73,6 +73,9 @@ func (t *Tracker) GetDueEpoch() core.Epoch {
 	return max(lagging-lagging%step, core.Epoch(t.getKnown().Load()))
 }
 
+// IsAbove reports whether WaitUntilAbove would return nil without a call.
+func (t *Tracker) IsAbove(epoch core.Epoch) bool { return core.Epoch(t.getKnown().Load()) > epoch }
+
 // WaitUntilAbove raises the watermark, and returns nil once it is above epoch. It waits for as long as
 // a namespace shard, or an index shard for which one has an acquisition, is unavailable.
 func (t *Tracker) WaitUntilAbove(ctx context.Context, epoch core.Epoch) error {
