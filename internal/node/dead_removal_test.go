@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"crypto/sha256"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/node"
 	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
@@ -45,5 +48,29 @@ func TestDeadNodeIsRemovedAfterAForcedRecoveryOnlyIfDeclaredLost(t *testing.T) {
 		_, err := staying.ForceRecovery(t.Context(), []core.NodeID{leaving})
 		require.NoError(t, err)
 		require.NoError(t, staying.RemoveMember(t.Context(), leaving))
+	})
+}
+
+func TestDeadNodeIsNotRemovedWhileTheHoldersOfAFileAreSuspect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := nodetest.Start(t, 6, func(config *node.Config) {
+			config.Balance.LargeClusterHosts, config.DeadTimeout = 5, time.Minute
+		})
+		dead := stopNodes(cluster, 5)[0]
+		time.Sleep(2 * time.Minute)
+		saveFiles(t, cluster.Nodes[0], "a")
+		time.Sleep(5 * time.Second)
+		stored, _, err := cluster.Nodes[0].LocateContent(t.Context(), sha256.Sum256([]byte("a/0")))
+		require.NoError(t, err)
+		var staying *node.Node
+		for index, member := range cluster.Nodes[:5] {
+			if slices.ContainsFunc(stored.Replicas, func(replica core.Location) bool { return replica.Node == member.ID() }) {
+				cluster.StopNode(index)
+			} else {
+				staying = member
+			}
+		}
+		time.Sleep(30 * time.Second)
+		require.ErrorContains(t, staying.RemoveMember(t.Context(), dead), "may hold the last copies")
 	})
 }

@@ -38,10 +38,14 @@ func (n *Node) checkRemovable(ctx context.Context, id core.NodeID) error {
 		return err
 	}
 	// A silent member can have inherited needed blobs only from one that is gone and still listed.
-	for _, former := range n.listGoneMembers() {
-		if err := n.checkBlobsUnlisted(ctx, former); errors.Is(err, core.ErrPrecondition) {
+	members, _ := n.Mirror.ListMembers()
+	for _, former := range members {
+		if !n.isMemberGone(former.ID) {
+			continue
+		}
+		if err := n.checkBlobsUnlisted(ctx, former.ID); errors.Is(err, core.ErrPrecondition) {
 			return fmt.Errorf("%w: node %s does not answer, and its disks may hold needed blobs of node %s; "+
-				"start it, or retry when it is dead", core.ErrPrecondition, id, former)
+				"start it, or retry when it is dead", core.ErrPrecondition, id, former.ID)
 		} else if err != nil {
 			return err
 		}
@@ -60,7 +64,14 @@ func (n *Node) checkContentReadable(ctx context.Context, id core.NodeID) error {
 	if n.Control.IsReclaimSuspended() {
 		return newRefusal("run `dedupvol recover resume` first")
 	}
-	effect, err := index.NewClient(n.Router).EvaluateOutage(ctx, index.Outage{Unavailable: n.listGoneMembers()})
+	var outage index.Outage
+	members, _ := n.Mirror.ListMembers()
+	for _, member := range members {
+		if member.Liveness != core.Alive {
+			outage.Unavailable = append(outage.Unavailable, member.ID)
+		}
+	}
+	effect, err := index.NewClient(n.Router).EvaluateOutage(ctx, outage)
 	if err != nil {
 		return err
 	}
@@ -72,16 +83,6 @@ func (n *Node) checkContentReadable(ctx context.Context, id core.NodeID) error {
 		return newRefusal("retry when repair has ended and `dedupvol fsck` lists no lost_entries")
 	}
 	return nil
-}
-
-func (n *Node) listGoneMembers() (ids []core.NodeID) {
-	members, _ := n.Mirror.ListMembers()
-	for _, member := range members {
-		if n.isMemberGone(member.ID) {
-			ids = append(ids, member.ID)
-		}
-	}
-	return ids
 }
 
 func (n *Node) serveCheckAdoption(ctx context.Context, _ *codec.Empty) (*codec.Empty, error) {

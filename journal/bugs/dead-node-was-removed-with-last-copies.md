@@ -7,7 +7,7 @@ The command answered that it was removed, although the manual says that nothing 
 
 **Cause.** Only a node that answers was asked for such blobs. A dead one was presumed to have lost its disks, which only `declare-lost` states.
 
-**Fix.** A node that does not answer is not removed while reclamation is suspended, the index lists too few blobs of any content outside dead and removed nodes, or
+**Fix.** A node that does not answer is not removed while reclamation is suspended, the index lists too few blobs of any content on nodes that are alive, or
 a probe finds content with a queued repair unreadable. The error names the remedies. The same holds for the ban of a displaced node.
 
 **First version.** It relied on `content_lost` instead of the probe. A model's independent test on real processes removed the node in the 20 s after `fsck`, and after a restart of
@@ -20,4 +20,4 @@ the index leader, in which that is not reported yet.
 **Limit.** Damage that no read, audit or `fsck` has found yet does not delay the removal.
 
 **Tests.** `TestDeadHolderOfInheritedBlobsIsRemovedOnlyAfterTheirReplacement`, `TestDeadNodeIsRemovedAfterAForcedRecoveryOnlyIfDeclaredLost`,
-`TestDeadNodeIsNotRemovedWhileAQueuedRepairHasNoSource`.
+`TestDeadNodeIsNotRemovedWhileTheHoldersOfAFileAreSuspect`, `TestDeadNodeIsNotRemovedWhileAQueuedRepairHasNoSource`.
