@@ -14,4 +14,4 @@ after `--dead-timeout` dead, as it did before whenever a record changed.
 
 **Limit.** The detection takes up to an epoch and 20 s.
 
-**Test.** `TestVoterWithAHungDataDirectoryIsNotReliedOn`.
+**Test.** `TestVoterWithAHungDataDirectoryIsNotReliedOn`. It first failed in 2% of its runs, because `errorfs` injects nothing into a reused log file.

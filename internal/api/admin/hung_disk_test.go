@@ -5,12 +5,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
 	"github.com/wutong-build/dedupvol/internal/node"
 )
+
+// noReuseFS creates each write-ahead log anew, because errorfs injects nothing into a reused file.
+type noReuseFS struct{ vfs.FS }
+
+func (fs noReuseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Remove(oldName); err != nil {
+		return nil, err
+	}
+	return fs.Create(newName, category)
+}
 
 // The node leads no shard, and no control record changes, so nothing else makes its heartbeats wait for the disk.
 func TestVoterWithAHungDataDirectoryIsNotReliedOn(t *testing.T) {
@@ -42,7 +53,7 @@ func TestVoterWithAHungDataDirectoryIsNotReliedOn(t *testing.T) {
 		require.True(t, f.checkStop(stopping).IsOK)
 	}, func(config *node.Config) {
 		if config.Host == "host-2" {
-			config.FS = errorfs.Wrap(config.FS, delaySyncs)
+			config.FS = noReuseFS{errorfs.Wrap(config.FS, delaySyncs)}
 		}
 	})
 }
