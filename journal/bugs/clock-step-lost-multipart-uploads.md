@@ -14,6 +14,9 @@ had only inherited. A lag under 15 minutes was not corrected, and a commit took 
 **Fix.** No front end reads a clock for an expiry. A link command has a lifetime, which the shard adds to a time that a majority of its clocks has not passed.
 An inherited expiry is stored unchanged, and a commit keeps it. Only the shard judges the key of a commit.
 
+**Regression.** While one voter is silent and another clock is ahead, a lifetime starts at that clock. A model's independent test showed that the one-minute claim of a
+crashed push then blocked an immutable tag for a day. A waiting push now deletes a claim whose time is over a minute from the cluster's (`TestTagClaimFromAFastClockBlocksNoLaterPush`).
+
 **Cost.** The lifetime replaces the coordinator's time in the command. Between an upload's expiry and the deletion of its marker, a completion can get 503.
 
 **Tests.** `TestClockStepOfTheCoordinatorChangesNoUploadLifetime`, `TestWrongClockOfTheFrontEndChangesNoUploadLifetime`,

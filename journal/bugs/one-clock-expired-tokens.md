@@ -12,8 +12,7 @@ a token that was valid on every node.
 
 **Cost.** One query after a start, and one every 5 s while the node checks tokens or its clock is wrong. After all clocks are stepped, tokens follow within about 10 s.
 
-**Limits.** A node that no namespace shard has answered since its start has only its own clock. That clock also still
-judges an S3 signature in a header, within its 15 minutes.
+**Limits.** A node that no namespace shard has answered since its start has only its own clock.
 
 **Further find.** A clock that was wrong by 10 minutes accepted expired presigned URLs, and refused valid ones and unexpired idempotency keys.
 A URL now expires by the same time as tokens. So does a key

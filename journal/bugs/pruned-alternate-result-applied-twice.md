@@ -12,6 +12,10 @@ if the results under its own expiry were pruned. The first attempt's had gone 30
 **Rejected.** The same rule for all commands would fail first attempts of long uploads, whose other expiry can be only 15 minutes away. An attempt that says
 `attempt=1` is therefore exempt. The script that found the bug sent that header in its retry too, and now sends `attempt=2`, as SDKs do.
 
+**Regression.** A model's independent test of this fix found that a node 20 minutes behind refused retries. It had judged signatures by its own clock, so an SDK
+adopted that time for its second attempt, whose other expiry had then passed. Signatures, and the `Date` of a node with a wrong clock, now follow the cluster's time
+(`TestSignedHeaderIsJudgedByTheClusterTime`). The first attempt therefore succeeds. A request that is signed with the slow node's time, as in the tester's script, gets `RequestTimeTooSkewed`.
+
 **Cost.** One field in each command. With correct clocks, a retry that takes over 15 minutes from its signature can get 503, and is then repeated.
 
 **Tests.** `TestRetryIsRefusedOnceTheAlternateResultIsPruned`, and `TestSlowRetryIsRefusedAfterTheAlternateExpiry` for a slow retry under correct clocks.

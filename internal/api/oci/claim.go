@@ -94,10 +94,10 @@ func (c *call) listRecentClaims(ctx context.Context) (map[string]string, error) 
 	})
 	claims := map[string]string{}
 	for _, marker := range listing.Files {
-		if len(claims) == maxClaimsPerUpload || c.volume.EstimateMaxAge(marker.Modified) > claimMarkerLifetime {
-			break
+		// An outdated marker can be the first, if a fast clock has dated it.
+		if len(claims) < maxClaimsPerUpload && c.volume.EstimateMaxAge(marker.Modified) <= claimMarkerLifetime {
+			claims[path.Base(string(marker.Path))] = marker.Attributes.Metadata[keyClaimant]
 		}
-		claims[path.Base(string(marker.Path))] = marker.Attributes.Metadata[keyClaimant]
 	}
 	return claims, err
 }

@@ -69,6 +69,15 @@ func (r repository) runWithTagClaims(
 	return err
 }
 
+// deleteOutdatedClaim does not wait for the claim's expiry, which is late if a fast clock could not be outvoted.
+func (r repository) deleteOutdatedClaim(ctx context.Context, claimPath core.Path) error {
+	claim, err := r.volume.Stat(ctx, claimPath)
+	if err != nil || r.volume.EstimateMaxAge(claim.Modified) <= tagClaimLifetime {
+		return api.IgnoreNotFound(err)
+	}
+	return r.deleteIfCurrent(ctx, claim)
+}
+
 // claimTag waits until it holds the claim on tag or the tag can no longer change. It returns the claim, if it has
 // taken it, and the tag, if it exists.
 func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile core.File, _ error) {
@@ -87,6 +96,9 @@ func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile co
 		mayChange := errors.Is(err, core.ErrNotFound) || tagFile.Path.IsSignatureTag()
 		if !isHeldByOther || !mayChange {
 			return claim, tagFile, api.IgnoreNotFound(err)
+		}
+		if err := r.deleteOutdatedClaim(ctx, claimPath); err != nil {
+			return core.File{}, core.File{}, err
 		}
 		if !core.Sleep(ctx, tagClaimPollInterval) {
 			break

@@ -22,12 +22,15 @@ import (
 // statePrefix starts every hidden path of this package.
 const statePrefix = core.HiddenPrefix + "s3/"
 
+// maxDateError is the error of the local clock up to which net/http dates a response.
+const maxDateError = time.Minute
+
 // Config holds the dependencies of the handler. All but ReadClusterTime are required.
 type Config struct {
 	Volume api.Volume
 	Tokens auth.TokenSource
 	Logger *slog.Logger
-	// ReadClusterTime, if not nil, replaces the local clock for presigned URLs and the IDs of uploads.
+	// ReadClusterTime, if not nil, replaces the local clock for signatures and the IDs of uploads.
 	ReadClusterTime core.WallClock
 }
 
@@ -68,13 +71,14 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// readSignatureClock returns the time with which the request's signature is compared. SDKs adjust the time of a signed
-// header to the Date of a response, which is from the local clock.
+// readSignatureClock returns the time with which the request's signature is compared. If the local clock is wrong, it
+// also sets the response's Date, to which SDKs adjust their later signatures.
 func (c *call) readSignatureClock() time.Time {
-	if c.query.Has("X-Amz-Algorithm") {
-		return c.ReadClusterTime()
+	now := c.ReadClusterTime()
+	if time.Since(now).Abs() > maxDateError {
+		c.writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
 	}
-	return time.Now()
+	return now
 }
 
 // serveRequest returns an error only if no response was sent, as do the operations.

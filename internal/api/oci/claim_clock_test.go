@@ -1,0 +1,35 @@
+package oci
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
+)
+
+func TestTagClaimFromAFastClockBlocksNoLaterPush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		cluster := nodetest.Start(t, 3, func(config *node.Config) {
+			config.Clock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		})
+		r := repository{cluster.Nodes[0].Volume, "app"}
+		offset.Store(int64(24 * time.Hour))
+		abandoned, _, err := r.claimTag(t.Context(), "v1")
+		require.NoError(t, err)
+		_, _, err = r.claimTag(t.Context(), "v1")
+		require.ErrorContains(t, err, "another push")
+
+		offset.Store(0)
+		time.Sleep(tagClaimLifetime)
+		claim, _, err := r.claimTag(t.Context(), "v1")
+		require.NoError(t, err)
+		require.NotZero(t, claim.Ref)
+		require.NotEqual(t, abandoned.Ref, claim.Ref)
+	})
+}
