@@ -16,6 +16,7 @@ An inherited expiry is stored unchanged, and a commit keeps it. Only the shard j
 
 **Regression.** While one voter is silent and another clock is ahead, a lifetime starts at that clock. A model's independent test showed that the one-minute claim of a
 crashed push then blocked an immutable tag for a day. A waiting push now deletes a claim whose time is over a minute from the cluster's (`TestTagClaimFromAFastClockBlocksNoLaterPush`).
+Such a marker of a `HEAD` also hid the client's later ones, so that its uploads renewed no claim. It is now skipped (`TestClaimMarkerFromAFastClockHidesNoLaterOne`).
 
 **Cost.** The lifetime replaces the coordinator's time in the command. Between an upload's expiry and the deletion of its marker, a completion can get 503.
 
