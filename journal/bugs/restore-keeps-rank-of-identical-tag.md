@@ -6,13 +6,16 @@
   `--keep-last` there ranked it by its earlier save, and could delete it although it is the backup's newest.
 - **Cause:** A restore did not write what the cluster had in the same version.
 - **Fix:** The item gets [the later of both ranks](../../docs/internals/policies.md#ranks-after-a-restore), by a write that is conditional on
-  its version. For files that is `POST /v1/rank`. A backup without times adds its estimate to the tag's exact time, and the namespace
+  its version. For files that is `POST /v1/rank`. A tag keeps its exact time and adds the backup's as an estimate, and the namespace
   compares two tags by their digests alone, so that this needs no trash entry and works under immutability.
 - **Cost:** One push of a manifest for each tag that the cluster has, and one request for each file that the backup has a later save of.
-  Up to N more tags stay after the restore of a backup without times.
+  Up to N more tags stay for each source of estimates. Two scripts of the independent tests expected exactly N, and find those and more.
 - **Failed attempts:** Pushing each identical tag with `--overwrite` cleared its mark of a restore from the trash, so a repeated
   `trash restore -r --overwrite` moved it again, and nodes of disk format 3 ranked it as the newest. Replacing an exact time with an estimate
   was rejected: the backup's order would displace a tag that the standby itself had pushed later.
-- **Limits:** A backup without times has no order of untagged images. An immutable file keeps its rank, as in an identical save.
+  A second independent test found three regressions of the next version. It raised the exact time, so a standby's late copies of old tags
+  displaced the primary's newest; it skipped the write for an equal rank, and so the new age; and it took another digest of the same bytes
+  for a concurrent push (`identical_tag_test.go`).
+- **Limits:** A late copy of a file or an untagged image counts as a save of it. A backup without times has no order of untagged images. An immutable file keeps its rank, as in an identical save.
 - **Tests:** `repushed_tag_test.go`, `TestRaiseOfATagsRankKeepsAConcurrentPush`, and `TestRestoresMatchModel`, whose backups now have
   repeated saves, and which compares the listed times with the true order in each round.

@@ -78,7 +78,7 @@ func (r repository) deleteTag(ctx context.Context, tag string) error {
 }
 
 // putTag writes tag. A restore, which has a modification time, never lowers the rank of the current tag. That of a
-// backup leaves a tag of the same manifest as it is, apart from a higher rank.
+// backup leaves a tag of the same manifest as it is, apart from a new age and a later estimate.
 func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 	successor := digest.Digest(tag.Attributes.Metadata[keyDigest])
 	isFromBackup := tag.Modified != 0 && !g.manifest.isFromTrash
@@ -87,18 +87,15 @@ func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 		if err != nil {
 			return err
 		}
-		target, currentRank := tag, parseTagRank(current.Modified, current.Attributes.Metadata)
-		rank := currentRank.merge(parseTagRank(tag.Modified, tag.Attributes.Metadata))
-		if tag.Modified != 0 {
-			rank.amendTarget(&target)
-		}
-		isIdentical := getDigest(current) == successor
+		target, restored := tag, parseTagRank(tag.Modified, tag.Attributes.Metadata)
+		isIdentical, rank := getDigest(current) == successor, parseTagRank(current.Modified, current.Attributes.Metadata)
 		if isFromBackup && isIdentical {
-			if rank == currentRank {
-				return nil
-			}
+			restored = rank.qualifyRepeatedPush(restored)
 			target.Precondition = core.Precondition{Ref: current.Ref}
 			keepTrashMark(&target, current)
+		}
+		if tag.Modified != 0 {
+			rank.merge(restored).amendTarget(&target)
 		}
 		_, err = api.SaveMarker(ctx, g.volume, target)
 		mayRetry := isFromBackup && (isIdentical || current.Path == "")

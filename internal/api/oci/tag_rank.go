@@ -8,13 +8,17 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
+// laterPushSource is the source of a backup's time for a tag that the repository already has. That time is no exact
+// one, because the backup's cluster may have received the tag as a copy, long after its push.
+const laterPushSource = "later-push"
+
 // tagRank holds the times by which core.Policy.KeepLastCount orders a tag. The tag is kept if either makes it one of
 // the newest. At least one is nonzero.
 type tagRank struct {
 	// exact is the time of the last push that is known.
 	exact core.Timestamp
-	// estimate is an upper bound for a later push, which a backup without times may have. Only the estimates of one
-	// source are in the order of the pushes.
+	// estimate is an upper bound for a later push, which a backup may have. Only the estimates of one source are in
+	// the order of the pushes.
 	estimate core.Timestamp
 	source   string
 }
@@ -41,6 +45,15 @@ func (r tagRank) amendTarget(tag *volume.Target) {
 		}
 	}
 	tag.Modified, tag.Attributes.Metadata = cmp.Or(r.exact, r.estimate), metadata
+}
+
+// qualifyRepeatedPush returns what restored, a backup's rank for the same tag and manifest, adds to r. Its exact time
+// becomes an estimate of laterPushSource, unless r has only an upper bound, which that time is within.
+func (r tagRank) qualifyRepeatedPush(restored tagRank) tagRank {
+	if restored.exact == 0 || r.exact == 0 && restored.exact <= r.estimate && r.source != laterPushSource {
+		return restored
+	}
+	return tagRank{estimate: restored.exact, source: laterPushSource}
 }
 
 // merge returns the later exact time and the later estimate of both ranks. It drops an estimate that the exact time

@@ -30,7 +30,8 @@ func TestRaiseOfATagsRankKeepsAConcurrentPush(t *testing.T) {
 				image.requireContent(url, pushed.manifest)
 				require.Greater(t, tag.Modified, core.NewTimestamp(start))
 			} else {
-				require.Equal(t, core.NewTimestamp(start.Add(-time.Hour).Truncate(time.Second)), tag.Modified)
+				expected := core.NewTimestamp(start.Add(-time.Hour).Truncate(time.Second))
+				require.Equal(t, expected, parseTagRank(tag.Modified, tag.Attributes.Metadata).estimate)
 			}
 			return interrupted, writeIndex == 0
 		})

@@ -77,7 +77,7 @@ func (m *restoreModel) compareRanks() {
 	for name, rank := range ranks {
 		latest := cmp.Or(rank.estimate, rank.exact)
 		require.Less(m.t, m.items[name].ranked.Sub(latest), 5*time.Millisecond, "%s ranks before its last save", name)
-		if rank.source != "" {
+		if rank.source != "" && rank.source != "later-push" {
 			started, err := time.Parse(time.RFC3339, rank.source)
 			require.NoError(m.t, err)
 			require.False(m.t, rank.estimate.After(started), name)

@@ -170,7 +170,7 @@ func TestRaiseOfARankKeepsAConcurrentWrite(t *testing.T) {
 			cluster.saveSpacedFiles("deleted", "overwritten", "saved-again")
 		}
 		summary, start := primary.createBackup(options), time.Now()
-		standby.withInterceptor(func(_ http.ResponseWriter, r *http.Request) bool {
+		intercepted := standby.withInterceptor(func(_ http.ResponseWriter, r *http.Request) bool {
 			switch path := r.URL.Query().Get("path"); {
 			case r.URL.Query().Has("tag"):
 				standby.pushImage("new", "moved", "new")
@@ -182,7 +182,9 @@ func TestRaiseOfARankKeepsAConcurrentWrite(t *testing.T) {
 				standby.saveSpacedFiles("saved-again")
 			}
 			return false
-		}).restoreSummary(summary, options, RestoreMode{Overwrites: true})
+		})
+		_, err := Restore(t.Context(), intercepted.remote, summary, options, RestoreMode{})
+		require.ErrorContains(t, err, "left out 1 items") // the tag
 		require.Equal(t, standby.readManifest("new"), standby.readManifest("moved"))
 		files := standby.readState().files
 		require.Len(t, files, 3)

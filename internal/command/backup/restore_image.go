@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,15 +30,14 @@ func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
 }
 
 // restoreTag also pushes a tag that the cluster has, because the backup may have a later push of it. The registry then
-// only raises its rank.
+// only restarts its age and raises its rank.
 func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
-	isStored := false
 	if existing, err := r.remote.GetManifest(ctx, tag.Repository, tag.Name); err == nil {
 		_ = existing.Close()
-		switch isStored = existing.SHA256 == tag.SHA256; {
-		case isStored && !r.canRaiseRanks:
+		switch isIdentical := existing.SHA256 == tag.SHA256; {
+		case isIdentical && !r.canRaiseRanks:
 			return nil
-		case !isStored && !r.mode.Overwrites:
+		case !isIdentical && !r.mode.Overwrites:
 			return errDiffers
 		}
 	} else if ignoreAbsence(err) != nil {
@@ -51,21 +49,20 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 	}
 	manifest := client.Manifest{
 		Digest: tag.Digest, MediaType: tag.MediaType, Data: data, AbsentChildren: tag.AbsentChildren,
-		Modified: cmp.Or(tag.EstimatedTime, tag.Modified), EstimateSource: tag.EstimateSource,
-		KeepsExistingTags: isStored || !r.mode.Overwrites,
+		Modified: tag.Modified, KeepsExistingTags: !r.mode.Overwrites,
+	}
+	if tag.EstimatedTime.IsZero() {
+		manifest.EstimateSource = tag.EstimateSource
 	}
 	err = r.remote.PutManifest(ctx, tag.Repository, manifest, tag.Name)
-	if err == nil && !tag.EstimatedTime.IsZero() && r.canRaiseRanks { // The tag has an exact time too.
-		isStored, manifest.Modified, manifest.EstimateSource, manifest.KeepsExistingTags = true, tag.Modified, "", true
+	if err == nil && !tag.EstimatedTime.IsZero() && r.canRaiseRanks { // The tag has both times.
+		manifest.Modified, manifest.EstimateSource = tag.EstimatedTime, tag.EstimateSource
 		err = r.remote.PutManifest(ctx, tag.Repository, manifest, tag.Name)
 	}
-	switch {
-	case !errors.Is(err, client.ErrPrecondition):
-		return err
-	case isStored: // A push has moved the tag since it had the backup's version.
-		return nil
+	if errors.Is(err, client.ErrPrecondition) {
+		return errDiffers
 	}
-	return errDiffers
+	return err
 }
 
 // assignMissingTimes gives the images and tags of an old backup the latest times that they can have had. An image
