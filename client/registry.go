@@ -26,7 +26,8 @@ type Manifest struct {
 	// EstimateSource, if not empty, means that Modified is only an upper bound for the tags, and names its origin in
 	// at most 64 bytes. The tags then displace only others with the same EstimateSource.
 	EstimateSource string
-	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest.
+	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest. Without
+	// tags, it keeps the rank of a stored manifest.
 	KeepsExistingTags bool
 	// AbsentChildren are digests that an index may list although the repository lacks them.
 	AbsentChildren []string

@@ -1,4 +1,4 @@
-# A restore kept the earlier rank of an identical tag, image or file
+# A restore kept the earlier rank of an identical tag, image or file (partly fixed)
 
 - **Found by:** A model's independent test of the fixes to restores, for tags. Files and untagged images followed from the code, and
   reproduced. The release of disk format 3 behaves the same.
@@ -16,6 +16,8 @@
   A second independent test found three regressions of the next version. It raised the exact time, so a standby's late copies of old tags
   displaced the primary's newest; it skipped the write for an equal rank, and so the new age; and it took another digest of the same bytes
   for a concurrent push (`identical_tag_test.go`).
-- **Limits:** A late copy of a file or an untagged image counts as a save of it. A backup without times has no order of untagged images. An immutable file keeps its rank, as in an identical save.
+- **Open:** A file or an untagged image is raised only with `--overwrite`. It has one rank, so raising a late copy deleted data that were in no
+  backup, which is worse. `TestRestoreWithoutOverwriteKeepsTheBackupsNewestFile` is expected to fail.
+- **Limits:** A backup without times has no order of untagged images. An immutable file keeps its rank, as in an identical save.
 - **Tests:** `repushed_tag_test.go`, `TestRaiseOfATagsRankKeepsAConcurrentPush`, and `TestRestoresMatchModel`, whose backups now have
   repeated saves, and which compares the listed times with the true order in each round.

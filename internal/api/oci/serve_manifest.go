@@ -165,7 +165,7 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	case m.restoredTime == 0:
 		m.referrerMark = neverTaggedMark
 	default:
-		m.hasExactTime = m.referrerMark != ""
+		m.mayRaiseRank = m.referrerMark != "" && !api.ParsePrecondition(c.request.Header).MustNotExist
 	}
 	targets, err := c.buildTagTargets(ctx, tags, m)
 	if err != nil {

@@ -206,7 +206,8 @@ func (m *restoreModel) restoreBackup(index int) {
 	for _, name := range names {
 		switch current, exists := m.items[name]; {
 		case current.content == backup.items[name].content:
-			if later := backup.items[name]; later.ranked.After(current.ranked) && !later.isUndated {
+			if later := backup.items[name]; later.ranked.After(current.ranked) && !later.isUndated &&
+				(mode.Overwrites || isTagName(name)) {
 				current.ranked, m.raisedCount = later.ranked, m.raisedCount+1
 				m.items[name] = current
 			}

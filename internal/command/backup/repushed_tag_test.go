@@ -113,7 +113,7 @@ func TestRestoreRaisesTheRankOfAnIdenticalUntaggedImage(t *testing.T) {
 			time.Sleep(time.Second)
 			primary.pushImage(config)
 		}
-		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
 		standby.listKeptTags("1&untagged=true")
 		require.Equal(t, map[string][]string{newest: nil}, standby.readState().tagsByDigest)
 	})
@@ -127,7 +127,7 @@ func TestRestoreRaisesTheRankOfAnIdenticalFile(t *testing.T) {
 		require.NoError(t, err)
 		primary.saveSpacedFiles("stable", "v1", "stable")
 		writer := standby.connectInMemory(standby.CreateToken(auth.Read|auth.Write, "team/"))
-		writer.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		writer.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
 		standby.listKeptTags("1")
 		files := standby.readState().files
 		require.Equal(t, []string{"team/stable", "team/v1"}, listFilePaths(files))
@@ -166,26 +166,21 @@ func TestOverwritingRestoreKeepsTheTrashMarkOfAnIdenticalTag(t *testing.T) {
 func TestRaiseOfARankKeepsAConcurrentWrite(t *testing.T) {
 	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
 		for _, cluster := range []testCluster{standby, primary} {
-			cluster.pushSpacedImages("moved")
 			cluster.saveSpacedFiles("deleted", "overwritten", "saved-again")
 		}
 		summary, start := primary.createBackup(options), time.Now()
 		intercepted := standby.withInterceptor(func(_ http.ResponseWriter, r *http.Request) bool {
-			switch path := r.URL.Query().Get("path"); {
-			case r.URL.Query().Has("tag"):
-				standby.pushImage("new", "moved", "new")
-			case path == "team/deleted":
+			switch path := r.URL.Query().Get("path"); path {
+			case "team/deleted":
 				standby.deleteResources("/v1/files/" + path)
-			case path == "team/overwritten":
+			case "team/overwritten":
 				standby.saveFile(path, "new")
-			case path == "team/saved-again":
+			case "team/saved-again":
 				standby.saveSpacedFiles("saved-again")
 			}
 			return false
 		})
-		_, err := Restore(t.Context(), intercepted.remote, summary, options, RestoreMode{})
-		require.ErrorContains(t, err, "left out 1 items") // the tag
-		require.Equal(t, standby.readManifest("new"), standby.readManifest("moved"))
+		intercepted.restoreSummary(summary, options, RestoreMode{Overwrites: true})
 		files := standby.readState().files
 		require.Len(t, files, 3)
 		require.Equal(t, primary.readState().files[0], files[0])

@@ -120,12 +120,13 @@ func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, s
 	return lastErr
 }
 
-// raiseRank gives the identical file existing the rank of file, if the backup has a later save of it.
+// raiseRank gives the identical file existing the rank of file, if the backup has a later save of it. That may be
+// a late copy, which would displace files that the backup lacks, so it needs RestoreMode.Overwrites.
 func (r *restorer) raiseRank(ctx context.Context, existing, file *client.File) error {
 	rank := cmp.Or(file.RankTime, file.Modified)
 	// An old backup lacks RankTime, so only an equal Modified shows that it has the same save.
 	isLater := rank.After(cmp.Or(existing.RankTime, existing.Modified)) && !file.Modified.Equal(existing.Modified)
-	if !isLater || !r.canRaiseRanks {
+	if !isLater || !r.mode.Overwrites || !r.canRaiseRanks {
 		return nil
 	}
 	err := r.remote.RaiseRank(ctx, file.Path, file.SHA256, rank)

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wutong-build/dedupvol/internal/testsupport/knownbug"
+)
+
+func TestLaterCopiesOfIdenticalFilesAndImagesDisplaceNothing(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		primary.pushImage("copied")
+		primary.saveSpacedFiles("latest", "copied", "created-last")
+		newest := primary.pushImage("newest").Digest.String()
+		primary.saveSpacedFiles("latest")
+		standby.pushImage("copied")
+		standby.saveSpacedFiles("copied")
+		primary.restoreSummary(standby.createBackup(options), options, RestoreMode{})
+		primary.listKeptTags("1&untagged=true")
+		assert.Contains(t, primary.readState().tagsByDigest, newest)
+		primary.listKeptTags("1")
+		assert.Contains(t, listFilePaths(primary.readState().files), "team/latest")
+	})
+}
+
+func TestRestoreWithoutOverwriteKeepsTheBackupsNewestFile(t *testing.T) {
+	var violation error
+	runWithStandby(t, func(_ *testing.T, primary, standby testCluster, options Options) {
+		standby.saveFile("team/stable", "stable")
+		time.Sleep(time.Second)
+		primary.saveSpacedFiles("v1", "stable")
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		standby.listKeptTags("1")
+		if paths := listFilePaths(standby.readState().files); !slices.Contains(paths, "team/stable") {
+			violation = fmt.Errorf("keep_last=1 has kept %v, expected the backup's newest file, team/stable", paths)
+		}
+	})
+	knownbug.Expect(t, violation)
+}
