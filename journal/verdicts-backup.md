@@ -19,6 +19,8 @@
 | A restore without policies suspends nothing | True, and unchanged | By the code. Without `admin` no rule can be read or set, and `--no-policies` asks for none. The cluster's rule then applies a whole age after the restore, as after a save. |
 | Nodes of disk format 3 suspend nothing | True for one case, and unchanged | By the code. They count each absent rule of the backup as removed, so those are suspended. A rule that an old prefix backup did not record is known to neither side. |
 | `trash restore` refuses an index of disk format 1 whose child was deleted before it | True, and unchanged | By the code. The trash does not record which children an index lacked, so this equals a child that has expired there. Accepting both would return an incomplete index as restored. The refusal names the child. |
+| A restore that outlasts a rule's age reports tags as damaged in the backup | Not examined | An independent test saw it. The tag is reported and the exit status is 1, but the message names a wrong cause. |
+| Concurrent `POST /v1/rank` with a future time get 503 | True, and unchanged | By the code. No write reaches that time, so each request rewrites the file, and can lose eight times. The client repeats it. |
 | `X-Restore-Modified` lets a writer weaken a policy | Refuted | See below. |
 
 ## Times that a writer chooses

@@ -67,3 +67,11 @@ func TestBlobOfADisconnectedClientLeavesNoChunk(t *testing.T) {
 		return interrupted, isStored
 	})
 }
+
+func TestDisconnectedClientLeavesNoClaimOnAnImmutableTag(t *testing.T) {
+	runWithImage(t, func(t *testing.T, image testImage) {
+		image.setProtection(core.Policy{IsImmutable: true})
+		image.abandonPut(0, "/v2/app/manifests/latest", image.manifest)
+		require.Equal(t, 201, image.pushManifest())
+	})
+}

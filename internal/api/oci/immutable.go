@@ -83,7 +83,9 @@ func (r repository) deleteOutdatedClaim(ctx context.Context, claimPath core.Path
 func (r repository) claimTag(ctx context.Context, tag string) (claim, tagFile core.File, _ error) {
 	claimPath := r.joinPath("claims", "tags", tag)
 	for deadline := time.Now().Add(tagClaimTimeout); time.Now().Before(deadline); {
-		claim, err := r.putExpiringPlaceholder(ctx, claimPath, core.Precondition{MustNotExist: true}, tagClaimLifetime)
+		// A canceled save could apply without an answer, and nothing would release that claim.
+		claim, err := r.putExpiringPlaceholder(context.WithoutCancel(ctx), claimPath,
+			core.Precondition{MustNotExist: true}, tagClaimLifetime)
 		isHeldByOther := errors.Is(err, core.ErrPrecondition)
 		if err != nil && !isHeldByOther {
 			return core.File{}, core.File{}, err

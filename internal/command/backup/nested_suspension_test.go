@@ -38,3 +38,16 @@ func TestEachRestoreOfAnOldBackupReportsItsSuspension(t *testing.T) {
 		require.Regexp(t, `"team/a/1/".*"team/a/".*retention is suspended`, warnings.String())
 	}
 }
+
+func TestRuleBelowASuspensionIsComparedWithARestoredRuleAboveIt(t *testing.T) {
+	source, cluster := startCluster(t), startCluster(t)
+	source.saveFile("team/a/b/c/file", "1")
+	source.setPolicies("retention?prefix=team/a/b/c/&max_age=6h", "retention?prefix=team/a/&max_age=2h")
+	options, _ := newOptions(directoryStore{t.TempDir()})
+	summary := source.createBackup(options)
+	cluster.setPolicies("retention?prefix=team/&max_age=20h", "retention?prefix=team/a/b/&max_age=100y&files_only=true",
+		"retention?prefix=team/a/b/c/&max_age=6h")
+	cluster.deleteResources("/v1/retention?prefix=team/a/b/c/")
+	cluster.restoreSummary(summary, options, RestoreMode{})
+	require.Contains(t, cluster.listRules(), "team/a/b/c/ 100y")
+}

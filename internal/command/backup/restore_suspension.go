@@ -40,9 +40,9 @@ func (plan *policyPlan) needsSuspension(p plannedPolicy) bool {
 	})
 }
 
-// mayEnclose reports whether outer, once it is set, is closer to rule than any enclosing rule of the cluster.
+// mayEnclose reports whether outer, once it is set, is closer to rule than any of listLastingRules.
 func (plan *policyPlan) mayEnclose(outer, rule policy) bool {
-	enclosing := findEnclosing(plan.existing[ruleKind], rule, "max_age")
+	enclosing := findEnclosing(plan.listLastingRules(), rule, "max_age")
 	return !rule.hasSamePrefix(outer) && strings.HasPrefix(rule.getPrefix(), outer.getPrefix()) &&
 		strings.HasPrefix(outer.getPrefix(), enclosing.getPrefix())
 }
