@@ -17,6 +17,8 @@ All are a model's. Those without a test come from reading the code.
 | A `put -r` of 3.7 MiB [failed after a minute](client-failover.md), with 43 MiB on disk | Not reproduced: 8 of 8 such trees were saved in 5 to 14 s while each of three nodes was paused 85% of the time. All eight together took 21 MiB. Slowness and surplus blobs are the symptoms of duplicates that each sealed their own, which [is fixed](../docs/internals/architecture.md#claims). |
 | The history checker saw a quota exceeded by 0.3% | Within the promise. Its clients use all nodes, and it warns of any excess. That record is gone, but a new run showed 1.4%, or 4,278 bytes. Just before an outage of the shard, three nodes had accepted saves within 0.14 s, one of them of 57,386 bytes. |
 | A repeated `rclone copy` into an immutable prefix gets 409 | Within the promise. Unchanged files succeeded with rclone, also with `--ignore-times`. After a `touch`, or over a tree of `put -r`, rclone sets `x-amz-meta-mtime` by a copy of the object onto itself. That changes metadata, and a 200 would acknowledge a value that no read returns. `--checksum` skips that copy. |
+| `s3cmd del -r` exits with 0 and keeps a key that has a line feed | A bug of s3cmd 2.4.0. The listing has the whole key, but the pattern of its `S3UriS3` ends at a line feed. It therefore asks to delete the key's first line, which a server cannot tell from a request for that other key. |
+| `put -r` beyond a quota reports "outcome unknown: quota exceeded" while a shard is down | True, though cautious. After an attempt that may have applied, the client marks every refusal but a failed condition or an absent path. It cannot tell whether a 507 is the result of all attempts. |
 
 ## Tests that had never failed
 
