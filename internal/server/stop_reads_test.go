@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGracefulStopRecordsDeferredReads(t *testing.T) {
+func TestReadCountsAlthoughItsNodeStopsAfterIt(t *testing.T) {
 	runPolicyTest(t, func(t *testing.T, f policyFixture) {
 		f.root.requireSuccess("PUT /v1/retention?prefix=team/&max_age=30s&since_read=true", "")
 		f.team.requireSuccess("PUT /v1/files/team/a", "1")

@@ -6,4 +6,4 @@
 - **Fix:** A stop flushes the queue at its start, while a cluster that stops as a whole still has quorums, and after the
   last request.
 - **Later:** [No read is deferred any more](cut-off-node-lost-a-read.md), so the flush is gone.
-- **Tests:** `TestGracefulStopRecordsDeferredReads`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`.
+- **Tests:** `TestReadCountsAlthoughItsNodeStopsAfterIt`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`.

@@ -12,7 +12,11 @@ of a command instead of 2 s, so that slow writes delay reads and do not fail the
 
 **Rejected.** To answer after a failed record, and retry later, would still lose the reads that are in progress when a partition begins.
 
-**Cost.** Under such a rule, a file's first read in each tenth of the age, or each hour if that is less, waits for one write to the log, and gets 503 without it.
-Other reads are unchanged.
+**Regressions.** A model's independent test of this fix found two. Each concurrent reader of one file sent its own record, so with commits of 150 ms about half of
+5,000 readers got 503. They now share one for each node. And a last use in the future, from a fast clock, made every read a write that changed nothing. It now needs no record.
 
-**Tests.** `TestReadCountsAlthoughItsNodeIsCutOffAfterIt`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`.
+**Cost.** Under such a rule, a file's first read in each tenth of the age, or each hour if that is less, waits for one write to the log, and gets 503 without it.
+On three nodes of a busy machine, such a read of 1 kB took 4.1 to 4.9 ms at the median instead of 0.9 to 1.5 ms. Other reads are unchanged.
+
+**Tests.** `TestReadCountsAlthoughItsNodeIsCutOffAfterIt`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`, `TestConcurrentReadersOfAFileShareARecord`,
+`TestFileWithAFutureLastUseNeedsNoRecord`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -30,8 +31,11 @@ func (v *Volume) RecordRead(ctx context.Context, file core.File) error {
 // needsReadRecord reports whether the rule of file counts reads, and its last use is older than their resolution.
 func (v *Volume) needsReadRecord(ctx context.Context, file *core.File) bool {
 	rule := v.config.ListPolicies().FindRetention(file.Path)
-	return rule != nil && rule.IsSinceRead && ctx.Value(keepLastReadKey{}) == nil &&
-		v.EstimateMaxAge(file.GetLastUse()) >= rule.GetReadResolution()
+	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
+		return false
+	}
+	_, latest := v.config.Router.EstimateTime()
+	return latest >= file.GetLastUse().Add(rule.GetReadResolution()) // No record would change a future last use.
 }
 
 // EstimateMaxAge returns at least the time since storedTime, which is from a link that the caller has just read. It uses
@@ -41,11 +45,72 @@ func (v *Volume) EstimateMaxAge(storedTime core.Timestamp) time.Duration {
 	return latest.Time().Sub(storedTime.Time()).Abs()
 }
 
-// sendReads returns core.ErrNotFound for each absent path, and core.ErrUnavailable after any other failure.
+// readRecord is a command that records a read. err is set before done is closed.
+type readRecord struct {
+	sentAt time.Time
+	done   chan struct{}
+	err    error
+}
+
+// readRecordTable has the newest record in progress of each path. It is safe for concurrent use.
+type readRecordTable struct {
+	mu      sync.Mutex
+	records map[core.Path]*readRecord
+}
+
+// joinRecord returns the record of path if that is younger than maxAge, or else a new one, which the caller must finish.
+func (t *readRecordTable) joinRecord(path core.Path, maxAge time.Duration) (_ *readRecord, isNew bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if record := t.records[path]; record != nil && time.Since(record.sentAt) < maxAge {
+		return record, false
+	}
+	if t.records == nil {
+		t.records = map[core.Path]*readRecord{}
+	}
+	t.records[path] = &readRecord{sentAt: time.Now(), done: make(chan struct{})}
+	return t.records[path], true
+}
+
+func (t *readRecordTable) finishRecord(path core.Path, record *readRecord, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.records[path] == record {
+		delete(t.records, path)
+	}
+	record.err = err
+	close(record.done)
+}
+
+// sendReads returns core.ErrNotFound for each absent path, and core.ErrUnavailable after any other failure. The readers
+// of a path share a record that was sent within the resolution of its rule, by which every file lives longer.
 func (v *Volume) sendReads(ctx context.Context, paths []core.Path) []error {
-	errs := v.namespace.RecordReads(ctx, paths)
-	for index, err := range errs {
-		if err != nil && !errors.Is(err, core.ErrNotFound) {
+	policies := v.config.ListPolicies()
+	records, isOwn := make([]*readRecord, len(paths)), make([]bool, len(paths))
+	var ownPaths []core.Path
+	var ownRecords []*readRecord
+	for index, path := range paths {
+		var resolution time.Duration
+		if rule := policies.FindRetention(path); rule != nil {
+			resolution = rule.GetReadResolution()
+		}
+		if records[index], isOwn[index] = v.readRecords.joinRecord(path, resolution); isOwn[index] {
+			ownPaths, ownRecords = append(ownPaths, path), append(ownRecords, records[index])
+		}
+	}
+	if len(ownPaths) > 0 { // Other readers wait for these records, even if this one disconnects.
+		for rank, err := range v.namespace.RecordReads(context.WithoutCancel(ctx), ownPaths) {
+			v.readRecords.finishRecord(ownPaths[rank], ownRecords[rank], err)
+		}
+	}
+	errs := make([]error, len(paths))
+	for index, record := range records {
+		<-record.done
+		err := record.err
+		if !isOwn[index] && errors.Is(err, core.ErrNotFound) { // The path may have been saved again since.
+			err = v.namespace.RecordReads(ctx, paths[index:index+1])[0]
+		}
+		if errs[index] = err; err != nil && !errors.Is(err, core.ErrNotFound) {
 			errs[index] = fmt.Errorf("%w: record the read of %q for retention: %s",
 				core.ErrUnavailable, paths[index].GetDisplayName(), err.Error())
 		}

@@ -50,6 +50,8 @@ type Volume struct {
 	// entries holds past answers of the index. A read verifies their replicas, and a link their epoch.
 	entries *lru.Cache[core.Fingerprint, index.Entry]
 	turns   turnTable
+	// readRecords lets concurrent reads of a path share one record.
+	readRecords readRecordTable
 	// The refusals of saves and of deletes have separate budgets, so that a flood of saves fails no delete.
 	saveRefusals, shortDeleteRefusals, longDeleteRefusals refusalBudget
 	// These queues hold the operations that wait for their next call.
