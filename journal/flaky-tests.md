@@ -35,6 +35,13 @@ These tests had a race in their set-up. They keep their assertions.
 | `TestBulkDisks` | One; 2 of 60 later runs had its condition | A blob that was moving to an extent counted twice. We first suspected the new order of repairs. | It counts the holders. |
 | `TestStalledRequestsDoNotStarveAnotherToken` | 2 of 56 | The save never reached the node's log. By inference, it took a pooled connection that the node had just evicted. | It uses a new connection. |
 
+## The memory of a large file
+
+`TestEmptyAndLargeFiles` allows each node 256 MiB of extra memory for a file of 320 MiB. It failed twice, with 257 and 262 MiB, and e20d869 reached 253. The node that
+serves several readers keeps a window of the content cache behind each, and the collector adds as much headroom again. That is within the node's bound, and the default
+cache alone has 256 MiB, so the test was wrong to count it. It now runs with a cache of 16 MiB and the same limit, which a buffered file still exceeds. In 24 runs, the
+largest peak was 188 MiB. The guess that the cache was all of the peak was wrong: the rest is presumably the garbage of its evicted blocks.
+
 ## The time of CI
 
 With cold caches on a 2-core VM, the parts added up to 27 minutes, without the 2 that golangci-lint takes to install. They add up to

@@ -21,7 +21,9 @@ func TestEmptyAndLargeFiles(t *testing.T) {
 	t.Parallel()
 	// Even the scaled-down size exceeds the memory limit.
 	const memoryLimit = 256 << 20
-	cluster, size := testcluster.Start(t, testcluster.Config{}), int64(selectSize(320<<20, 5<<30))
+	// The concurrent readers may fill the content cache, whose default alone reaches that limit.
+	cluster := testcluster.Start(t, testcluster.Config{ServeFlags: []string{"--content-cache", "16MiB"}})
+	size := int64(selectSize(320<<20, 5<<30))
 	require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), "empty", nil))
 	require.NoError(t, cluster.Nodes[1].VerifyFile(t.Context(), "empty", nil))
 
