@@ -131,6 +131,9 @@ func (r repository) describeImage(ctx context.Context, node *manifestNode) (sche
 		if tag.rank.exact != 0 && tag.rank.estimate != 0 {
 			described.EstimatedTime = tag.rank.estimate.Time()
 		}
+		if tag.rank.laterPush != 0 {
+			described.LaterPush = tag.rank.laterPush.Time()
+		}
 		image.Tags = append(image.Tags, described)
 	}
 	for _, parent := range node.parents {

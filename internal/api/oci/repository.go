@@ -48,6 +48,8 @@ const (
 	keyEstimatedTime  = "estimated-time"
 	keyEstimateSource = "estimate-source"
 	keyHasExactTime   = "has-exact-time"
+	// keyLaterPushTime holds tagRank.laterPush.
+	keyLaterPushTime = "later-push-time"
 	// keyIsDeleting marks the version of a lease that a delete of its blob may replace.
 	keyIsDeleting = "is-deleting"
 )

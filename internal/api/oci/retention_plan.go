@@ -149,20 +149,21 @@ func (n *manifestNode) getRankTime() core.Timestamp {
 }
 
 // selectNewestTags returns the newest count of tags by their exact times, and those that are among the newest by their
-// estimates. An estimate displaces only others of its source.
+// other times. Each of those displaces only others of its source.
 func selectNewestTags(tags []*tagNode, count int) []*tagNode {
 	selectBySource := func(candidates []*tagNode, source string) []*tagNode {
 		return selectNewest(candidates, count, func(tag *tagNode) core.Timestamp { return tag.getRankTime(source) })
 	}
 	tagsBySource := map[string][]*tagNode{}
 	for _, tag := range tags {
-		tagsBySource[tag.rank.source] = append(tagsBySource[tag.rank.source], tag)
+		for _, source := range tag.rank.listSources() {
+			tagsBySource[source] = append(tagsBySource[source], tag)
+		}
 	}
-	delete(tagsBySource, "")
 	exact := selectBySource(tags, "")
 	newest := slices.Clone(exact)
 	for _, source := range slices.Sorted(maps.Keys(tagsBySource)) {
-		hasSource := func(tag *tagNode) bool { return tag.rank.source == source }
+		hasSource := func(tag *tagNode) bool { return slices.Contains(tag.rank.listSources(), source) }
 		candidates := slices.Concat(tagsBySource[source], slices.DeleteFunc(slices.Clone(exact), hasSource))
 		for _, tag := range selectBySource(candidates, source) {
 			if hasSource(tag) && !slices.Contains(exact, tag) {

@@ -78,7 +78,7 @@ func (r repository) deleteTag(ctx context.Context, tag string) error {
 }
 
 // putTag writes tag. A restore, which has a modification time, never lowers the rank of the current tag. That of a
-// backup leaves a tag of the same manifest as it is, apart from a new age and a later estimate.
+// backup leaves a tag of the same manifest as it is, apart from a new age and later times besides its exact one.
 func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 	successor := digest.Digest(tag.Attributes.Metadata[keyDigest])
 	isFromBackup := tag.Modified != 0 && !g.manifest.isFromTrash
@@ -90,7 +90,7 @@ func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 		target, restored := tag, parseTagRank(tag.Modified, tag.Attributes.Metadata)
 		isIdentical, rank := getDigest(current) == successor, parseTagRank(current.Modified, current.Attributes.Metadata)
 		if isFromBackup && isIdentical {
-			restored = rank.qualifyRepeatedPush(restored)
+			restored.exact, restored.laterPush = 0, restored.exact
 			target.Precondition = core.Precondition{Ref: current.Ref}
 			keepTrashMark(&target, current)
 		}

@@ -31,7 +31,7 @@ func TestRaiseOfATagsRankKeepsAConcurrentPush(t *testing.T) {
 				require.Greater(t, tag.Modified, core.NewTimestamp(start))
 			} else {
 				expected := core.NewTimestamp(start.Add(-time.Hour).Truncate(time.Second))
-				require.Equal(t, expected, parseTagRank(tag.Modified, tag.Attributes.Metadata).estimate)
+				require.Equal(t, expected, parseTagRank(tag.Modified, tag.Attributes.Metadata).laterPush)
 			}
 			return interrupted, writeIndex == 0
 		})

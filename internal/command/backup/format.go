@@ -104,9 +104,10 @@ type tagRecord struct {
 	content
 	AbsentChildren []string  `json:"absent_children,omitempty"`
 	Modified       time.Time `json:"modified,omitzero"`
-	// EstimateSource and EstimatedTime are those of schema.Tag.
+	// EstimateSource, EstimatedTime and LaterPush are those of schema.Tag.
 	EstimateSource string    `json:"estimate_source,omitempty"`
 	EstimatedTime  time.Time `json:"estimated_time,omitzero"`
+	LaterPush      time.Time `json:"later_push,omitzero"`
 
 	// position is set by job.visitSegments.
 	position tagPosition

@@ -49,3 +49,18 @@ func TestOverwritingRestoreMovesATagToAnotherDigestOfItsBytes(t *testing.T) {
 		require.Equal(t, []string{"v1"}, standby.readState().tagsByDigest[digest.SHA512.FromBytes(data).String()])
 	})
 }
+
+func TestLaterCopiesOfIdenticalTagsKeepTheirEstimates(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		primary.pushSpacedImages("v8", "v9", "v10")
+		standby.restoreSummary(removeImageTimes(t, options, primary.createBackup(options)), options, RestoreMode{})
+		time.Sleep(time.Second)
+		primary.pushSpacedImages("v10", "v8", "v9")
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		third := startSimulatedCluster(t)
+		third.restoreSummary(standby.createBackup(options), options, RestoreMode{})
+		for _, cluster := range []testCluster{standby, third} {
+			require.ElementsMatch(t, []string{"v9", "v10"}, cluster.listKeptTags("1"))
+		}
+	})
+}

@@ -29,6 +29,7 @@ func (m *restoreModel) repeatRandomSaves(backup *modelBackup) {
 			saved.File.Modified, saved.File.RankTime = item.ranked, time.Time{}
 		case saved.Tag != nil:
 			saved.Tag.Modified, saved.Tag.EstimateSource, saved.Tag.EstimatedTime = item.ranked, "", time.Time{}
+			saved.Tag.LaterPush = time.Time{}
 		default:
 			saved.Image.Modified, item.isUndated = item.ranked, false
 			saved.Image.ReferrerMark = cmp.Or(saved.Image.ReferrerMark, "untagged")
@@ -48,15 +49,15 @@ func (m *restoreModel) repeatRandomSaves(backup *modelBackup) {
 
 // listedRank holds the times of a file or a tag. A zero time is absent.
 type listedRank struct {
-	exact, estimate time.Time
-	source          string
+	exact, estimate, laterPush time.Time
+	source                     string
 }
 
 func newListedRank(tag schema.Tag) listedRank {
 	if tag.EstimateSource != "" && tag.EstimatedTime.IsZero() {
-		return listedRank{estimate: tag.Modified, source: tag.EstimateSource}
+		return listedRank{estimate: tag.Modified, laterPush: tag.LaterPush, source: tag.EstimateSource}
 	}
-	return listedRank{tag.Modified, tag.EstimatedTime, tag.EstimateSource}
+	return listedRank{tag.Modified, tag.EstimatedTime, tag.LaterPush, tag.EstimateSource}
 }
 
 // compareRanks requires that no file or tag can displace one that was saved later, that each has a time no earlier than
@@ -75,9 +76,9 @@ func (m *restoreModel) compareRanks() {
 		}
 	}
 	for name, rank := range ranks {
-		latest := cmp.Or(rank.estimate, rank.exact)
+		latest := slices.MaxFunc([]time.Time{rank.exact, rank.estimate, rank.laterPush}, time.Time.Compare)
 		require.Less(m.t, m.items[name].ranked.Sub(latest), 5*time.Millisecond, "%s ranks before its last save", name)
-		if rank.source != "" && rank.source != "later-push" {
+		if rank.source != "" {
 			started, err := time.Parse(time.RFC3339, rank.source)
 			require.NoError(m.t, err)
 			require.False(m.t, rank.estimate.After(started), name)
@@ -87,7 +88,7 @@ func (m *restoreModel) compareRanks() {
 				continue
 			}
 			require.Less(m.t, older.exact, latest, "%s displaces %s", olderName, name)
-			if rank.exact.IsZero() && older.source == rank.source {
+			if rank.exact.IsZero() && rank.laterPush.IsZero() && older.source == rank.source {
 				require.Less(m.t, older.estimate, latest, "the estimate of %s displaces %s", olderName, name)
 			}
 		}

@@ -60,6 +60,10 @@ func (r *restorer) restoreTag(ctx context.Context, tag *tagRecord) error {
 		manifest.Modified, manifest.EstimateSource = tag.EstimatedTime, tag.EstimateSource
 		err = r.remote.PutManifest(ctx, tag.Repository, manifest, tag.Name)
 	}
+	if err == nil && !tag.LaterPush.IsZero() && r.canRaiseRanks { // The registry has the tag now, so it adds this time.
+		manifest.Modified, manifest.EstimateSource = tag.LaterPush, ""
+		err = r.remote.PutManifest(ctx, tag.Repository, manifest, tag.Name)
+	}
 	if errors.Is(err, client.ErrPrecondition) {
 		return errDiffers
 	}

@@ -73,7 +73,7 @@ func removeImageTimes(t *testing.T, options Options, summary *Summary) *Summary 
 				continue
 			} else if item.Tag != nil {
 				zeroTime = strings.Replace(zeroTime, "image", "tag", 1)
-				item.Tag.EstimateSource, item.Tag.EstimatedTime = "", time.Time{}
+				item.Tag.EstimateSource, item.Tag.EstimatedTime, item.Tag.LaterPush = "", time.Time{}, time.Time{}
 			}
 			require.NoError(t, json.Unmarshal([]byte(zeroTime), &item))
 		}
