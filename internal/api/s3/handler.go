@@ -22,9 +22,6 @@ import (
 // statePrefix starts every hidden path of this package.
 const statePrefix = core.HiddenPrefix + "s3/"
 
-// maxDateError is the error of the local clock up to which net/http dates a response.
-const maxDateError = time.Minute
-
 // Config holds the dependencies of the handler. All but ReadClusterTime are required.
 type Config struct {
 	Volume api.Volume
@@ -71,14 +68,16 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// readSignatureClock returns the time with which the request's signature is compared. If the local clock is wrong, it
-// also sets the response's Date, to which SDKs adjust their later signatures.
-func (c *call) readSignatureClock() time.Time {
-	now := c.ReadClusterTime()
-	if time.Since(now).Abs() > maxDateError {
-		c.writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+// verifySignature judges a presigned URL by the cluster's time. A signed header may also be near the local time, because
+// either can be wrong, and SDKs adjust their signatures to the Date of a response.
+func (c *call) verifySignature() (identity, error) {
+	if !c.query.Has("X-Amz-Algorithm") {
+		verified, err := c.verifier.authenticateRequest(c.request, c.query, time.Now())
+		if err == nil || classifyError(err) != requestTimeTooSkewed {
+			return verified, err
+		}
 	}
-	return now
+	return c.verifier.authenticateRequest(c.request, c.query, c.ReadClusterTime())
 }
 
 // serveRequest returns an error only if no response was sent, as do the operations.
@@ -90,7 +89,7 @@ func (c *call) serveRequest() (err error) {
 			return invalidArgument.errorf("query string: %v", err)
 		}
 	}
-	if c.identity, err = c.verifier.authenticateRequest(c.request, c.query, c.readSignatureClock()); err != nil {
+	if c.identity, err = c.verifySignature(); err != nil {
 		return err
 	}
 	if err := api.Admit(c.ctx, c.token); err != nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/s3"
 )
 
-func TestSignedHeaderIsJudgedByTheClusterTime(t *testing.T) {
+func TestSignedHeaderIsValidByTheLocalOrTheClusterTime(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", uploadContent)
 	member, readClusterTime := f.cluster.Nodes[0], func() time.Time { return time.Now().Add(20 * time.Minute) }
@@ -20,12 +20,12 @@ func TestSignedHeaderIsJudgedByTheClusterTime(t *testing.T) {
 		Volume: member.Volume, Tokens: member.Mirror, Logger: slog.New(slog.DiscardHandler),
 		ReadClusterTime: readClusterTime,
 	})
-	for expected, signedAt := range map[int]time.Time{http.StatusOK: readClusterTime(), http.StatusForbidden: time.Now()} {
+	for offset, expected := range map[time.Duration]int{
+		-20 * time.Minute: http.StatusForbidden, 0: http.StatusOK, 20 * time.Minute: http.StatusOK,
+		40 * time.Minute: http.StatusForbidden,
+	} {
 		recorder := httptest.NewRecorder()
-		handler.ServeHTTP(recorder, f.signRequestAt(signedAt, http.MethodGet, "/"+bucket+"/key", ""))
-		require.Equal(t, expected, recorder.Code, recorder.Body)
-		date, err := http.ParseTime(recorder.Header().Get("Date"))
-		require.NoError(t, err)
-		require.WithinDuration(t, readClusterTime(), date, 5*time.Minute, "an SDK would adopt the wrong time")
+		handler.ServeHTTP(recorder, f.signRequestAt(time.Now().Add(offset), http.MethodGet, "/"+bucket+"/key", ""))
+		require.Equal(t, expected, recorder.Code, "offset %s: %s", offset, recorder.Body)
 	}
 }
