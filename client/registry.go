@@ -26,8 +26,7 @@ type Manifest struct {
 	// EstimateSource, if not empty, means that Modified is only an upper bound for the tags, and names its origin in
 	// at most 64 bytes. The tags then displace only others with the same EstimateSource.
 	EstimateSource string
-	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest. Without
-	// tags, it keeps the rank of a stored manifest.
+	// KeepsExistingTags makes PutManifest fail with ErrPrecondition if one of its tags names another manifest.
 	KeepsExistingTags bool
 	// AbsentChildren are digests that an index may list although the repository lacks them.
 	AbsentChildren []string
@@ -57,7 +56,7 @@ func (c *Client) PutBlob(ctx context.Context, repository, digest string, source 
 	body := putBody{contentHash: contentHash{sha256: digest}} // Only the server hashes the bytes.
 	defer body.removeSpool()
 	if err = body.loadSource(ctx, source); err == nil {
-		err = c.sendIdempotentWrite(ctx, &request{
+		err = c.sendRegistryWrite(ctx, &request{
 			method: http.MethodPost,
 			route:  formatRegistryRoute(repository, "blobs", "uploads/") + "?digest=" + url.QueryEscape(digest),
 			data:   body.data, section: body.section,
@@ -86,7 +85,7 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	if len(manifest.AbsentChildren) > 0 {
 		header.Set(wire.AbsentChildrenHeader, strings.Join(manifest.AbsentChildren, ","))
 	}
-	return wrapError("put", route, c.sendIdempotentWrite(ctx, &request{
+	return wrapError("put", route, c.sendRegistryWrite(ctx, &request{
 		method: http.MethodPut,
 		route:  route + "?" + url.Values{"tag": tags}.Encode(),
 		header: header,
@@ -94,8 +93,7 @@ func (c *Client) PutManifest(ctx context.Context, repository string, manifest Ma
 	}))
 }
 
-// sendIdempotentWrite sends a write that may be repeated without an idempotency key.
-func (c *Client) sendIdempotentWrite(ctx context.Context, call *request) error {
+func (c *Client) sendRegistryWrite(ctx context.Context, call *request) error {
 	call.write, call.isLong, call.mayWait = &writeState{}, true, true
 	return call.write.qualifyError(wire.Put, c.exchangeJSON(ctx, call, nil))
 }

@@ -12,7 +12,7 @@
 | Files expire early after most clocks ran ahead | Real for `--keep-last`, [fixed](bugs/clocks-ahead-displaced-newer-files.md) | In process. Ages are right again as soon as the clocks are. |
 | `restore --overwrite` judges a nested rule by an enclosing one that it replaces | Real, [fixed](bugs/restore-omitted-nested-rule.md) | `TestRemovedRuleIsComparedWithTheEnclosingRuleOfTheBackup` |
 | Tags of a format 3 backup outrank a tag that it lacks | Real, [fixed](bugs/old-backup-displaced-absent-tag.md) | `TestTagsOfAnOldBackupDisplaceNoTagThatItLacks` |
-| Identical files and untagged images keep an earlier rank | Real, [fixed](bugs/restore-keeps-rank-of-identical-tag.md) | `repushed_tag_test.go` |
+| Identical files and untagged images keep an earlier rank | Real, [open](bugs/restore-keeps-rank-of-identical-tag.md) | `late_copy_test.go` |
 | Tags in several segments get inconsistent estimates | Real for a prefix or a damaged segment, [fixed](bugs/estimates-depended-on-skipped-tags.md) | In process |
 | A reported `retention rm` exposes other paths, and a repeated restore omits its suspension | Real, [fixed](bugs/restore-relied-on-enclosing-suspension.md) | `nested_suspension_test.go` |
 | A tag's restore gets a false 404 during a delete | Real, [fixed](bugs/tag-restore-missed-deleted-manifest.md) | In process, with the delete before each access to the manifest |
@@ -20,7 +20,6 @@
 | Nodes of disk format 3 suspend nothing | True for one case, and unchanged | By the code. They count each absent rule of the backup as removed, so those are suspended. A rule that an old prefix backup did not record is known to neither side. |
 | `trash restore` refuses an index of disk format 1 whose child was deleted before it | True, and unchanged | By the code. The trash does not record which children an index lacked, so this equals a child that has expired there. Accepting both would return an incomplete index as restored. The refusal names the child. |
 | A restore that outlasts a rule's age reports tags as damaged in the backup | Not examined | An independent test saw it. The tag is reported and the exit status is 1, but the message names a wrong cause. |
-| Concurrent `POST /v1/rank` with a future time get 503 | True, and unchanged | By the code. No write reaches that time, so each request rewrites the file, and can lose eight times. The client repeats it. |
 | `X-Restore-Modified` lets a writer weaken a policy | Refuted | See below. |
 
 ## Times that a writer chooses

@@ -6,6 +6,7 @@
 - **Cause:** A suspension counted as the enclosing rule, which deletes nothing.
 - **Fix:** A nested rule is compared with the closest rule that is no suspension, and gets its own. The reported command removes only the
   suspension of the restored prefix.
-- **Failed attempt:** An independent test found that a rule which the restore itself sets above the suspension was still ignored.
+- **Failed attempt:** An independent test found that a rule which the restore itself sets above the suspension was still ignored. Another found a
+  regression: if the only enclosing rule was a suspension, the nested prefix got none.
 - **Cost:** More suspensions to remove, each of which is reported.
 - **Tests:** `nested_suspension_test.go`

@@ -72,7 +72,6 @@ func NewHandler(config Config) *Handler {
 	h.addRoute("GET /v1/immutable", auth.Read, respondWithJSON(h.listImmutablePrefixes))
 	h.addRoute("GET /v1/trash", auth.Read, respondWithJSON(h.listTrash))
 	h.addRoute("POST /v1/trash/restore", auth.Write, respondWithJSON(h.restoreTrashed))
-	h.addRoute("POST /v1/rank", auth.Write, respondWithJSON(h.raiseRank))
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"GET /v1/status":              h.getStatus,
 		"GET /v1/traffic":             h.getTraffic,

@@ -38,9 +38,6 @@ type manifest struct {
 	// restoredTime, if nonzero, makes the push of the manifest a restore, which changes no rank under a retention
 	// rule. It is the modification time of the manifest if that is not stored yet.
 	restoredTime core.Timestamp
-	// mayRaiseRank lets restoredTime and referrerMark, which are then those of the manifest itself in a backup, replace
-	// an earlier rank of the stored manifest.
-	mayRaiseRank bool
 	// estimateSource, if not empty, is the origin of restoredTime, which is then only an upper bound for the tags.
 	estimateSource string
 	// absentChildren may be missing from the repository. Disk format 1 permitted the delete of a listed manifest.

@@ -65,9 +65,7 @@ func (r repository) renewManifest(ctx context.Context, m *manifest) (generation,
 	}
 	fenceDeletes := func(core.File) error {
 		cause := m.newRenewal()
-		if cause.content = m.content; m.mayRaiseRank {
-			cause.restoredTime, cause.restoredMark = m.restoredTime, m.referrerMark
-		}
+		cause.content = m.content
 		return g.checkLive(r.fenceDeletes(ctx, m.digest, cause))
 	}
 	if len(missing) == 0 {

@@ -29,9 +29,6 @@ const (
 type renewal struct {
 	// keepsRank keeps the modification time, by which core.Policy.KeepLastCount ranks the manifest.
 	keepsRank bool
-	// restoredTime, if it is later, replaces that time nevertheless, and restoredMark then replaces keyIsReferrer.
-	restoredTime core.Timestamp
-	restoredMark string
 	// tagPaths are the tags that the manifest gains or loses. If there are any, they decide keyIsReferrer.
 	tagPaths []core.Path
 	// content, if not nil, has the bytes of the manifest, which replace damaged replicas.
@@ -45,8 +42,6 @@ func (n renewal) newTarget(file core.File) volume.Target {
 	target := newRewriteTarget(file)
 	if !n.keepsRank {
 		target.Modified = 0
-	} else if n.restoredTime > file.Modified {
-		target.Modified, target.Attributes.Metadata[keyIsReferrer] = n.restoredTime, n.restoredMark
 	}
 	if len(n.tagPaths) > 0 {
 		tags := batching.Map(n.tagPaths, func(tagPath core.Path) string { return path.Base(string(tagPath)) })
@@ -59,8 +54,7 @@ func (n renewal) newTarget(file core.File) volume.Target {
 // the rank may be that of a restore, whose rollback spares only the manifests that other requests have written.
 func (n renewal) isAppliedIn(previous, current core.File) bool {
 	expectedMark := n.newTarget(current).Attributes.Metadata[keyIsReferrer]
-	return current.Attributes.Metadata[keyIsReferrer] == expectedMark && current.Modified > previous.Modified &&
-		current.Modified >= n.restoredTime
+	return current.Attributes.Metadata[keyIsReferrer] == expectedMark && current.Modified > previous.Modified
 }
 
 // fenceDeletes rewrites a manifest. That fails every delete that has read it so far, confirms its bytes,

@@ -159,13 +159,10 @@ func (c *call) serveManifestPut(ctx context.Context) error {
 	if err := m.parseRestoreHeaders(c.request.Header); err != nil {
 		return err
 	}
-	switch {
-	case len(tags) > 0: // The mark precedes the tags, so that an interrupted push of a referrer leaves no image.
+	if len(tags) > 0 { // The mark precedes the tags, so that an interrupted push of a referrer leaves no image.
 		m.referrerMark = formatReferrerMark(tags, m.digest)
-	case m.restoredTime == 0:
+	} else if m.restoredTime == 0 {
 		m.referrerMark = neverTaggedMark
-	default:
-		m.mayRaiseRank = m.referrerMark != "" && !api.ParsePrecondition(c.request.Header).MustNotExist
 	}
 	targets, err := c.buildTagTargets(ctx, tags, m)
 	if err != nil {

@@ -19,7 +19,7 @@ func TestLaterCopiesOfIdenticalFilesAndImagesDisplaceNothing(t *testing.T) {
 		primary.saveSpacedFiles("latest")
 		standby.pushImage("copied")
 		standby.saveSpacedFiles("copied")
-		primary.restoreSummary(standby.createBackup(options), options, RestoreMode{})
+		primary.restoreSummary(standby.createBackup(options), options, RestoreMode{Overwrites: true})
 		primary.listKeptTags("1&untagged=true")
 		assert.Contains(t, primary.readState().tagsByDigest, newest)
 		primary.listKeptTags("1")
@@ -27,13 +27,13 @@ func TestLaterCopiesOfIdenticalFilesAndImagesDisplaceNothing(t *testing.T) {
 	})
 }
 
-func TestRestoreWithoutOverwriteKeepsTheBackupsNewestFile(t *testing.T) {
+func TestRestoreKeepsTheBackupsNewestFile(t *testing.T) {
 	var violation error
 	runWithStandby(t, func(_ *testing.T, primary, standby testCluster, options Options) {
 		standby.saveFile("team/stable", "stable")
 		time.Sleep(time.Second)
 		primary.saveSpacedFiles("v1", "stable")
-		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{})
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
 		standby.listKeptTags("1")
 		if paths := listFilePaths(standby.readState().files); !slices.Contains(paths, "team/stable") {
 			violation = fmt.Errorf("keep_last=1 has kept %v, expected the backup's newest file, team/stable", paths)

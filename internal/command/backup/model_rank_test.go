@@ -31,7 +31,7 @@ func (m *restoreModel) repeatRandomSaves(backup *modelBackup) {
 			saved.Tag.Modified, saved.Tag.EstimateSource, saved.Tag.EstimatedTime = item.ranked, "", time.Time{}
 			saved.Tag.LaterPush = time.Time{}
 		default:
-			saved.Image.Modified, item.isUndated = item.ranked, false
+			saved.Image.Modified = item.ranked
 			saved.Image.ReferrerMark = cmp.Or(saved.Image.ReferrerMark, "untagged")
 		}
 		backup.items[saved.getName()] = item

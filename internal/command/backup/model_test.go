@@ -38,8 +38,6 @@ type modelItem struct {
 	content string
 	// created and ranked order the items for keep_last. The age starts no earlier than written.
 	created, ranked, written time.Time
-	// isUndated marks a manifest from an old backup. No restore of it raises a rank.
-	isUndated bool
 }
 
 type modelRule struct {
@@ -187,7 +185,7 @@ func (m *restoreModel) addBackup() {
 	if m.logOperation("backup", len(m.backups), "old:", backup.isOld); backup.isOld {
 		backup.summary = removeImageTimes(m.t, m.options, backup.summary)
 		for name, item := range backup.items {
-			item.created, item.isUndated = item.ranked, isManifestName(name)
+			item.created = item.ranked
 			backup.items[name] = item
 		}
 	}
@@ -206,8 +204,7 @@ func (m *restoreModel) restoreBackup(index int) {
 	for _, name := range names {
 		switch current, exists := m.items[name]; {
 		case current.content == backup.items[name].content:
-			if later := backup.items[name]; later.ranked.After(current.ranked) && !later.isUndated &&
-				(mode.Overwrites || isTagName(name)) {
+			if later := backup.items[name]; later.ranked.After(current.ranked) && isTagName(name) {
 				current.ranked, m.raisedCount = later.ranked, m.raisedCount+1
 				m.items[name] = current
 			}

@@ -51,3 +51,15 @@ func TestRuleBelowASuspensionIsComparedWithARestoredRuleAboveIt(t *testing.T) {
 	cluster.restoreSummary(summary, options, RestoreMode{})
 	require.Contains(t, cluster.listRules(), "team/a/b/c/ 100y")
 }
+
+func TestNestedRuleIsSuspendedIfTheOnlyEnclosingRuleIsASuspension(t *testing.T) {
+	source, cluster := startCluster(t), startCluster(t)
+	source.saveFile("team/a/b/file", "1")
+	source.setPolicies("retention?prefix=team/a/b/&max_age=6h", "retention?prefix=team/a/&max_age=2h")
+	options, _ := newOptions(directoryStore{t.TempDir()})
+	summary := source.createBackup(options)
+	cluster.setPolicies("retention?prefix=team/&max_age=100y&files_only=true", "retention?prefix=team/a/b/&max_age=6h")
+	cluster.deleteResources("/v1/retention?prefix=team/a/b/")
+	cluster.restoreSummary(summary, options, RestoreMode{})
+	require.Contains(t, cluster.listRules(), "team/a/b/ 100y")
+}

@@ -3,7 +3,6 @@ package backup
 import (
 	"io"
 	"net/http"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/wutong-build/dedupvol/client"
 	"github.com/wutong-build/dedupvol/internal/api/admin/schema"
-	"github.com/wutong-build/dedupvol/internal/platform/auth"
 )
 
 // runWithStandby calls test with two clusters, and the options for a new target.
@@ -106,35 +104,6 @@ func TestOldBackupAddsARankToAnIdenticalTag(t *testing.T) {
 	})
 }
 
-func TestRestoreRaisesTheRankOfAnIdenticalUntaggedImage(t *testing.T) {
-	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
-		newest := standby.pushImage("newest").Digest.String()
-		for _, config := range []string{"older", "newest"} {
-			time.Sleep(time.Second)
-			primary.pushImage(config)
-		}
-		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
-		standby.listKeptTags("1&untagged=true")
-		require.Equal(t, map[string][]string{newest: nil}, standby.readState().tagsByDigest)
-	})
-}
-
-func TestRestoreRaisesTheRankOfAnIdenticalFile(t *testing.T) {
-	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
-		headers := map[string]string{"cache-control": "no-store"}
-		_, err := standby.remote.Put(t.Context(), "team/stable", strings.NewReader("stable"),
-			&client.WriteOptions{Headers: headers})
-		require.NoError(t, err)
-		primary.saveSpacedFiles("stable", "v1", "stable")
-		writer := standby.connectInMemory(standby.CreateToken(auth.Read|auth.Write, "team/"))
-		writer.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
-		standby.listKeptTags("1")
-		files := standby.readState().files
-		require.Equal(t, []string{"team/stable", "team/v1"}, listFilePaths(files))
-		require.Equal(t, headers, files[0].Headers)
-	})
-}
-
 func TestOverwritingRestoreKeepsTheTrashMarkOfAnIdenticalTag(t *testing.T) {
 	for _, isBackupLater := range []bool{false, true} {
 		runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
@@ -163,32 +132,6 @@ func TestOverwritingRestoreKeepsTheTrashMarkOfAnIdenticalTag(t *testing.T) {
 	}
 }
 
-func TestRaiseOfARankKeepsAConcurrentWrite(t *testing.T) {
-	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
-		for _, cluster := range []testCluster{standby, primary} {
-			cluster.saveSpacedFiles("deleted", "overwritten", "saved-again")
-		}
-		summary, start := primary.createBackup(options), time.Now()
-		intercepted := standby.withInterceptor(func(_ http.ResponseWriter, r *http.Request) bool {
-			switch path := r.URL.Query().Get("path"); path {
-			case "team/deleted":
-				standby.deleteResources("/v1/files/" + path)
-			case "team/overwritten":
-				standby.saveFile(path, "new")
-			case "team/saved-again":
-				standby.saveSpacedFiles("saved-again")
-			}
-			return false
-		})
-		intercepted.restoreSummary(summary, options, RestoreMode{Overwrites: true})
-		files := standby.readState().files
-		require.Len(t, files, 3)
-		require.Equal(t, primary.readState().files[0], files[0])
-		require.Equal(t, describeBytes([]byte("new")), getContent(&files[1]))
-		require.False(t, files[2].Modified.Before(start.Truncate(time.Millisecond)))
-	})
-}
-
 func TestRestoreWritesNoIdenticalItemToAnEarlierRelease(t *testing.T) {
 	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
 		for _, cluster := range []testCluster{standby, primary} {
@@ -196,7 +139,7 @@ func TestRestoreWritesNoIdenticalItemToAnEarlierRelease(t *testing.T) {
 			cluster.saveSpacedFiles("file")
 		}
 		standby.withInterceptor(func(w http.ResponseWriter, r *http.Request) bool {
-			assert.False(t, r.URL.Query().Has("tag") || r.URL.Path == "/v1/rank", r.URL)
+			assert.False(t, r.URL.Query().Has("tag"), r.URL)
 			if r.URL.Path == schema.ClusterRoute {
 				_, _ = io.WriteString(w, `{"id_sha256": "0"}`)
 			}

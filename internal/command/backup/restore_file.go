@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,13 +94,7 @@ func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, s
 		case err != nil:
 			return err
 		case difference == "":
-			if err = r.confirmContent(ctx, file); err == nil {
-				err = r.raiseRank(ctx, &existing, file)
-			}
-			if errors.Is(err, client.ErrNotFound) { // Retention may have deleted it by its earlier rank.
-				break
-			}
-			if !isLost(err) {
+			if err = r.confirmContent(ctx, file); !isLost(err) {
 				return err
 			} else if isOverQuota {
 				return fmt.Errorf("the cluster has lost its content: %w", saveErr)
@@ -118,22 +111,6 @@ func (r *restorer) resolvePrecondition(ctx context.Context, file *client.File, s
 		return nil
 	}
 	return lastErr
-}
-
-// raiseRank gives the identical file existing the rank of file, if the backup has a later save of it. That may be
-// a late copy, which would displace files that the backup lacks, so it needs RestoreMode.Overwrites.
-func (r *restorer) raiseRank(ctx context.Context, existing, file *client.File) error {
-	rank := cmp.Or(file.RankTime, file.Modified)
-	// An old backup lacks RankTime, so only an equal Modified shows that it has the same save.
-	isLater := rank.After(cmp.Or(existing.RankTime, existing.Modified)) && !file.Modified.Equal(existing.Modified)
-	if !isLater || !r.mode.Overwrites || !r.canRaiseRanks {
-		return nil
-	}
-	err := r.remote.RaiseRank(ctx, file.Path, file.SHA256, rank)
-	if errors.Is(err, client.ErrPrecondition) { // The path was overwritten after it had been compared.
-		return nil
-	}
-	return err
 }
 
 // confirmContent returns an error that isLost accepts if the cluster lacks the bytes of the existing file.

@@ -26,7 +26,6 @@ func (r *restorer) restoreImage(ctx context.Context, image *imageRecord) error {
 	return r.remote.PutManifest(ctx, image.Repository, client.Manifest{
 		Digest: image.Digest, MediaType: image.MediaType, Data: data,
 		Modified: image.Modified, AbsentChildren: image.AbsentChildren, ReferrerMark: image.ReferrerMark,
-		KeepsExistingTags: !r.mode.Overwrites,
 	})
 }
 

@@ -32,10 +32,13 @@ func (plan *policyPlan) listLastingRules() []policy {
 // needsSuspension reports whether p is a rule without which another may delete restored data that p keeps.
 func (plan *policyPlan) needsSuspension(p plannedPolicy) bool {
 	enclosing := findEnclosing(plan.listLastingRules(), p.policy, "max_age")
-	if p.kind != ruleKind || enclosing == nil || findSamePrefix(plan.existing[ruleKind], p.policy) != nil {
+	if p.kind != ruleKind || findSamePrefix(plan.existing[ruleKind], p.policy) != nil {
 		return false
 	}
-	return p.keepsMoreThan(enclosing) || slices.ContainsFunc(plan.beforeData, func(other plannedPolicy) bool {
+	if enclosing != nil && p.keepsMoreThan(enclosing) {
+		return true
+	}
+	return slices.ContainsFunc(plan.beforeData, func(other plannedPolicy) bool {
 		return other.kind == ruleKind && plan.mayEnclose(other.policy, p.policy) && p.keepsMoreThan(other.policy)
 	})
 }
