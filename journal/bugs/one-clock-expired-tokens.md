@@ -15,7 +15,7 @@ a token that was valid on every node.
 **Limits.** A node that no namespace shard has answered since its start has only its own clock.
 
 **Further find.** A clock that was wrong by 10 minutes accepted expired presigned URLs, and refused valid ones and unexpired idempotency keys.
-A URL now expires by the same time as tokens. So does a key
+A URL now expires by the same time as tokens. A key is valid if either time says so
 (`TestPresignedURLExpiresByTheClusterTime`, `TestFastCoordinatorAcceptsAnUnexpiredKey`). That fix at first answered 503 to every presigned URL
 on a node that was wrong by over 15 minutes, because its clock dated uploads. [It no longer does](clock-step-lost-multipart-uploads.md), so the refusal is gone.
 

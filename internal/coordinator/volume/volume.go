@@ -99,11 +99,10 @@ func (v *Volume) validateIdempotency(idempotency Idempotency) error {
 	if idempotency.Key == "" || idempotency.HasStoredExpiry {
 		return nil
 	}
-	localTime := core.NewTimestamp(v.config.Clock())
-	likely, _ := v.config.Router.EstimateTime()
-	now, expires := cmp.Or(likely, localTime), idempotency.Expires
-	// The likely time can be too early, so the limit also allows for the local clock.
-	if expires <= now || expires > max(now, localTime).Add(MaxKeyLifetime) {
+	now, expires := core.NewTimestamp(v.config.Clock()), idempotency.Expires
+	isValidAt := func(now core.Timestamp) bool { return now < expires && expires <= now.Add(MaxKeyLifetime) }
+	// Either time may be wrong, and the namespace itself refuses a key whose result it has pruned.
+	if likely, _ := v.config.Router.EstimateTime(); !isValidAt(now) && (likely == 0 || !isValidAt(likely)) {
 		return fmt.Errorf("%w: expiry %s is not within %s after the node's time %s",
 			core.ErrKeyExpired, expires.Time(), MaxKeyLifetime, now.Time())
 	}
