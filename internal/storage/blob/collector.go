@@ -34,6 +34,8 @@ type collector struct {
 	delay time.Duration
 	// maxOutputSize bounds the bytes that one compaction copies.
 	maxOutputSize int64
+	// slowExtents are those in which a read has stalled during a compaction. Only the goroutine of run uses it.
+	slowExtents []uint64
 }
 
 func newCollector(m *mount, owner extentOwner, readers *readerTable) *collector {
@@ -85,7 +87,7 @@ func (c *collector) run(ctx context.Context) {
 func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err error) {
 	isOnDisk := c.mount.disk != nil
 	removedCount, compactionErr := c.compactExtents(ctx, c.owner.needsCompaction)
-	stalled := c.mount.listStalledExtents()
+	stalled := slices.Concat(c.mount.listStalledExtents(), c.slowExtents)
 	erasureErr := c.eraseExtents(ctx, c.catalog.listExtents(c.mount.id, func(extent uint64, usage extentUsage) bool {
 		// Erasing a segment that awaits compaction is wasted work, unless a full disk prevents compaction.
 		// So does a stalled read, or on a disk one corrupt record.
@@ -119,6 +121,9 @@ func (c *collector) compactExtents(ctx context.Context, isDue func(uint64, exten
 		return 0, err
 	}
 	moveErr := c.owner.moveRecords(ctx, sources)
+	if errors.Is(moveErr, errStalled) {
+		c.slowExtents = slices.Compact(slices.Sorted(slices.Values(append(c.slowExtents, c.mount.listStalledExtents()...))))
+	}
 	removedCount, err := c.removeEmptyExtents(sources)
 	return removedCount, errors.Join(moveErr, err)
 }
@@ -126,7 +131,8 @@ func (c *collector) compactExtents(ctx context.Context, isDue func(uint64, exten
 // planCompaction selects extents that satisfy isDue, and whose live records fit into maxOutputSize and into half of
 // the free space. That includes the reserve, so compaction proceeds on a disk that refuses new blobs.
 // Small segments join any compaction that has an output, because each occasional delete would otherwise leave one more.
-// An extent with a stalled blob is omitted, since it would fail the compaction of all.
+// An extent with a stalled blob is omitted, since it would fail the compaction of all. So is one of slowExtents, while
+// any other is due.
 func (c *collector) planCompaction(isDue func(uint64, extentUsage) bool) (sources []uint64, _ error) {
 	m := c.mount
 	stalled := m.listStalledExtents()
@@ -135,9 +141,13 @@ func (c *collector) planCompaction(isDue func(uint64, extentUsage) bool) (source
 	if len(due) == 0 {
 		return nil, nil
 	}
+	isSlow := func(extent uint64) bool { return slices.Contains(c.slowExtents, extent) }
+	if others := slices.DeleteFunc(slices.Clone(due), isSlow); len(others) > 0 {
+		due = others
+	}
 	small := c.catalog.listExtents(m.id, func(extent uint64, usage extentUsage) bool {
 		_, isListed := slices.BinarySearch(due, extent)
-		return m.disk == nil && !isListed && !isStalled(extent) && m.config.isSmallOutput(extent, usage)
+		return m.disk == nil && !isListed && !isStalled(extent) && !isSlow(extent) && m.config.isSmallOutput(extent, usage)
 	})
 	usages := map[uint64]extentUsage{}
 	for _, extent := range slices.Concat(due, small) {

@@ -2,6 +2,8 @@ package blob
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,6 +127,27 @@ func TestReadThatAlwaysOutlastsItsTimeoutStopsNoOtherCompaction(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		f.setInterceptor(nil)
 		path, _ := f.locateBlob(keys[len(keys)-1])
+		time.Sleep(time.Minute) // The last slow read ends.
+		require.NotEqual(t, otherPath, path)
+	})
+}
+
+// The read in each slow segment returns while the compaction waits for that in the other.
+func TestTwoSlowSegmentsStopNoOtherCompaction(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := f.addBlobs(2*testSegmentSize/smallSize+10, smallSize)
+		last := keys[len(keys)-1]
+		otherPath, _ := f.locateBlob(last)
+		f.setInterceptor(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Path < otherPath && strings.Contains(op.Path, segmentDirectory) {
+				time.Sleep(backgroundReadTimeout + 5*time.Second)
+			}
+			return nil
+		})
+		require.NoError(t, f.Delete(slices.Concat(keys[1:len(keys)*2/3], keys[len(keys)*2/3+1:len(keys)-1])))
+		time.Sleep(3 * time.Minute)
+		f.setInterceptor(nil)
+		path, _ := f.locateBlob(last)
 		time.Sleep(time.Minute) // The last slow read ends.
 		require.NotEqual(t, otherPath, path)
 	})
