@@ -97,10 +97,8 @@ func (s *Service) setLeader(node core.NodeID) {
 
 // pollParent sends one heartbeat and waits for its response. After an error, link is unusable.
 func (s *Service) pollParent(ctx context.Context, link *uplink) error {
-	if s.config.CheckDisk != nil { // A heartbeat itself needs the disk only if a record has changed.
-		if err := s.config.CheckDisk(); err != nil {
-			return err
-		}
+	if err := s.checkDisk(); err != nil { // A heartbeat itself needs the disk only if a record has changed.
+		return err
 	}
 	start, maxWait := time.Now(), s.heartbeatInterval
 	// The deadline outlasts an election, which therefore moves only the leader's own children.

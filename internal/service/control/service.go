@@ -58,7 +58,7 @@ type Config struct {
 	AdoptCluster func(context.Context, core.ClusterID) error
 	// DescribeNode returns the contents of the node's Report without blocking.
 	DescribeNode func() (Usage, []shard.Status)
-	// CheckDisk, if not nil, stops the heartbeats while it fails.
+	// CheckDisk, if not nil, stops the heartbeats and the reports while it fails.
 	CheckDisk func() error
 	Logger    *slog.Logger
 }
@@ -129,6 +129,9 @@ func NewService(config Config) *Service {
 // Run joins the cluster and syncs the mirror until ctx ends. Config.DescribeNode is not called before.
 func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
 	reportMethod.Handle(s.endpoint, func(context.Context, *codec.Empty) (*Report, error) {
+		if err := s.checkDisk(); err != nil {
+			return nil, err
+		}
 		return s.buildReport(), nil
 	})
 	subtreeMethod.Handle(s.endpoint, s.serveSubtree)

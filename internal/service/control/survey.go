@@ -24,6 +24,13 @@ var (
 	surveyMethod  = rpc.NewMethod[codec.Empty, Survey]("control.survey")
 )
 
+func (s *Service) checkDisk() error {
+	if s.config.CheckDisk == nil {
+		return nil
+	}
+	return s.config.CheckDisk()
+}
+
 func (s *Service) buildReport() *Report {
 	usage, statuses := s.config.DescribeNode()
 	report := &Report{
@@ -117,6 +124,9 @@ func (s *Service) pollSubtrees(ctx context.Context, timeout time.Duration, minDe
 }
 
 func (s *Service) serveSubtree(ctx context.Context, request *subtreeRequest) (*Survey, error) {
+	if err := s.checkDisk(); err != nil {
+		return nil, err
+	}
 	return &Survey{Reports: append(s.pollSubtrees(ctx, request.Timeout, 0), *s.buildReport())}, nil
 }
 
