@@ -40,7 +40,8 @@ These tests had a race in their set-up. They keep their assertions.
 `TestEmptyAndLargeFiles` allows each node 256 MiB of extra memory for a file of 320 MiB. It failed twice, with 257 and 262 MiB, and e20d869 reached 253. The node that
 serves several readers keeps a window of the content cache behind each, and the collector adds as much headroom again. That is within the node's bound, and the default
 cache alone has 256 MiB, so the test was wrong to count it. It now runs with a cache of 16 MiB and the same limit, which a buffered file still exceeds. In 24 runs, the
-largest peak was 188 MiB. The guess that the cache was all of the peak was wrong: the rest is presumably the garbage of its evicted blocks.
+largest peak was 188 MiB. The guess that the cache was all of the peak was wrong: the rest is presumably the garbage of its evicted blocks. A second reader
+noted that this no longer covered the default cache, so another case has that, with a file of 640 MiB and the cache's size added to the limit.
 
 ## The time of CI
 

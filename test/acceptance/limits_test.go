@@ -19,11 +19,18 @@ import (
 
 func TestEmptyAndLargeFiles(t *testing.T) {
 	t.Parallel()
-	// Even the scaled-down size exceeds the memory limit.
-	const memoryLimit = 256 << 20
-	// The concurrent readers may fill the content cache, whose default alone reaches that limit.
-	cluster := testcluster.Start(t, testcluster.Config{ServeFlags: []string{"--content-cache", "16MiB"}})
-	size := int64(selectSize(320<<20, 5<<30))
+	// Even the scaled-down sizes exceed the memory limits. The concurrent readers may fill the content cache.
+	t.Run("small cache", func(t *testing.T) {
+		config := testcluster.Config{ServeFlags: []string{"--content-cache", "16MiB"}}
+		checkEmptyAndLargeFile(t, config, int64(selectSize(320<<20, 5<<30)), 256<<20)
+	})
+	t.Run("default cache", func(t *testing.T) {
+		checkEmptyAndLargeFile(t, testcluster.Config{}, int64(selectSize(640<<20, 5<<30)), 512<<20)
+	})
+}
+
+func checkEmptyAndLargeFile(t *testing.T, config testcluster.Config, size int64, memoryLimit uint64) {
+	cluster := testcluster.Start(t, config)
 	require.NoError(t, cluster.Nodes[0].PutFile(t.Context(), "empty", nil))
 	require.NoError(t, cluster.Nodes[1].VerifyFile(t.Context(), "empty", nil))
 
