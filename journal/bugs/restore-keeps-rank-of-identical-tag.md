@@ -21,4 +21,4 @@
 | Raise the one rank of a tag, file or image | A standby's late copies of old items displaced the primary's newest, which were in no backup. That is worse, so it was undone. |
 | Skip the write for an equal rank | The tag's age did not restart. |
 | Take a 412 for a concurrent push | A tag stayed on another digest of the same bytes. |
-| Store the backup's time as an estimate | It replaced the estimate that was a tag's only rank. |
+| Store the backup's time as an estimate | It replaced the estimate that was a tag's only rank. So did the estimate of a second old backup. |

@@ -91,6 +91,9 @@ func (g generation) putTag(ctx context.Context, tag volume.Target) error {
 		isIdentical, rank := getDigest(current) == successor, parseTagRank(current.Modified, current.Attributes.Metadata)
 		if isFromBackup && isIdentical {
 			restored.exact, restored.laterPush = 0, restored.exact
+			if rank.exact == 0 && restored.source != rank.source && restored.estimate > rank.estimate {
+				restored = tagRank{laterPush: restored.estimate} // It must not replace the tag's only own time.
+			}
 			target.Precondition = core.Precondition{Ref: current.Ref}
 			keepTrashMark(&target, current)
 		}

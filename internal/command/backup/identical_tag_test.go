@@ -64,3 +64,13 @@ func TestLaterCopiesOfIdenticalTagsKeepTheirEstimates(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondOldBackupKeepsTheOnlyRankOfAnIdenticalTag(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		for _, tags := range [][]string{{"v8", "v9", "v10"}, {"v10", "v8", "v9"}} {
+			primary.pushSpacedImages(tags...)
+			standby.restoreSummary(removeImageTimes(t, options, primary.createBackup(options)), options, RestoreMode{})
+		}
+		require.ElementsMatch(t, []string{"v9", "v10"}, standby.listKeptTags("1"))
+	})
+}
