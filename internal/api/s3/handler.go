@@ -69,7 +69,8 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // verifySignature judges a presigned URL by the cluster's time. A signed header may also be near the local time, because
-// either can be wrong, and SDKs adjust their signatures to the Date of a response.
+// either can be wrong. The Date of the response is the time that agrees with the signature: an SDK signs its next
+// attempt with it, and getIdempotency joins only attempts that are signed close together.
 func (c *call) verifySignature() (identity, error) {
 	if !c.query.Has("X-Amz-Algorithm") {
 		verified, err := c.verifier.authenticateRequest(c.request, c.query, time.Now())
@@ -77,7 +78,12 @@ func (c *call) verifySignature() (identity, error) {
 			return verified, err
 		}
 	}
-	return c.verifier.authenticateRequest(c.request, c.query, c.ReadClusterTime())
+	now := c.ReadClusterTime()
+	verified, err := c.verifier.authenticateRequest(c.request, c.query, now)
+	if err == nil {
+		c.writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+	}
+	return verified, err
 }
 
 // serveRequest returns an error only if no response was sent, as do the operations.

@@ -29,3 +29,24 @@ func TestSignedHeaderIsValidByTheLocalOrTheClusterTime(t *testing.T) {
 		require.Equal(t, expected, recorder.Code, "offset %s: %s", offset, recorder.Body)
 	}
 }
+
+// An SDK signs its next attempt with the Date of a response, and attempts that are signed far apart both apply.
+func TestNodeWithAWrongClockSendsACorrectClientTheClusterTime(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", uploadContent)
+	member, readClusterTime := f.cluster.Nodes[0], func() time.Time { return time.Now().Add(-2 * time.Hour) }
+	handler := s3.NewHandler(s3.Config{
+		Volume: member.Volume, Tokens: member.Mirror, Logger: slog.New(slog.DiscardHandler),
+		ReadClusterTime: readClusterTime,
+	})
+	getDate := func(signedAt time.Time) string {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, f.signRequestAt(signedAt, http.MethodGet, "/"+bucket+"/key", ""))
+		require.Equal(t, http.StatusOK, recorder.Code, recorder.Body)
+		return recorder.Header().Get("Date")
+	}
+	date, err := http.ParseTime(getDate(readClusterTime()))
+	require.NoError(t, err)
+	require.WithinDuration(t, readClusterTime(), date, 5*time.Minute)
+	require.Empty(t, getDate(time.Now()), "the server must add the local time, with which this client agrees")
+}
