@@ -41,3 +41,23 @@ func TestRestoreKeepsTheBackupsNewestFile(t *testing.T) {
 	})
 	knownbug.Expect(t, violation)
 }
+
+func TestEstimateOfASecondOldBackupDisplacesNoLaterPush(t *testing.T) {
+	var violation error
+	runWithStandby(t, func(t *testing.T, primary, standby testCluster, options Options) {
+		mirror := startSimulatedCluster(t)
+		mirror.pushSpacedImages("v1", "v2")
+		restoreMirror := func() {
+			standby.restoreSummary(removeImageTimes(t, options, mirror.createBackup(options)), options, RestoreMode{})
+			time.Sleep(time.Second)
+		}
+		restoreMirror()
+		primary.pushSpacedImages("v1")
+		standby.restoreSummary(primary.createBackup(options), options, RestoreMode{Overwrites: true})
+		restoreMirror()
+		if names := standby.listKeptTags("1"); !slices.Contains(names, "v1") {
+			violation = fmt.Errorf("keep_last=1 has kept %v, expected the tag that was pushed last, v1", names)
+		}
+	})
+	knownbug.Expect(t, violation)
+}
