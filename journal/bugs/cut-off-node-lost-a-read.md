@@ -13,10 +13,15 @@ of a command instead of 2 s, so that slow writes delay reads and do not fail the
 **Rejected.** To answer after a failed record, and retry later, would still lose the reads that are in progress when a partition begins.
 
 **Regressions.** A model's independent test of this fix found two. Each concurrent reader of one file sent its own record, so with commits of 150 ms about half of
-5,000 readers got 503. They now share one for each node. And a last use in the future, from a fast clock, made every read a write that changed nothing. It now needs no record.
+5,000 readers got 503. They now share one for each node. And a last use in the future, from a fast clock, makes every read a write that changes nothing, until that time.
+
+**Reverted repair.** A future last use needed no record. A further test set the majority of one shard's clocks 20 minutes behind. Its answers made the last uses in
+other shards appear to be in the future, so retention deleted up to 42 of 100 files just after their reads. The writes are the lesser cost, and stay.
+
+**Limit.** By the code, such a shard can still hide a read if its lag is within one resolution of the time since the file's last use. The time in the link's own answer would end both.
 
 **Cost.** Under such a rule, a file's first read in each tenth of the age, or each hour if that is less, waits for one write to the log, and gets 503 without it.
 On three nodes of a busy machine, such a read of 1 kB took 4.1 to 4.9 ms at the median instead of 0.9 to 1.5 ms. Other reads are unchanged.
 
 **Tests.** `TestReadCountsAlthoughItsNodeIsCutOffAfterIt`, `TestReadCountsAlthoughItsNodeCrashesAfterIt`, `TestConcurrentReadersOfAFileShareARecord`,
-`TestFileWithAFutureLastUseNeedsNoRecord`.
+`TestReadOfAFileWithAFutureLastUseIsRecorded`.

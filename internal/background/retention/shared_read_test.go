@@ -38,14 +38,15 @@ func TestConcurrentReadersOfAFileShareARecord(t *testing.T) {
 	})
 }
 
-func TestFileWithAFutureLastUseNeedsNoRecord(t *testing.T) {
+// A last use also appears to be in the future if the node's estimate comes from another shard with slow clocks.
+func TestReadOfAFileWithAFutureLastUseIsRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member, runAhead := startWithSkewedClocks(t)
 		runAhead(func() { saveInOrder(t, member, "file") })
 		setRule(t, member, core.Policy{MaxAge: time.Minute, IsSinceRead: true})
 		time.Sleep(15 * time.Second)
 		readPath(t, member, "file")
-		require.Zero(t, readPath(t, member, "file").LastRead)
+		require.NotZero(t, readPath(t, member, "file").LastRead)
 		time.Sleep(2 * time.Minute)
 		require.Equal(t, 1, countPaths(t, member, ""))
 	})

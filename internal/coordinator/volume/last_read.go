@@ -34,8 +34,8 @@ func (v *Volume) needsReadRecord(ctx context.Context, file *core.File) bool {
 	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
 		return false
 	}
-	_, latest := v.config.Router.EstimateTime()
-	return latest >= file.GetLastUse().Add(rule.GetReadResolution()) // No record would change a future last use.
+	// A future last use is recorded too, because the estimate may come from another shard whose clocks are behind.
+	return v.EstimateMaxAge(file.GetLastUse()) >= rule.GetReadResolution()
 }
 
 // EstimateMaxAge returns at least the time since storedTime, which is from a link that the caller has just read. It uses
