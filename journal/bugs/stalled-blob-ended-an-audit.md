@@ -13,7 +13,8 @@ since each holds a thread. Compaction omits the segment until the read returns.
 **First version.** Each check of a blob repeated its hung `stat`. In a model's independent test on real processes, `fsck` then timed out after the audit and gave no report.
 Such a check now fails at once (`TestPresenceCheckDoesNotRepeatAStalledStat`). A read that always took 35 s had returned before the next round of compaction, and failed each.
 That round now follows at once (`TestReadThatAlwaysOutlastsItsTimeoutStopsNoOtherCompaction`). Two such segments still took turns, so a segment that has
-timed out once is now compacted only while no other is due (`TestTwoSlowSegmentsStopNoOtherCompaction`).
+timed out once is now compacted only while no other is due (`TestTwoSlowSegmentsStopNoOtherCompaction`). A further test showed that their failures still
+skipped the compaction of slack and the compression, which now follow a stalled read too (`TestTwoSlowSegmentsKeepNoSlackOfOthers`).
 
 **Cost.** A goroutine for each `stat` of an audit, and for each `open` of background work under `--data`.
 

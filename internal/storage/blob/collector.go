@@ -94,8 +94,10 @@ func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err e
 		mayFail := isOnDisk || compactionErr != nil || slices.Contains(stalled, extent)
 		return usage.QueuedBytes > 0 && (mayFail || !c.owner.needsCompaction(extent, usage))
 	}))
-	if err := errors.Join(compactionErr, erasureErr); err != nil || removedCount > 0 || isOnDisk {
-		return removedCount, err
+	// Slow segments can fail every round, so a stalled read does not keep the slack of the others.
+	hasFailed := erasureErr != nil || compactionErr != nil && !errors.Is(compactionErr, errStalled)
+	if hasFailed || removedCount > 0 || isOnDisk {
+		return removedCount, errors.Join(compactionErr, erasureErr)
 	}
 	totals := c.catalog.getState().Totals
 	contentBytes := totals.ContentBytes
@@ -103,9 +105,10 @@ func (c *collector) collectGarbage(ctx context.Context) (removedCount int, err e
 		contentBytes -= c.catalog.getDiskTotals(id).ContentBytes
 	}
 	hasExcessSlack := float64(totals.SlackBytes) > maxStoreSlackRatio*float64(contentBytes)
-	return c.compactExtents(ctx, func(_ uint64, usage extentUsage) bool {
+	removedCount, err = c.compactExtents(ctx, func(_ uint64, usage extentUsage) bool {
 		return usage.awaitsCompression() || hasExcessSlack && usage.hasExcessSlack()
 	})
+	return removedCount, errors.Join(compactionErr, err)
 }
 
 // compactExtents merges the due extents with the most reclaimable space, and returns how many it
