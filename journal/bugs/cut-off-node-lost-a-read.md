@@ -18,7 +18,7 @@ of a command instead of 2 s, so that slow writes delay reads and do not fail the
 **Reverted repair.** A future last use needed no record. A further test set the majority of one shard's clocks 20 minutes behind. Its answers made the last uses in
 other shards appear to be in the future, so retention deleted up to 42 of 100 files just after their reads. The writes are the lesser cost, and stay.
 
-**Limit.** By the code, such a shard can still hide a read if its lag is within one resolution of the time since the file's last use. The time in the link's own answer would end both.
+Such a shard can also hide a read [if its lag equals the file's age](slow-shard-hid-a-read.md).
 
 **Cost.** Under such a rule, a file's first read in each tenth of the age, or each hour if that is less, waits for one write to the log, and gets 503 without it.
 On three nodes of a busy machine, such a read of 1 kB took 4.1 to 4.9 ms at the median instead of 0.9 to 1.5 ms. Other reads are unchanged.

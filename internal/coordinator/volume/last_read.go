@@ -34,8 +34,10 @@ func (v *Volume) needsReadRecord(ctx context.Context, file *core.File) bool {
 	if rule == nil || !rule.IsSinceRead || ctx.Value(keepLastReadKey{}) != nil {
 		return false
 	}
-	// A future last use is recorded too, because the estimate may come from another shard whose clocks are behind.
-	return v.EstimateMaxAge(file.GetLastUse()) >= rule.GetReadResolution()
+	// The estimate may come from another shard whose clocks are behind. A future last use is therefore recorded too, and
+	// so is one that is old by the local clock.
+	lastUse := file.GetLastUse()
+	return max(v.EstimateMaxAge(lastUse), v.config.Clock().Sub(lastUse.Time())) >= rule.GetReadResolution()
 }
 
 // EstimateMaxAge returns at least the time since storedTime, which is from a link that the caller has just read. It uses
