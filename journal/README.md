@@ -136,4 +136,5 @@ describes the code at the time of the decision. The [manual](../README.md#docume
 - [Independent check of the promises](promise-check.md)
 - [A reading of the code that can lose data](code-review.md)
 - Verdicts on suspected bugs: [writes](verdicts-writes.md), [content](verdicts-content.md), [recovery](verdicts-recovery.md),
-  [backups](verdicts-backup.md), [the registry and clients](verdicts-registry.md), [the checks](verdicts-checks.md), [changed tests](verdicts-changed-tests.md)
+  [backups](verdicts-backup.md), [the registry and clients](verdicts-registry.md), [the checks](verdicts-checks.md), [changed tests](verdicts-changed-tests.md),
+  [clocks](verdicts-clocks.md)

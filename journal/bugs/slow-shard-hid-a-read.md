@@ -12,7 +12,8 @@ use, the use seems recent.
 
 **Cost.** A node whose clock is ahead by more than a tenth of the age, or an hour, records every read under such a rule.
 
-**Open.** A node whose own clock has that lag too still misses the read. The time in the link's own answer would end that, and the needless records. That changes
+**Open.** A further independent test showed that a node whose own clock has that lag too still misses the read. The renewal of images uses the same estimate on any node:
+6 of 20 tags were deleted within 40 s of a writer's `HEAD` under a rule of 60 s. The time in the link's own answer would end both, and the needless records. That changes
 the router's interface for every caller of `EstimateMaxAge`, and was not tried.
 
-**Test.** `TestReadIsRecordedAlthoughTheEstimateLagsByTheAgeOfTheFile`.
+**Tests.** `TestReadIsRecordedAlthoughTheEstimateLagsByTheAgeOfTheFile`. `TestSlowReaderRecordsAReadAfterTheAnswerOfASlowShard` is expected to fail.
