@@ -16,3 +16,6 @@ blob, and a slow read keeps all copies of a deleted file allocated.
 its replicas restarted, and it was deleted. A long read now looks up the entry every 10 s and moves its leases, which costs one linearizable read each time.
 A lookup that fails no longer evicts the cached entry, or that read would have made others fail during an outage of the index.
 The test is `TestReadOfDeletedContentSurvivesItsEncodingAndTheLossOfBothReplicas`.
+
+**Open.** The scenario failed again in one run at ad60d40, on a machine with a load of about 200 on 32 cores: the read ended with an error after 21 of 30 MiB. The cause
+is not established, and no Go test shows it. A guess is that the delete came before the restarted hosts were leased again.
