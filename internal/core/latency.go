@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+//msgp:ignore LatencyEstimator
+
 // LatencyEstimator keeps an exponential moving average. Its zero value has a mean of zero. It is safe for
 // concurrent use, but may lose one of two concurrent samples.
 type LatencyEstimator struct{ mean atomic.Int64 }

@@ -49,6 +49,9 @@ type Config struct {
 	BootID      string
 	DefaultHost string
 
+	// InitialVersion is the version of a cluster that Init creates. The default is core.MaxVersion.
+	InitialVersion core.ClusterVersion
+
 	EpochInterval   time.Duration
 	DeadTimeout     time.Duration
 	HeartbeatFanout int

@@ -10,11 +10,21 @@ import (
 	"github.com/wutong-build/dedupvol/internal/platform/durable"
 )
 
+const (
+	format2 = "dedupvol data format 2\n"
+	format4 = "dedupvol data format 4\n"
+)
+
+func prepareTestDirectory(disk vfs.FS) error {
+	_, err := prepareDirectory(disk, "/data")
+	return err
+}
+
 func TestDirectoryOfAKilledFirstStartBecomesDurable(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	require.NoError(t, disk.MkdirAll("/data", 0o700))
-	require.NoError(t, prepareDirectory(disk, "/data"))
-	requireDurableFormat(t, disk, formatVersion)
+	require.NoError(t, prepareTestDirectory(disk))
+	requireDurableFormat(t, disk, format4)
 }
 
 func requireDurableFormat(t *testing.T, disk *vfs.MemFS, expected string) {
@@ -41,27 +51,27 @@ func createDiskWithFormat(t *testing.T, version string) *vfs.MemFS {
 }
 
 func TestFormatIsNotUpgradedUnderARunningNode(t *testing.T) {
-	disk := createDiskWithFormat(t, previousFormatVersions[1])
+	disk := createDiskWithFormat(t, format2)
 	lock, err := pebble.LockDirectory("/data/metadata", disk)
 	require.NoError(t, err)
-	require.ErrorContains(t, prepareDirectory(disk, "/data"), "another process")
-	requireDurableFormat(t, disk, previousFormatVersions[1])
+	require.ErrorContains(t, prepareTestDirectory(disk), "another process")
+	requireDurableFormat(t, disk, format2)
 	require.NoError(t, lock.Close())
-	require.NoError(t, prepareDirectory(disk, "/data"))
-	requireDurableFormat(t, disk, formatVersion)
+	require.NoError(t, prepareTestDirectory(disk))
+	requireDurableFormat(t, disk, format4)
 }
 
 func TestFormatOfAKilledUpgradeBecomesDurable(t *testing.T) {
-	disk := createDiskWithFormat(t, previousFormatVersions[1])
-	replaceFormat(t, disk, formatVersion)
-	require.NoError(t, prepareDirectory(disk, "/data"))
-	requireDurableFormat(t, disk, formatVersion)
+	disk := createDiskWithFormat(t, format2)
+	replaceFormat(t, disk, format4)
+	require.NoError(t, prepareTestDirectory(disk))
+	requireDurableFormat(t, disk, format4)
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
-	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 5\n"} {
+	for _, version := range []string{"", "dedupvol data format 0\n", "dedupvol data format 6\n"} {
 		disk := createDiskWithFormat(t, version)
-		require.ErrorContains(t, prepareDirectory(disk, "/data"), "supports only")
+		require.ErrorContains(t, prepareTestDirectory(disk), "supports only")
 		requireDurableFormat(t, disk, version)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -36,7 +37,9 @@ func CallCreateToken(ctx context.Context, transport rpc.Transport, address strin
 }
 
 func newOperatorEndpoint(transport rpc.Transport) *rpc.Endpoint {
-	return rpc.NewEndpoint(0, transport, nil, core.NewEpochClock(DefaultEpochInterval))
+	endpoint := rpc.NewEndpoint(0, transport, nil, core.NewEpochClock(DefaultEpochInterval))
+	endpoint.SetVersions(core.NewVersionGate(core.MinVersion, nil)) // Nodes of both releases accept it.
+	return endpoint
 }
 
 func (n *Node) serveCreateToken(ctx context.Context, token *auth.Token) (*codec.Empty, error) {
@@ -82,14 +85,21 @@ func (n *Node) createCluster(ctx context.Context) error {
 		if err := n.reserveInit(ctx); err != nil {
 			return err
 		}
+		if err := n.enterVersion(cmp.Or(n.config.InitialVersion, core.MaxVersion)); err != nil {
+			return err
+		}
 		batch := n.db.NewBatch()
 		_ = batch.Set([]byte(identityKey), encodedIdentity, nil) // cannot fail without an index
 		return n.Shards.Bootstrap(ctx, batch, balance.ListInitialSplitKeys())
 	})
 }
 
-func (n *Node) adoptCluster(ctx context.Context, cluster core.ClusterID) error {
+func (n *Node) adoptCluster(ctx context.Context, peer control.Identity) error {
+	cluster := peer.Cluster
 	err := n.setClusterOnce(ctx, cluster, func(encodedIdentity []byte) error {
+		if err := n.enterVersion(max(peer.Version, core.Version4)); err != nil {
+			return err
+		}
 		return n.db.Set([]byte(identityKey), encodedIdentity, pebble.Sync)
 	})
 	if own := n.Endpoint.Cluster(); err == nil && own != cluster {

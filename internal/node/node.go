@@ -50,7 +50,9 @@ type Node struct {
 	watermark *watermark.Tracker
 	quotas    *quota.Guard
 	db        *pebble.DB
-	group     *core.Group
+	// formatVersion is what the file FORMAT held at the start.
+	formatVersion core.ClusterVersion
+	group         *core.Group
 	// closers release the layers, and run in reverse order.
 	closers   []func() error
 	closeOnce sync.Once
@@ -99,7 +101,7 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) openDatabase() (err error) {
 	c := &n.config
-	if err := prepareDirectory(c.FS, c.Directory); err != nil {
+	if n.formatVersion, err = prepareDirectory(c.FS, c.Directory); err != nil {
 		return err
 	}
 	c.Database.FS, c.Database.Directory = c.FS, c.FS.PathJoin(c.Directory, "metadata")
@@ -122,6 +124,9 @@ func (n *Node) openControl() error {
 	}
 	n.Endpoint = rpc.NewEndpoint(stored.Node, c.Transport, n.Mirror, epochs)
 	n.Endpoint.SetCluster(stored.Cluster)
+	if err := n.openVersionGate(); err != nil {
+		return err
+	}
 	n.Router = shard.NewRouter(n.Endpoint, shards)
 	n.Control = control.NewService(control.Config{
 		Mirror: n.Mirror, Router: n.Router, JoinAddresses: c.JoinAddresses,

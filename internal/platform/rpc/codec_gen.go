@@ -159,9 +159,13 @@ func (z *Process) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *requestHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendUint8(o, z.Version)
+	// array header, size 9
+	o = append(o, 0x99)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -185,6 +189,11 @@ func (z *requestHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Method)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	o = msgp.AppendUint64(o, z.LossDigest)
+	o, err = z.MaxVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxVersion")
+		return
+	}
 	return
 }
 
@@ -197,7 +206,7 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Version")
 			return
@@ -265,6 +274,14 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MaxVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -279,15 +296,15 @@ func (z *requestHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Cluster.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Method) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Version.Msgsize() + z.Cluster.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Method) + msgp.Uint64Size + msgp.Uint64Size + z.MaxVersion.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -332,6 +349,16 @@ func (z *responseHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LostNodes", za0001, "DeclaredBy")
 			return
 		}
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Cluster.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cluster")
+		return
 	}
 	return
 }
@@ -495,6 +522,22 @@ func (z *responseHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cluster.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cluster")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -519,5 +562,6 @@ func (z *responseHeader) Msgsize() (s int) {
 	for za0001 := range z.LostNodes {
 		s += 1 + z.LostNodes[za0001].Node.Msgsize() + z.LostNodes[za0001].DeclaredBy.Msgsize()
 	}
+	s += z.Version.Msgsize() + z.Cluster.Msgsize()
 	return
 }

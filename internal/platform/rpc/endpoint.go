@@ -20,6 +20,7 @@ type Endpoint struct {
 	transport    Transport
 	members      core.Membership
 	epochs       *core.EpochClock
+	versions     *core.VersionGate
 	incarnations *Incarnations
 	losses       *Losses
 	silence      *SilenceDetector
@@ -38,7 +39,7 @@ type (
 func NewEndpoint(self core.NodeID, transport Transport, members core.Membership, epochs *core.EpochClock) *Endpoint {
 	e := &Endpoint{
 		self: self, transport: transport, members: members, epochs: epochs, incarnations: newIncarnations(self),
-		losses: newLosses(),
+		losses: newLosses(), versions: core.NewVersionGate(core.MaxVersion, nil),
 	}
 	e.silence = newSilenceDetector(e)
 	successorMessage.Handle(e, func(_ Process, successor *Process) { e.incarnations.Observe(*successor) })
@@ -161,22 +162,22 @@ func (e *Endpoint) checkHeader(header *requestHeader) error {
 	cluster := e.Cluster()
 	isJoining := header.To == 0 && (header.Cluster == 0 || cluster == 0)
 	switch {
-	case header.Version != ProtocolVersion:
-		return fmt.Errorf("%w: peer protocol version %d is not the supported version %d",
-			core.ErrUnavailable, header.Version, ProtocolVersion)
 	case header.Cluster != cluster && !isJoining:
 		return fmt.Errorf("%w: request is for cluster %s, but node %s is in cluster %s",
 			core.ErrUnavailable, header.Cluster, e.self, cluster)
 	case header.To != 0 && header.To != e.self:
 		return fmt.Errorf("%w: expected node %s, reached node %s", core.ErrWrongNode, header.To, e.self)
 	}
-	return nil
+	if err := e.checkVersions(header); err != nil {
+		return err
+	}
+	return e.adoptVersion(header.Cluster, header.Version)
 }
 
 func (e *Endpoint) encodeRequest(to core.NodeID, method string, body codec.Message) []byte {
 	header := requestHeader{
-		Version: ProtocolVersion, Cluster: e.Cluster(), From: e.self, To: to, Epoch: e.epochs.Now(), Method: method,
-		Incarnation: e.incarnations.GetOwn().Incarnation,
+		Version: e.versions.GetActive(), MaxVersion: core.MaxVersion, Cluster: e.Cluster(), From: e.self, To: to,
+		Epoch: e.epochs.Now(), Method: method, Incarnation: e.incarnations.GetOwn().Incarnation,
 	}
 	return encodeFrame(&header, body)
 }
@@ -184,6 +185,9 @@ func (e *Endpoint) encodeRequest(to core.NodeID, method string, body codec.Messa
 // encodeResponse includes the local losses unless their digest is peerLossDigest.
 func (e *Endpoint) encodeResponse(body codec.Message, err error, peerLossDigest uint64) []byte {
 	header := responseHeader{Epoch: e.epochs.Now(), Failure: core.NewFailure(err), From: e.incarnations.GetOwn()}
+	if active := e.versions.GetActive(); active > core.Version4 {
+		header.Version, header.Cluster = active, e.Cluster()
+	}
 	if err != nil {
 		body = &codec.Empty{}
 	}
@@ -201,6 +205,9 @@ func (e *Endpoint) decodeResponse(frame []byte, response codec.Message) error {
 	body, err := header.UnmarshalMsg(frame)
 	if err != nil {
 		return fmt.Errorf("decode response header: %w", err)
+	}
+	if err := e.adoptVersion(header.Cluster, header.Version); err != nil {
+		return errors.New(err.Error()) // The request may have taken effect, so the error has no class.
 	}
 	if len(header.LostNodes) > 0 {
 		e.losses.mergeFrom(header.From.Node, header.LostNodes)

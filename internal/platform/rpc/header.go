@@ -4,9 +4,6 @@ import "github.com/wutong-build/dedupvol/internal/core"
 
 //msgp:vartuple Process Loss requestHeader responseHeader
 
-// ProtocolVersion is the version of the peer format. A node refuses any other.
-const ProtocolVersion = 4
-
 // Incarnation orders the processes that have run under one node ID.
 type Incarnation uint64
 
@@ -24,7 +21,8 @@ type Loss struct {
 }
 
 type requestHeader struct {
-	Version uint8
+	// Version is the sender's active version.
+	Version core.ClusterVersion
 	Cluster core.ClusterID
 	From    core.NodeID
 	// To is zero in a call by address.
@@ -35,6 +33,8 @@ type requestHeader struct {
 	Incarnation Incarnation
 	// LossDigest identifies the sender's Losses.
 	LossDigest uint64
+	// MaxVersion is that of the sender's binary, or zero if that supports only Version.
+	MaxVersion core.ClusterVersion
 }
 
 type responseHeader struct {
@@ -45,4 +45,7 @@ type responseHeader struct {
 	Successor *Process
 	// LostNodes is the sender's Losses, or empty if the request had their digest.
 	LostNodes []Loss
+	// Version is the sender's active version in Cluster. Both are zero at core.Version4.
+	Version core.ClusterVersion
+	Cluster core.ClusterID
 }

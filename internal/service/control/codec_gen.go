@@ -93,8 +93,8 @@ func (z *DirectoryEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -106,6 +106,11 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Address)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
 	return
 }
 
@@ -142,6 +147,14 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,7 +169,7 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Identity) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + z.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Address)
+	s = 1 + z.Node.Msgsize() + z.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Address) + z.Version.Msgsize()
 	return
 }
 
@@ -2218,19 +2231,11 @@ func (z *syncResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Responder.Node.MarshalMsg(o)
+	o, err = z.Responder.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Responder", "Node")
+		err = msgp.WrapError(err, "Responder")
 		return
 	}
-	o, err = z.Responder.Cluster.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Responder", "Cluster")
-		return
-	}
-	o = msgp.AppendString(o, z.Responder.Address)
 	o, err = z.Changes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Changes")
@@ -2266,44 +2271,10 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Responder.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Responder")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Responder.Node.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Responder", "Node")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Responder.Cluster.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Responder", "Cluster")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Responder.Address, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Responder", "Address")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2340,31 +2311,31 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Hints")
 			return
 		}
-		if cap(z.Hints) >= int(zb0003) {
-			z.Hints = (z.Hints)[:zb0003]
+		if cap(z.Hints) >= int(zb0002) {
+			z.Hints = (z.Hints)[:zb0002]
 		} else {
-			z.Hints = make([]addressHint, zb0003)
+			z.Hints = make([]addressHint, zb0002)
 		}
 		for za0001 := range z.Hints {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Hints", za0001)
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				bts, err = z.Hints[za0001].Process.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Hints", za0001, "Process")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.Hints[za0001].Address, bts, err = msgp.ReadStringBytes(bts)
@@ -2372,10 +2343,10 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Hints", za0001, "Address")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -2401,7 +2372,7 @@ func (z *syncResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *syncResponse) Msgsize() (s int) {
-	s = 1 + 1 + z.Responder.Node.Msgsize() + z.Responder.Cluster.Msgsize() + msgp.StringPrefixSize + len(z.Responder.Address) + z.Changes.Msgsize() + msgp.BoolSize + z.Leader.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Responder.Msgsize() + z.Changes.Msgsize() + msgp.BoolSize + z.Leader.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Hints {
 		s += 1 + z.Hints[za0001].Process.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Address)
 	}

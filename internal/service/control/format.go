@@ -120,6 +120,8 @@ type Identity struct {
 	// Cluster is zero until the node has joined.
 	Cluster core.ClusterID
 	Address string
+	// Version is the node's active version, or zero from an earlier release.
+	Version core.ClusterVersion
 }
 
 // addressHint is the peer address that a process has given for itself.

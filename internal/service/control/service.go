@@ -54,8 +54,8 @@ type Config struct {
 	DeadTimeout time.Duration
 	// HeartbeatFanout is the number of children of a node in the heartbeat tree (8).
 	HeartbeatFanout int
-	// AdoptCluster durably makes the node part of a cluster, or fails if it is part of another.
-	AdoptCluster func(context.Context, core.ClusterID) error
+	// AdoptCluster durably makes the node part of a peer's cluster, or fails if it is part of another.
+	AdoptCluster func(context.Context, Identity) error
 	// DescribeNode returns the contents of the node's Report without blocking.
 	DescribeNode func() (Usage, []shard.Status)
 	// CheckDisk, if not nil, stops the heartbeats and the reports while it fails.
@@ -145,7 +145,10 @@ func (s *Service) Run(ctx context.Context, replicas *shard.Store) {
 }
 
 func (s *Service) getIdentity() Identity {
-	return Identity{Node: s.config.Self.ID, Cluster: s.endpoint.Cluster(), Address: s.config.Self.Address}
+	return Identity{
+		Node: s.config.Self.ID, Cluster: s.endpoint.Cluster(), Address: s.config.Self.Address,
+		Version: s.endpoint.Versions().GetActive(),
+	}
 }
 
 // Identify asks which node listens at a peer address.

@@ -159,7 +159,7 @@ func (s *Service) syncFrom(ctx context.Context, call func(*syncRequest) (*syncRe
 	err := s.mirror.fetchChanges(ctx, func(since cursor) (changes, error) {
 		response, err := call(&syncRequest{Sender: s.config.Self, Cursor: since})
 		if err == nil && response.Responder.Cluster != s.endpoint.Cluster() {
-			err = s.config.AdoptCluster(ctx, response.Responder.Cluster)
+			err = s.config.AdoptCluster(ctx, response.Responder)
 		}
 		if err != nil {
 			return changes{}, err

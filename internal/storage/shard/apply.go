@@ -79,6 +79,7 @@ func (a *application) applyProposal(data []byte) []result {
 	a.Decode(data, &proposed)
 	a.time, a.clockLead, a.isSummed = proposed.Time, proposed.ClockLead, proposed.IsSummed
 	a.state.logEpoch(proposed.Epoch)
+	a.state.logVersion(proposed.Version)
 	if proposed.IsOrdered {
 		a.state.OrderingTime = a.OrderingTime()
 	}

@@ -68,6 +68,7 @@ func newCounterMachine(deliver Delivery[core.RefID]) *Machine {
 		return codec.Empty{}, nil
 	})
 	enqueueCommand.WaitForOutbox(machine)
+	versionCommand.Handle(machine, applyVersion)
 	timeCommand.Handle(machine, applyTime)
 	ageStartCommand.Handle(machine, applyAgeStart)
 	counterQuery.Handle(machine,
@@ -92,6 +93,8 @@ type testCluster struct {
 	maxTotalLogBytes int64
 	// lostNodes is what a starting node has stored of rpc.Losses.
 	lostNodes []core.NodeID
+	// version is that of a starting node.
+	version core.ClusterVersion
 
 	mu           sync.Mutex
 	maps         []*Map
@@ -108,10 +111,17 @@ func (staticMembers) ListMembers() ([]core.Member, <-chan struct{}) { return nil
 
 // runCluster starts nodeCount nodes, and one shard with voters on the first voterCount of them.
 func runCluster(t *testing.T, nodeCount, voterCount core.NodeID, test func(c *testCluster)) {
+	runClusterAtVersion(t, core.MaxVersion, nodeCount, voterCount, test)
+}
+
+func runClusterAtVersion(
+	t *testing.T, version core.ClusterVersion, nodeCount, voterCount core.NodeID, test func(c *testCluster),
+) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			T: t, network: rpctest.NewNetwork(1), disks: map[core.NodeID]*vfs.MemFS{}, stores: map[core.NodeID]*Store{},
+			version: version,
+			T:       t, network: rpctest.NewNetwork(1), disks: map[core.NodeID]*vfs.MemFS{}, stores: map[core.NodeID]*Store{},
 			clockOffsets: map[core.NodeID]time.Duration{}, delivered: map[[16]byte]int{},
 		}
 		const clientNode core.NodeID = 100
@@ -138,6 +148,8 @@ func runCluster(t *testing.T, nodeCount, voterCount core.NodeID, test func(c *te
 func (c *testCluster) attachRouter(node core.NodeID) *Router {
 	endpoint := rpc.NewEndpoint(node, c.network.NewTransport(node.String()), staticMembers{},
 		core.NewEpochClock(time.Second))
+	endpoint.SetCluster(1)
+	endpoint.SetVersions(core.NewVersionGate(c.version, nil))
 	endpoint.Losses().AddNodes(c.lostNodes)
 	c.network.Attach(node.String(), endpoint)
 	c.mu.Lock()

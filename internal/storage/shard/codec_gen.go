@@ -1951,8 +1951,8 @@ func (z *plannedRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
@@ -1978,6 +1978,11 @@ func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsOrdered)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
 	return
 }
 
@@ -2051,6 +2056,14 @@ func (z *proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2069,7 +2082,7 @@ func (z *proposal) Msgsize() (s int) {
 	for za0001 := range z.Operations {
 		s += z.Operations[za0001].Msgsize()
 	}
-	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize() + msgp.BoolSize
+	s += z.Epoch.Msgsize() + msgp.BoolSize + z.ClockLead.Msgsize() + msgp.BoolSize + z.Version.Msgsize()
 	return
 }
 
@@ -3723,8 +3736,8 @@ func (z *splitRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Descriptor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Descriptor")
@@ -3781,6 +3794,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.OrderingTime.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "OrderingTime")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
 		return
 	}
 	return
@@ -4061,6 +4079,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4075,11 +4101,11 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 1 + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.LoggedEpoch.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Descriptor.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.LoggedEpoch.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.LostAtSplit {
 		s += z.LostAtSplit[za0001].Msgsize()
 	}
-	s += z.Sum.Msgsize() + msgp.ArrayHeaderSize + (len(z.ExpiryGaps) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + z.OrderingTime.Msgsize()
+	s += z.Sum.Msgsize() + msgp.ArrayHeaderSize + (len(z.ExpiryGaps) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + z.OrderingTime.Msgsize() + z.Version.Msgsize()
 	return
 }
 

@@ -101,6 +101,8 @@ type state struct {
 	ExpiryGaps []expiryGap
 	// OrderingTime is that of the last applied command (command_time.go).
 	OrderingTime core.Timestamp
+	// Version is the highest of any applied entry, or zero at core.Version4 (version.go).
+	Version core.ClusterVersion
 }
 
 // datedSum is a shard's part of the sum of its kind (change_sum.go).
@@ -142,6 +144,8 @@ type proposal struct {
 	ClockLead core.Timestamp
 	// IsOrdered is false before format 4, in which Time may be that of one fast clock.
 	IsOrdered bool
+	// Version is the leader's active version, or zero if an earlier release proposed the entry.
+	Version core.ClusterVersion
 }
 
 type operation struct {

@@ -55,10 +55,11 @@ func ListErrors[Request, Response any](calls []Call[Request, Response]) []error 
 
 // caller is the client side of a Command or a Query.
 type caller[Request, Response any] struct {
-	kind      Kind
-	code      uint8
-	isCommand bool
-	isStale   bool
+	kind       Kind
+	code       uint8
+	isCommand  bool
+	isStale    bool
+	minVersion core.ClusterVersion
 }
 
 // Call runs the operation on the leader of the shard that covers header.Key, with retries. If no
@@ -69,7 +70,7 @@ func (c caller[Request, Response]) Call(
 ) (Response, error) {
 	var response Response
 	routed := c.encodeCall(header, request)
-	router.executeCalls(ctx, c.kind, []*routedCall{routed})
+	c.executeCalls(ctx, router, []*routedCall{routed})
 	err := routed.decodeResult(codec.AsMessage(&response))
 	return response, err
 }
@@ -77,7 +78,7 @@ func (c caller[Request, Response]) Call(
 // CallBatch is Call for many operations, with one request for each shard. It is not atomic.
 func (c caller[Request, Response]) CallBatch(ctx context.Context, router *Router, calls []Call[Request, Response]) {
 	routed := c.encodeCalls(calls)
-	router.executeCalls(ctx, c.kind, sortCalls(routed))
+	c.executeCalls(ctx, router, sortCalls(routed))
 	for index := range calls {
 		calls[index].Err = routed[index].decodeResult(codec.AsMessage(&calls[index].Response))
 		calls[index].IsAnswered = routed[index].isAnswered

@@ -28,7 +28,7 @@ func (s *Store) createShard(ctx context.Context, planned *plannedRange, generati
 	created := state{
 		Descriptor: descriptor, Next: next, Self: self.ID, Applied: initialPosition, Truncated: initialPosition,
 		Floor: source.State.Floor, ResultFloor: source.State.ResultFloor, ExpiryFloor: source.State.ExpiryFloor,
-		LoggedEpoch: source.State.LoggedEpoch,
+		LoggedEpoch: source.State.LoggedEpoch, Version: source.State.Version,
 	}
 	tx, machine := newStoreWrite(s.config.DB), s.machines[descriptor.Kind]
 	reader := newStoredReader(s.config.DB, &descriptor)

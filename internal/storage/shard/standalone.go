@@ -18,6 +18,8 @@ type Standalone struct {
 	LeaderEpoch core.Epoch
 	// VerifiesInserts makes Transaction.Insert check its precondition. A benchmark clears it.
 	VerifiesInserts bool
+	// Version is stamped on the next commands. It starts at core.MaxVersion, and cannot fall after a command.
+	Version core.ClusterVersion
 
 	db      *pebble.DB
 	replica *replica
@@ -27,7 +29,10 @@ type Standalone struct {
 func NewStandalone(db *pebble.DB, machine *Machine) *Standalone {
 	machine.registerBuiltins()
 	initial := state{Descriptor: Descriptor{Kind: machine.Kind}}
-	s := &Standalone{LeaderEpoch: 1, VerifiesInserts: true, db: db, replica: &replica{machine: machine, state: initial}}
+	s := &Standalone{
+		LeaderEpoch: 1, VerifiesInserts: true, Version: core.MaxVersion, db: db,
+		replica: &replica{machine: machine, state: initial},
+	}
 	s.ClearCaches()
 	return s
 }
@@ -91,6 +96,9 @@ func (o Outbox[Payload]) EncodeAcknowledgements(s *Standalone, rows []Record[Pay
 
 func (s *Standalone) encodeEntry(commands []operation) []byte {
 	proposed := proposal{Operations: commands, Epoch: s.LeaderEpoch, IsSummed: s.LeaderEpoch != 0}
+	if s.LeaderEpoch != 0 {
+		proposed.Version = s.Version
+	}
 	for index := 0; index < len(commands) && s.LeaderEpoch != 0; index++ {
 		proposed.Epoch = max(proposed.Epoch, commands[index].Epoch)
 	}

@@ -123,7 +123,7 @@ func (r *replica) proposeBatch(batch []*submission) {
 	for _, submitted := range batch {
 		proposed.Operations = append(proposed.Operations, submitted.operations...)
 	}
-	proposed.IsSummed = true
+	proposed.IsSummed, proposed.Version = true, r.store.endpoint.Versions().GetActive()
 	proposed.Epoch = r.store.endpoint.Epochs().Now()
 	for index := range proposed.Operations {
 		proposed.Epoch = max(proposed.Epoch, proposed.Operations[index].Epoch)

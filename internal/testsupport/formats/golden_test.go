@@ -18,35 +18,27 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/database"
-	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 	"github.com/wutong-build/dedupvol/internal/storage/blob"
-	"github.com/wutong-build/dedupvol/internal/testsupport/nodetest"
 )
 
-// A release raises these to its own versions.
-const (
-	releasedDiskFormat   = 3
-	releasedPeerProtocol = 3
-)
+// A release raises releasedVersion to core.MaxVersion.
+const releasedVersion = core.Version4
 
 var shouldUpdate = flag.Bool("update", false, "rewrite the golden files of unreleased versions")
 
 func TestEncodingsMatchTheirVersions(t *testing.T) {
 	declared := loadSchema(t)
 	t.Run("disk", func(t *testing.T) {
-		var version int
-		content := readFile(t, nodetest.StartEmpty(t, 1).Disks[0], "/data/FORMAT")
-		_, err := fmt.Sscanf(string(content), "dedupvol data format %d", &version)
-		require.NoError(t, err)
 		lines := append(declared.listLines(stored), describeBlobStore(t)...)
-		compareGolden(t, "disk-format", version, releasedDiskFormat, lines)
+		compareGolden(t, "disk-format", lines)
 	})
 	t.Run("peer", func(t *testing.T) {
-		compareGolden(t, "peer-protocol", rpc.ProtocolVersion, releasedPeerProtocol, declared.listLines(sent))
+		compareGolden(t, "peer-protocol", declared.listLines(sent))
 	})
 }
 
-func compareGolden(t *testing.T, name string, version, releasedVersion int, lines []string) {
+func compareGolden(t *testing.T, name string, lines []string) {
+	const version = core.MaxVersion
 	path, actual := fmt.Sprintf("testdata/%s-%d.golden", name, version), strings.Join(lines, "\n")+"\n"
 	advice := "is released and frozen: undo the change, or raise the version and run make golden"
 	if version > releasedVersion {

@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/core/codec"
+)
+
+var (
+	versionCommand      = NewCommand[codec.Empty, core.ClusterVersion](Namespace, 40)
+	gatedVersionCommand = versionCommand.RequireVersion(core.Version5)
+)
+
+func applyVersion(tx *Transaction, _ Key, _ *codec.Empty) (core.ClusterVersion, error) {
+	return tx.Version(), nil
+}
+
+func TestCommandAppliesAtTheVersionOfItsLeader(t *testing.T) {
+	runClusterAtVersion(t, core.Version4, 3, 3, func(c *testCluster) {
+		version, err := versionCommand.Call(c.Context(), c.router, Header{Key: "a"}, &codec.Empty{})
+		require.NoError(c, err)
+		require.Equal(c, core.Version4, version)
+		_, err = gatedVersionCommand.Call(c.Context(), c.router, Header{Key: "a"}, &codec.Empty{})
+		require.ErrorContains(c, err, "dedupvol upgrade finalize")
+
+		require.NoError(c, c.router.Endpoint().Versions().Raise(core.Version5))
+		version, err = gatedVersionCommand.Call(c.Context(), c.router, Header{Key: "a"}, &codec.Empty{})
+		require.NoError(c, err)
+		require.Equal(c, core.Version5, version)
+	})
+}
