@@ -20,6 +20,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/statuspage"
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
 
@@ -58,6 +59,7 @@ func newHandler(ctx context.Context, tasks *errgroup.Group, config *Config, loca
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(newCollector(local, administration), collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	counters.Register(metrics)
 	return gateway.New(gateway.Config{
 		Native:      native.NewHandler(local.Volume, local.Mirror),
 		OCI:         registry,

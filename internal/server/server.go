@@ -18,6 +18,7 @@ import (
 	"github.com/wutong-build/dedupvol/internal/api/oci"
 	"github.com/wutong-build/dedupvol/internal/background/health"
 	"github.com/wutong-build/dedupvol/internal/node"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/transport"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -87,7 +88,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer peers.Close()
 
-	config.Node.FS, config.Node.Transport, config.Node.Clock = vfs.Default, peers, time.Now
+	config.Node.FS, config.Node.Transport, config.Node.Clock = counters.WrapFS(vfs.Default), peers, time.Now
 	config.Node.ListSecretIDs = peers.ListSecretIDs
 	config.Node.MeasureSchedulingDelay = new(health.SchedulingMeter).MeasureMeanDelay
 	config.Node.OnFatal = func(err error) {

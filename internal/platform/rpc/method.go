@@ -6,6 +6,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
@@ -73,6 +74,7 @@ func (m Method[Request, Response]) CallAddress(
 func (m Method[Request, Response]) callRemote(
 	ctx context.Context, endpoint *Endpoint, node core.NodeID, address string, request *Request,
 ) (*Response, error) {
+	counters.PeerRequests.WithLabelValues(m.name).Inc()
 	span := tracing.GetTrace(ctx).StartSpan(tracing.Key{Method: m.name, Node: node})
 	frame, err := endpoint.transport.Call(ctx, address, endpoint.encodeRequest(node, m.name, codec.AsMessage(request)))
 	span.EndCall(err)
@@ -107,6 +109,7 @@ func (o OneWay[Message]) Handle(endpoint *Endpoint, handler func(from Process, m
 // Send queues message for node without blocking.
 func (o OneWay[Message]) Send(endpoint *Endpoint, node core.NodeID, message *Message) {
 	if address, err := endpoint.resolveAddress(node); err == nil {
+		counters.PeerRequests.WithLabelValues(o.name).Inc()
 		endpoint.transport.Send(address, endpoint.encodeRequest(node, o.name, codec.AsMessage(message)))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/core/codec"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
 )
 
@@ -47,6 +48,7 @@ func (m StreamMethod[Request]) Open(
 	if err != nil {
 		return nil, err
 	}
+	counters.PeerRequests.WithLabelValues(m.name).Inc()
 	trace, key := tracing.GetTrace(ctx), tracing.Key{Method: m.name, Node: node}
 	span := trace.StartSpan(key)
 	frames, err := endpoint.transport.OpenStream(ctx, address)

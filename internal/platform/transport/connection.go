@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -37,6 +38,11 @@ const (
 	frameData
 	frameClose
 )
+
+var frameTypeNames = [...]string{
+	frameRequest: "request", frameResponse: "response", frameMessage: "message", frameKeepalive: "keepalive",
+	frameOpen: "open", frameData: "data", frameClose: "close",
+}
 
 type frame struct {
 	frameType frameType
@@ -101,6 +107,7 @@ func (c *connection) writeFrames(frames ...frame) error {
 	}()
 	c.socket.isBatching.Store(true)
 	for _, f := range frames {
+		counters.PeerFrames.WithLabelValues(frameTypeNames[f.frameType]).Inc()
 		header := [headerSize]byte{byte(f.frameType)}
 		binary.BigEndian.PutUint64(header[1:], f.tag)
 		binary.BigEndian.PutUint32(header[9:], uint32(len(f.payload)))

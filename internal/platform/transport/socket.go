@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 )
 
 const (
@@ -86,6 +88,8 @@ func (s *socket) Write(record []byte) (int, error) {
 	if s.isBatching.Load() && len(*s.unsent) < socketBufferSize {
 		return len(record), nil
 	}
+	counters.PeerWrites.Inc()
+	counters.PeerBytes.Add(float64(len(*s.unsent)))
 	s.isWriting.Store(true)
 	_, err := s.Conn.Write(*s.unsent)
 	s.isWriting.Store(false)

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wutong-build/dedupvol/internal/platform/counters"
 	"github.com/wutong-build/dedupvol/internal/platform/rpc"
 )
 
@@ -89,6 +90,7 @@ func (t *Transport) Close() error {
 func (t *Transport) openConnection(ctx context.Context, address, protocol string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	counters.PeerDials.WithLabelValues(protocol).Inc()
 	raw, err := t.config.Dial(ctx, address)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,34 @@
+// Package counters counts the messages, log entries and disk writes of a process by cause.
+//
+// Unlike times, these counts do not depend on the machine, so a small cluster predicts those of a large one. They are
+// global, because a process runs one node. An increment with labels takes about 50 ns.
+package counters
+
+import "github.com/prometheus/client_golang/prometheus"
+
+var collectors []prometheus.Collector
+
+// The counters of the peer protocol. Only the sender counts.
+var (
+	PeerRequests = newCounter("peer_requests", "Calls, one-way messages and streams sent to peers.", "method")
+	PeerFrames   = newCounter("peer_frames", "Frames written to peers.", "type")
+	PeerWrites   = newCounter("peer_writes", "Writes to the sockets of peers.").WithLabelValues()
+	PeerBytes    = newCounter("peer_bytes", "Bytes written to the sockets of peers.").WithLabelValues()
+	PeerDials    = newCounter("peer_dials", "Attempts to open a connection to a peer.", "protocol")
+)
+
+// The counters of a file system that WrapFS has returned.
+var (
+	diskSyncs = newCounter("disk_syncs", "Calls of fsync and fdatasync.", "cause")
+	diskBytes = newCounter("disk_bytes", "Bytes written to files.", "cause")
+)
+
+func newCounter(name, help string, labels ...string) *prometheus.CounterVec {
+	options := prometheus.CounterOpts{Name: "dedupvol_work_" + name + "_total", Help: help}
+	counter := prometheus.NewCounterVec(options, labels)
+	collectors = append(collectors, counter)
+	return counter
+}
+
+// Register adds all counters to registry.
+func Register(registry prometheus.Registerer) { registry.MustRegister(collectors...) }
