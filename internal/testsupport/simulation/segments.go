@@ -3,8 +3,11 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +20,20 @@ import (
 var blobHeaderPattern = regexp.MustCompile(`DV\x01[\x00-\x0f]\x00\x00`)
 
 const residentHeaderPrefix = "DV\x01\x0e\x00\x00"
+
+// countBlobHeaders counts the matches of blobHeaderPattern in data that have a valid checksum. A hash that zeros follow
+// can match by chance. In a damaged file, the checksum of a real header may be wrong, so every match counts.
+func countBlobHeaders(data []byte, isDamaged bool) (count int64) {
+	const checksumOffset = 68
+	for _, match := range blobHeaderPattern.FindAllIndex(data, -1) {
+		header := data[match[0]:]
+		if isDamaged || len(header) >= checksumOffset+crc32.Size && binary.BigEndian.Uint32(header[checksumOffset:]) ==
+			crc32.Checksum(header[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)) {
+			count++
+		}
+	}
+	return count
+}
 
 // checkRescan requires that crashes alone never make the blob catalog differ from the segments. A
 // rescan would repair the difference, and so hide a missing fsync.
@@ -37,7 +54,8 @@ func (s *simulation) checkErasure() error {
 				continue // Their removal is not synced, because every start repeats it.
 			}
 			data := must(durable.files.UnsafeGetFileDataBuffer(path))
-			headerCount += int64(len(blobHeaderPattern.FindAll(data, -1)))
+			isDamaged := slices.ContainsFunc(i.disk.damagedFiles, func(file damagedFile) bool { return file.path == path })
+			headerCount += countBlobHeaders(data, isDamaged)
 			if strings.Contains(path, "/segments/") { // The record of a fragment has two headers.
 				headerCount -= int64(bytes.Count(data, []byte(residentHeaderPrefix)) / 2)
 			}
