@@ -50,3 +50,20 @@ func TestETagConditionIsAtomicWithTheWrite(t *testing.T) {
 		s.requireObject("state", protected)
 	})
 }
+
+func TestConditionalDeleteOfAnAbsentKeyFails(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("other", nil)
+	for _, etag := range []string{"*", formatMD5ETag(uploadContent)} {
+		_, err := f.client.DeleteObject(t.Context(),
+			&sdk.DeleteObjectInput{Bucket: new(bucket), Key: new("absent"), IfMatch: &etag})
+		f.requireCode("NoSuchKey", err)
+		objects := []types.ObjectIdentifier{{Key: new("conditional"), ETag: &etag}, {Key: new("unconditional")}}
+		output, err := f.client.DeleteObjects(t.Context(),
+			&sdk.DeleteObjectsInput{Bucket: new(bucket), Delete: &types.Delete{Objects: objects}})
+		require.NoError(t, err)
+		require.Len(t, output.Errors, 1)
+		require.Equal(t, []string{"conditional", "NoSuchKey"}, []string{*output.Errors[0].Key, *output.Errors[0].Code})
+		require.Equal(t, []types.DeletedObject{{Key: new("unconditional")}}, output.Deleted)
+	}
+}

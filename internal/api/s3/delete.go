@@ -48,7 +48,7 @@ func (c *call) deleteObject() error {
 	return deletion.err
 }
 
-// applyDeletions sets the errors of deletions. As in S3, an absent path is a success whatever the conditions are.
+// applyDeletions sets the errors of deletions. As in S3, an absent path is a success unless it has If-Match.
 func (c *call) applyDeletions(deletions []*objectDeletion) {
 	var pending []*objectDeletion
 	var requests []volume.DeleteRequest
@@ -62,7 +62,10 @@ func (c *call) applyDeletions(deletions []*objectDeletion) {
 		})
 	}
 	for index, err := range c.Volume.DeleteAll(c.ctx, requests) {
-		pending[index].err = api.IgnoreNotFound(err)
+		if pending[index].conditions["If-Match"] == nil {
+			err = api.IgnoreNotFound(err)
+		}
+		pending[index].err = err
 	}
 }
 

@@ -62,8 +62,9 @@ func TestRepeatedInvocation(t *testing.T) {
 	repeat("delete objects", http.MethodPost, "/"+bucket+"?delete",
 		"<Delete><Object><Key>object</Key></Object></Delete>", putLater)
 	etag := *f.requireObject("object", []byte("later")).ETag
+	repeat("conditional delete", http.MethodDelete, object, "", putLater, "If-Match", etag)
 	repeat("copy", http.MethodPut, "/"+bucket+"/copy", "", func() { deletePath(object) }, "X-Amz-Copy-Source", object)
-	repeat("delete of an absent key", http.MethodDelete, object, "", putLater, "If-Match", etag)
+	repeat("delete of an absent key", http.MethodDelete, object, "", putLater)
 	f.requireObject("object", []byte("later"))
 
 	repeat("create bucket", http.MethodPut, "/other", "", func() { deletePath("/other") })
