@@ -3,19 +3,14 @@ package s3
 import (
 	"crypto/md5"
 	"encoding/base64"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
 
-const (
-	// md5Key is where rclone looks, in the response to HeadObject, if an ETag is no MD5. It counts a
-	// file without either as equal to any file of its size (journal/s3-etag.md).
-	md5Key = "x-amz-meta-md5chksum"
-	// md5KeepaliveInterval is below the shortest default read timeout of the AWS SDKs, which is 30 s.
-	md5KeepaliveInterval = 20 * time.Second
-)
+// md5Key is where rclone looks, in the response to HeadObject, if an ETag is no MD5. It counts a
+// file without either as equal to any file of its size (journal/s3-etag.md).
+const md5Key = "x-amz-meta-md5chksum"
 
 // resolveMD5 returns the file that HeadObject describes, and the MD5 for md5Key or zero.
 func (c *call) resolveMD5(file core.File) (core.File, core.MD5, error) {
@@ -30,7 +25,6 @@ func (c *call) resolveMD5(file core.File) (core.File, core.MD5, error) {
 	if !isNeeded || c.isChecksumRequested() || api.CheckReadConditions(c.request.Header, &file) != nil {
 		return file, core.MD5{}, nil
 	}
-	stopKeepalive := startKeepalive(md5KeepaliveInterval, func(bool) { c.sendContinue() })
-	defer stopKeepalive()
+	// The wait is silent. nginx takes an interim response to HEAD for the final one, and gives that to another client.
 	return c.Volume.ResolveMD5(c.ctx, file)
 }

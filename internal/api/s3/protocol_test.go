@@ -72,7 +72,7 @@ type statusRecorder struct {
 
 func (r *statusRecorder) WriteHeader(status int) { r.statuses = append(r.statuses, status) }
 
-func TestSlowHeadSendsInterimResponses(t *testing.T) {
+func TestSlowHeadSendsNoInterimResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := nodetest.Start(t, 3)
 		f := &fixture{T: t, cluster: cluster, token: cluster.RootToken}
@@ -81,7 +81,7 @@ func TestSlowHeadSendsInterimResponses(t *testing.T) {
 		recorder := &statusRecorder{ResponseWriter: httptest.NewRecorder()}
 		handler := newHandler(cluster, slowMD5Volume{cluster.Nodes[0].Volume})
 		handler.ServeHTTP(recorder, f.newSignedRequest(http.MethodHead, "/artifacts/key", ""))
-		require.Equal(t, []int{http.StatusContinue, http.StatusContinue, http.StatusOK}, recorder.statuses)
+		require.Equal(t, []int{http.StatusOK}, recorder.statuses)
 	})
 }
 
