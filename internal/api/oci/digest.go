@@ -1,6 +1,7 @@
 package oci
 
 import (
+	"cmp"
 	"context"
 	_ "crypto/sha512" // registers SHA-512 for package digest
 	"fmt"
@@ -29,12 +30,34 @@ func compareDigests(declared, actual digest.Digest) error {
 	return nil
 }
 
-// verifyDigest checks that file has the declared digest. The volume already knows its SHA-256.
-// Another algorithm rereads the file, and the result is recorded for resolveFingerprint.
-func (r repository) verifyDigest(ctx context.Context, file core.File, declared digest.Digest) error {
+// verifyDigest checks that file has the declared digest. The volume already knows its SHA-256. Another algorithm
+// rereads the file. That continues if ctx ends, so that a retry after a timeout finds the result.
+func (c *call) verifyDigest(ctx context.Context, file core.File, declared digest.Digest) error {
 	if declared.Algorithm() == digest.SHA256 {
 		return compareDigests(declared, digest.NewDigestFromBytes(digest.SHA256, file.Fingerprint[:]))
 	}
+	_, err, _ := c.handler.digestChecks.Do(fmt.Sprint(file.Path, file.Fingerprint, declared), func() (any, error) {
+		return nil, c.recordDigest(context.WithoutCancel(ctx), file, declared)
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// recordDigest saves or renews the alias of declared for resolveFingerprint, if that is the digest of file.
+func (r repository) recordDigest(ctx context.Context, file core.File, declared digest.Digest) error {
+	known, err := r.resolveFingerprint(ctx, declared)
+	if err = api.IgnoreNotFound(err); err == nil && known != file.Fingerprint {
+		err = r.compareContent(ctx, file, declared)
+	}
+	if err != nil {
+		return err
+	}
+	target := volume.Target{Path: aliasPrefix + core.Path(declared), Lifetime: leaseLifetime}
+	target.Attributes.Metadata = map[string]string{keyFingerprint: file.Fingerprint.String()}
+	_, err = api.SaveMarker(ctx, r.volume, target)
+	return err
+}
+
+func (r repository) compareContent(ctx context.Context, file core.File, declared digest.Digest) error {
 	_, reader, err := fileView{r.volume, file}.Get(ctx, file.Path, nil)
 	if err != nil {
 		return err
@@ -44,13 +67,7 @@ func (r repository) verifyDigest(ctx context.Context, file core.File, declared d
 	if err != nil {
 		return err
 	}
-	if err := compareDigests(declared, actual); err != nil {
-		return err
-	}
-	target := volume.Target{Path: aliasPrefix + core.Path(declared), Lifetime: leaseLifetime}
-	target.Attributes.Metadata = map[string]string{keyFingerprint: file.Fingerprint.String()}
-	_, err = api.SaveMarker(ctx, r.volume, target)
-	return err
+	return compareDigests(declared, actual)
 }
 
 // resolveFingerprint returns the SHA-256 of the content with blobDigest, or core.ErrNotFound.

@@ -115,9 +115,11 @@ func (r repository) storeManifest(ctx context.Context, m *manifest) (generation,
 			return generation{}, err
 		}
 		g := generation{repository: r, id: rand.Text(), manifest: m, isNew: true}
-		err = g.writeOwnedPaths(ctx, g.mapOwnedPaths(), func(intent core.File) error {
-			// A canceled commit could apply without an answer, and so without the steps that follow it.
-			return g.commitManifest(context.WithoutCancel(ctx), reservation, intent)
+		// After a cancellation, each retry would pin all layers again and time out too. A canceled commit could also
+		// apply without an answer, and so without the steps that follow it.
+		detached := context.WithoutCancel(ctx)
+		err = g.writeOwnedPaths(detached, g.mapOwnedPaths(), func(intent core.File) error {
+			return g.commitManifest(detached, reservation, intent)
 		})
 		if g.isNew = false; !errors.Is(err, core.ErrQuotaExceeded) || attemptCount == maxQuotaAttempts {
 			return g, err

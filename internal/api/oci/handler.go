@@ -33,6 +33,8 @@ type Handler struct {
 	config Config
 	// manifestPushes lets concurrent pushes of one manifest through this node share a generation.
 	manifestPushes singleflight.Group
+	// digestChecks lets the retries of a closing request share the reading of its blob.
+	digestChecks singleflight.Group
 }
 
 // NewHandler returns the registry front end of one node.

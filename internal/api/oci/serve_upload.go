@@ -119,7 +119,7 @@ func (c *call) completeUpload(ctx context.Context, u *upload) error {
 		c.setUploadHeaders(u)
 		return err
 	}
-	if err := u.commitBlob(ctx, blobDigest, api.WrapBody(c.response, c.request), size); err != nil {
+	if err := c.commitBlob(ctx, u, blobDigest, api.WrapBody(c.response, c.request), size); err != nil {
 		return err
 	}
 	c.writeCreated("blobs", blobDigest)

@@ -29,6 +29,8 @@ const (
 	uploadPrefix = namespace.ChunkPrefix
 	// wholeSuffix makes the concatenation of an upload sort right after its chunks.
 	wholeSuffix = "0"
+	// finalChunkSuffix names the body of the closing request. It is not a chunk of the session, so a retry replaces it.
+	finalChunkSuffix = "1"
 )
 
 var (
@@ -105,55 +107,73 @@ func (u *upload) appendChunk(ctx context.Context, body io.Reader, size int64) er
 	if size == 0 {
 		return nil
 	}
-	if u.chunkCount == maxChunkCount || size > core.MaxFileSize-u.size {
-		return fmt.Errorf("%w: an upload has at most %d chunks and %d bytes",
-			core.ErrTooLarge, maxChunkCount, core.MaxFileSize)
-	}
-	result, err := u.putRenewingClaims(ctx, volume.PutRequest{Body: body, Size: size, Target: volume.Target{
-		Path: u.getSessionPath() + core.Path(fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)),
-		Attributes: core.Attributes{
-			Metadata: map[string]string{keyOffset: strconv.FormatInt(u.size, 10)}, Expires: u.expires,
-		},
-		Precondition: core.Precondition{MustNotExist: true},
-	}})
+	name := fmt.Sprintf("%05d", maxChunkCount-u.chunkCount-1)
+	chunk, err := u.putChunk(ctx, u.getSessionPath()+core.Path(name), core.Precondition{MustNotExist: true}, body, size)
 	if errors.Is(err, core.ErrPrecondition) {
 		return fmt.Errorf("%w: another request appended at offset %d", errChunkOutOfOrder, u.size)
 	} else if err != nil {
 		return err
 	}
 	u.chunkCount++
-	u.size += result.File.Size
+	u.size += chunk.Size
 	return nil
 }
 
-// commitBlob appends body, verifies the whole against blobDigest, leases it and ends the session.
-func (u *upload) commitBlob(ctx context.Context, blobDigest digest.Digest, body io.Reader, size int64) error {
+// putChunk saves the bytes that follow the session's chunks at chunkPath.
+func (u *upload) putChunk(
+	ctx context.Context, chunkPath core.Path, precondition core.Precondition, body io.Reader, size int64,
+) (core.File, error) {
+	if u.chunkCount == maxChunkCount || size > core.MaxFileSize-u.size {
+		return core.File{}, fmt.Errorf("%w: an upload has at most %d chunks and %d bytes",
+			core.ErrTooLarge, maxChunkCount, core.MaxFileSize)
+	}
+	result, err := u.putRenewingClaims(ctx, volume.PutRequest{Body: body, Size: size, Target: volume.Target{
+		Path: chunkPath, Precondition: precondition,
+		Attributes: core.Attributes{
+			Metadata: map[string]string{keyOffset: strconv.FormatInt(u.size, 10)}, Expires: u.expires,
+		},
+	}})
+	return result.File, err
+}
+
+// joinChunks returns a file with the bytes of the session's chunks and of body. It leaves the session as it is.
+func (u *upload) joinChunks(ctx context.Context, body io.Reader, size int64) (core.File, error) {
+	var finalChunks []core.File
+	if size != 0 {
+		chunk, err := u.putChunk(ctx, u.getDataPrefix()+finalChunkSuffix, core.Precondition{}, body, size)
+		if err != nil {
+			return core.File{}, err
+		}
+		if chunk.Size > 0 {
+			finalChunks = append(finalChunks, chunk)
+		}
+	}
+	chunks, err := api.ListAll(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()})
+	if err != nil {
+		return core.File{}, err
+	}
+	slices.Reverse(chunks.Files) // into the order of their offsets
+	files := slices.Concat(chunks.Files, finalChunks)
+	if len(files) == 1 { // A single chunk is already the blob, and its hash is known.
+		return files[0], nil
+	}
+	target := volume.Target{Path: u.getDataPrefix() + wholeSuffix, Attributes: core.Attributes{Expires: u.expires}}
+	return uploads.Concatenate(ctx, u.volume, target, files)
+}
+
+// commitBlob verifies the chunks of u and body against blobDigest, leases them and ends the session.
+func (c *call) commitBlob(ctx context.Context, u *upload, blobDigest digest.Digest, body io.Reader, size int64) error {
 	if u.chunkCount == 0 && blobDigest.Algorithm() == digest.SHA256 {
 		if err := u.putWholeBlob(ctx, blobDigest, body, size); err != nil {
 			return err
 		}
 		return u.deleteSession(ctx, false)
 	}
-	if err := u.appendChunk(ctx, body, size); err != nil {
-		return err
-	}
-	chunks, err := api.ListAll(ctx, u.volume, core.ListRequest{Prefix: u.getSessionPath(), After: u.getSessionPath()})
+	whole, err := u.joinChunks(ctx, body, size)
 	if err != nil {
 		return err
 	}
-	files := chunks.Files
-	slices.Reverse(files) // into the order of their offsets
-	// A single chunk is already the blob, and its hash is known.
-	if len(files) != 1 {
-		target := volume.Target{Path: u.getDataPrefix() + wholeSuffix, Attributes: core.Attributes{Expires: u.expires}}
-		whole, err := uploads.Concatenate(ctx, u.volume, target, files)
-		if err != nil {
-			return err
-		}
-		files = append(files, whole)
-	}
-	whole := files[len(files)-1]
-	if err := u.verifyDigest(ctx, whole, blobDigest); err != nil {
+	if err := c.verifyDigest(ctx, whole, blobDigest); err != nil {
 		return err
 	}
 	// The lease takes over the bytes of the chunks, which the quotas have accepted.

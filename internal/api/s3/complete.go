@@ -8,20 +8,15 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/api"
 	"github.com/wutong-build/dedupvol/internal/api/uploads"
 	"github.com/wutong-build/dedupvol/internal/coordinator/volume"
 	"github.com/wutong-build/dedupvol/internal/core"
 )
-
-const completionKeepaliveInterval = 5 * time.Second
 
 type completeResult struct {
 	Location     string
@@ -36,19 +31,16 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	stopKeepalive := startKeepalive(completionKeepaliveInterval, c.sendSpace)
-	defer stopKeepalive() // A panic must not leave a goroutine that writes the response.
-	completed, err := c.runCompletion(list)
-	switch hasSentStatus := stopKeepalive(); {
-	case err != nil && hasSentStatus:
-		_, body := c.prepareError(err)
-		c.encodeXML(body)
-		return nil
-	case err != nil:
-		return err
-	case !hasSentStatus:
-		c.startXML(http.StatusOK)
-	}
+	return c.writeSlowResult("CompleteMultipartUploadResult", func() (any, error) {
+		completed, err := c.runCompletion(list)
+		if err != nil {
+			return nil, err
+		}
+		return c.describeCompletion(completed), nil
+	})
+}
+
+func (c *call) describeCompletion(completed upload) completeResult {
 	state := completed.Attributes.Metadata
 	result := completeResult{
 		Location: c.request.URL.EscapedPath(), Bucket: echoName(c.bucket), Key: echoName(c.key),
@@ -58,18 +50,7 @@ func (c *call) completeUpload() error {
 		result.Checksums = []namedElement{newChecksumElement(completed.getAlgorithm(), value)}
 		result.ChecksumType = getChecksumType(value)
 	}
-	c.encodeXML(resultDocument{"CompleteMultipartUploadResult", result})
-	return nil
-}
-
-// sendSpace keeps a completion alive as S3 does: with status 200, and then spaces before the result.
-func (c *call) sendSpace(isFirst bool) {
-	if isFirst {
-		c.startXML(http.StatusOK)
-	}
-	// A failed connection cancels c.ctx.
-	_, _ = io.WriteString(c.writer, " ")
-	_ = http.NewResponseController(c.writer).Flush()
+	return result
 }
 
 // runCompletion concatenates the parts at a hidden path, commits the marker, links the object, completes the marker

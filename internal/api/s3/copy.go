@@ -112,7 +112,6 @@ func replaceMetadata(source, requested core.Attributes) core.Attributes {
 
 // copyPart saves the source, or a range of it, as a part. algorithm may be nil.
 func (c *call) copyPart(target volume.Target, algorithm *checksumAlgorithm) (volume.SaveResult, error) {
-	api.RecordOperation(c.writer, "upload_part_copy")
 	source, err := c.parseCopySource()
 	if err != nil {
 		return volume.SaveResult{}, err

@@ -255,18 +255,18 @@ func (c *call) uploadPart() error {
 	target.Attributes.Expires = open.Attributes.Expires
 	namespace.SetUploadMark(&target.Attributes)
 	if c.request.Header[copySourceHeader] != nil {
+		api.RecordOperation(c.writer, "upload_part_copy")
 		target.Idempotency = c.getIdempotency(target.Path, core.UnknownSize)
-		result, err := c.copyPart(target, open.getAlgorithm())
-		if api.CopyNeedsRecall(err) {
-			result, err = c.Volume.RecallSave(c.ctx, target, err)
-		}
-		if err != nil {
-			return err
-		}
-		if err := c.confirmOpen(open); err != nil {
-			return err
-		}
-		return c.writeResult("CopyPartResult", summarizeFile(result.File))
+		return c.writeSlowResult("CopyPartResult", func() (any, error) {
+			result, err := c.copyPart(target, open.getAlgorithm())
+			if api.CopyNeedsRecall(err) {
+				result, err = c.Volume.RecallSave(c.ctx, target, err)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return summarizeFile(result.File), c.confirmOpen(open)
+		})
 	}
 	part, body, err := c.saveBody(target)
 	if err != nil {

@@ -19,7 +19,8 @@ const (
 	aliasLifetime    = 7 * 24 * time.Hour
 )
 
-// Concatenate saves the bytes of parts as one file.
+// Concatenate saves the bytes of parts as one file. Once it has the claim, it finishes even if ctx ends: the retry of a
+// request that a client or proxy has timed out then waits for that claim, and finds the alias.
 func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.File) (SaveResult, error) {
 	if len(parts) == 1 {
 		return v.Link(ctx, NewRelink(target, parts[0]))
@@ -42,6 +43,7 @@ func (v *Volume) Concatenate(ctx context.Context, target Target, parts []core.Fi
 	if _, err := v.index.FindOrClaim(ctx, claim); err != nil {
 		return SaveResult{}, err
 	}
+	ctx = context.WithoutCancel(ctx)
 	// No entry ever ends this claim. The waiters that it passes to find the alias.
 	handle := v.newClaimHandle(claim)
 	defer handle.abandonClaim(ctx)
