@@ -241,10 +241,7 @@ func (r *replica) processReady() error {
 			if err := r.applyEntries(committed.GetEntries()); err != nil {
 				return err
 			}
-			// Raft refuses to campaign only while it knows that a committed membership change is not applied.
-			if !r.needsSnapshot {
-				r.stepAll(committed.GetResponses())
-			}
+			r.reportApplied(committed)
 		}
 		if r.leadership != nil {
 			r.startTasks()
@@ -254,6 +251,15 @@ func (r *replica) processReady() error {
 		r.notifyObserver(write.entries)
 	}
 	return nil
+}
+
+// reportApplied tells Raft which entries of committed the replica has applied, which may be only the first ones. More
+// would let Raft campaign past an unapplied membership change, and fewer would make it scan a truncated part of the log.
+func (r *replica) reportApplied(committed *raftpb.Message) {
+	for _, response := range committed.GetResponses() {
+		response.Entries = response.Entries[:r.state.Applied.Index+1-response.Entries[0].GetIndex()]
+	}
+	r.stepAll(committed.GetResponses())
 }
 
 func (r *replica) stepAll(messages []*raftpb.Message) {
