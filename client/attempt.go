@@ -78,6 +78,7 @@ func (c *Client) runAttempt(ctx context.Context, call *request, a *attempt) erro
 	maps.Copy(message.Header, call.header)
 	message.Header["Authorization"] = c.authorization
 	setLastReadHeader(ctx, message.Header)
+	setVerificationHeader(ctx, message.Header)
 	setRequestIDHeader(ctx, message.Header)
 	if call.mayWait && c.checkHeartbeats(ctx, a.endpoint) {
 		requestHeartbeats(message.Header, c.getHeartbeatInterval())

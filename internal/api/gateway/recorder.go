@@ -70,6 +70,9 @@ func newRecorder(w http.ResponseWriter, r *http.Request, controller *admission.C
 	if r.Header.Get(wire.KeepLastReadHeader) == "true" {
 		ctx = volume.KeepLastRead(ctx)
 	}
+	if value := r.Header.Get(wire.VerifyDuplicatesHeader); value != "" && value != "false" {
+		ctx = volume.VerifyDuplicates(ctx)
+	}
 	record.request, record.admitted = *r.WithContext(ctx), admitted
 	if r.Body != http.NoBody {
 		record.body = countingBody{ReadCloser: r.Body, record: record}

@@ -56,7 +56,7 @@ type restorer struct {
 func Restore(
 	ctx context.Context, remote *client.Client, summary *Summary, options Options, mode RestoreMode,
 ) (*RestoreResult, error) {
-	ctx = client.KeepLastRead(ctx)
+	ctx = client.VerifyDuplicates(client.KeepLastRead(ctx))
 	grants, err := fetchGrants(ctx, remote)
 	if err != nil {
 		return nil, err

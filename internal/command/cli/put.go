@@ -29,6 +29,7 @@ func newPutCommand() *cli.Command {
 			},
 			&cli.StringMapFlag{Name: "metadata", Usage: "store `NAME=VALUE` with each file"},
 			&cli.BoolFlag{Name: "if-absent", Usage: "fail instead of overwriting a path"},
+			&cli.BoolFlag{Name: "verify", Usage: "have the cluster hash its copies of duplicates, and replace damaged ones"},
 		),
 		DisableSliceFlagSeparator: true,
 		Action:                    withClient(runPut),
@@ -46,6 +47,9 @@ func runPut(ctx context.Context, command *cli.Command, remote *client.Client) er
 	}
 	if command.Bool("if-absent") {
 		options.IfNoneMatch = "*"
+	}
+	if command.Bool("verify") {
+		ctx = client.VerifyDuplicates(ctx)
 	}
 	excluded, err := parseExclusions(command)
 	if err != nil {

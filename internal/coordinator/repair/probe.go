@@ -56,7 +56,7 @@ func (r *Repairer) verifyRemaining(ctx context.Context, remaining core.Content) 
 	for _, location := range remaining.ListLocations() {
 		blobs = append(blobs, isolateBlob(remaining, location))
 	}
-	for _, results := range r.config.Content.VerifyAll(ctx, blobs, 1, timeout) {
+	for _, results := range r.config.Content.VerifyAll(ctx, blobs, 1, probe.Verification{Timeout: timeout}) {
 		for _, verified := range results {
 			switch node := verified.Replicas[0].Node; verified.Presence[0] {
 			case core.Missing:

@@ -22,17 +22,16 @@ func (v *Volume) CheckContent(ctx context.Context, fingerprint core.Fingerprint)
 	return v.checkContent(ctx, fingerprint, v.probeContent)
 }
 
-// VerifyContent is CheckContent for a caller that could upload the content. The hosts hash their blobs first, and
-// mark the damaged ones for repair. The timeout for that grows with the size, and gives core.ErrUnavailable
-// unless the blobs have recent verdicts.
+// VerifyContent is CheckContent for a caller that could upload the content. As for a save, the hosts hash their blobs
+// unless those have the margin, and mark the damaged ones for repair. The timeout for that grows with the size, and
+// gives core.ErrUnavailable.
 func (v *Volume) VerifyContent(ctx context.Context, fingerprint core.Fingerprint) error {
 	return v.checkContent(ctx, fingerprint, func(ctx context.Context, stored core.Content) core.Presence {
 		ctx, cancel := context.WithTimeout(ctx, verificationTimeout+probe.EstimateMaxReadDuration(stored.Size))
 		defer cancel()
 		// Only ctx ends the wait, which leaves the blobs that are still being read core.Unknown.
-		verified := v.config.Content.Verify(ctx, stored, 1, math.MaxInt64)
-		hasRecentVerdict := func(blob redundancy.UnverifiedBlob) bool { return blob.HasRecentVerdict }
-		return verified.AcceptUnverified(hasRecentVerdict).CombinePresence()
+		verification := probe.Verification{Timeout: math.MaxInt64, AcceptsMargin: !requiresVerification(ctx)}
+		return v.config.Content.Verify(ctx, stored, 1, verification).CombinePresence()
 	})
 }
 

@@ -28,11 +28,7 @@ func TestMissOnDeposedIndexLeaderMakesNoUnverifiedBlobTrusted(t *testing.T) {
 		time.Sleep(5 * time.Second)                                      // An idle leader is slow to notice the loss of its quorum.
 		c.isolateNode(deposed)
 		c.putFile(deposed+1, "original", data)
-		corruptCount := 0
-		for _, disk := range c.Disks {
-			corruptCount += c.corruptFiles(disk, "/data/blobs", data)
-		}
-		require.Equal(c, 2, corruptCount)
+		require.Equal(c, 2, c.CorruptAllBlobs(data))
 		isSlow.Store(true)
 		defer isSlow.Store(false)
 
@@ -46,17 +42,17 @@ func TestMissOnDeposedIndexLeaderMakesNoUnverifiedBlobTrusted(t *testing.T) {
 	}, disableScrubber, useSmallBlocks, func(config *node.Config) { delayBlobReads(config, 5*time.Second, isSlow.Load) })
 }
 
-// The second save looks the entry up before the first seals, and rereads it only afterwards.
-func TestSaveTrustsReplicasThatAreListedDuringItsFirstVerification(t *testing.T) {
+// The first save seals its bytes after the timeout. The second then needs no verdict, because three hosts have replicas.
+func TestSlowlyVerifiedContentIsUploadedOnlyUntilItHasTheMargin(t *testing.T) {
 	data := generateData(4 << 20)
 	runWithSlowReplicas(t, data, false, 5*time.Second, func(c testCluster, coordinator int) {
 		firstErr := make(chan error, 1)
 		go func() {
-			_, err := c.getVolume(0).Put(c.Context(), newPut("first", data))
+			_, err := c.getVolume(coordinator).Put(c.Context(), newPut("first", data))
 			firstErr <- err
 		}()
 		time.Sleep(5 * time.Second)
-		require.True(c, c.putFile(coordinator, "second", data).Deduplicated)
+		require.True(c, c.putFile(coordinator+1, "second", data).Deduplicated)
 		require.NoError(c, <-firstErr)
 	}, useSmallBlocks, func(config *node.Config) { config.Maintenance.ReclaimDelay = 2 * time.Minute }) // needs no renewal
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/wutong-build/dedupvol/internal/core/coverage"
 	"github.com/wutong-build/dedupvol/internal/core/redundancy"
 	"github.com/wutong-build/dedupvol/internal/service/content"
-	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 	"github.com/wutong-build/dedupvol/internal/service/quota"
@@ -36,7 +35,7 @@ type step uint8
 
 const (
 	stepLookUp  step = iota // ask the index leader, and take the claim after a miss
-	stepRefresh             // read the entry linearizably, to confirm a miss or to set firstListing
+	stepRefresh             // read the entry linearizably, to confirm a miss
 	stepRenew               // get a current epoch to link with, by a log write
 	stepProbe               // have hosts confirm enough blobs to survive the loss of one
 	stepRecheck             // read the entry linearizably, since too few have
@@ -93,7 +92,8 @@ type save struct {
 	getMD5 func() core.MD5
 	// hasMissed means that a lookup has just missed. acceptsStaleMiss means that a miss needs no confirmation.
 	hasMissed, acceptsStaleMiss bool
-	maxVerificationWait         time.Duration
+	// maxVerificationWait is that of LinkRequest.
+	maxVerificationWait time.Duration
 
 	next      step
 	queuedAt  time.Time
@@ -102,15 +102,9 @@ type save struct {
 	entry       index.Entry
 	claimAnswer index.ClaimAnswer
 	probed      redundancy.ProbeResult
-	// firstListing is the content as the first linearizable answer to this save lists it. It has no blobs after a
-	// miss, and is valid only with hasFirstListing.
-	firstListing    core.Content
-	hasFirstListing bool
-	// afterRefresh is the wait that stepRefresh precedes, or zero.
-	afterRefresh step
-	// awaitsVerification means that the save can neither link nor seal before the hosts have hashed their blobs.
-	awaitsVerification bool
-	// isVerified means that a verification has passed. Its link may be fenced, and so might that of another.
+	// hasConfirmedMiss means that a linearizable read has missed, so all blobs were listed during this save.
+	hasConfirmedMiss bool
+	// isVerified means that the hosts have hashed their blobs. The link may be fenced, and so might that of another.
 	isVerified bool
 	// reservation, if not nil, holds the save's share of the quotas. afterQuota is the step that waits for it.
 	reservation *quota.Reservation
@@ -170,10 +164,7 @@ func (s *save) enterStep(next step) {
 			next, s.afterQuota = stepAwaitQuota, next
 		}
 	}
-	if next = s.applyTurns(next); (next == stepAwaitClaim || next == stepAwaitSeal) && !s.hasFirstListing {
-		next, s.afterRefresh = stepRefresh, next // lets isTrusted recognize the blobs of the awaited upload
-	}
-	if next < stepCount {
+	if next = s.applyTurns(next); next < stepCount {
 		if s.runCounts[next]++; s.runCounts[next] > maxAttempts {
 			next = s.fail(fmt.Errorf("%w: the save of %s was fenced or overtaken %d times",
 				core.ErrUnavailable, s.claim.Fingerprint, maxAttempts))
@@ -186,10 +177,10 @@ func (s *save) acceptLookup(answer index.ClaimAnswer) step {
 	switch s.claimAnswer = answer; {
 	case answer.Err != nil:
 		return s.fail(answer.Err)
-	case answer.Entry != nil && !s.hasFirstListing && s.source != bytesUnavailable && !isSmallSize(answer.Entry.Size):
-		return stepRefresh // The verification may be long, and others may seal meanwhile.
 	case answer.Entry != nil:
 		return s.acceptEntry(*answer.Entry, nil)
+	case answer.IsHeld && !s.claim.IsSmall && !s.hasConfirmedMiss:
+		return stepRefresh // lets the save link to the awaited upload, however slowly that is hashed
 	case answer.IsHeld:
 		return stepAwaitClaim
 	case s.source == bytesInBody || s.source == bytesStaged || s.acceptsStaleMiss:
@@ -201,20 +192,12 @@ func (s *save) acceptLookup(answer index.ClaimAnswer) step {
 }
 
 func (s *save) acceptRefresh(current index.Answer) step {
-	s.recordListing(current)
-	wait := s.afterRefresh
-	if s.afterRefresh = 0; wait != 0 && s.hasFirstListing {
-		return wait
+	if errors.Is(current.Err, core.ErrContentMissing) {
+		if s.hasConfirmedMiss = true; s.claimAnswer.IsHeld {
+			return stepAwaitClaim
+		}
 	}
 	return s.acceptEntry(current.Entry, current.Err)
-}
-
-// recordListing keeps the first linearizable answer of the index. One from the cache or from a deposed leader would omit
-// blobs that predate the save.
-func (s *save) recordListing(current index.Answer) {
-	if !s.hasFirstListing && (current.Err == nil || errors.Is(current.Err, core.ErrContentMissing)) {
-		s.firstListing, s.hasFirstListing = current.Entry.ToContent(s.claim.Fingerprint), true
-	}
 }
 
 func (s *save) handleMiss() step {
@@ -248,7 +231,6 @@ func (s *save) acceptEntry(entry index.Entry, err error) step {
 
 func (s *save) acceptRenewal(answer index.Answer) step {
 	coverage.Mark("save renewed an entry")
-	s.recordListing(answer)
 	if errors.Is(answer.Err, core.ErrContentMissing) {
 		return stepLookUp // to take the claim
 	}
@@ -258,12 +240,12 @@ func (s *save) acceptRenewal(answer index.Answer) step {
 // acceptProbe precedes the link, because that is a write too: it may replace a good file, and is
 // acknowledged as surviving the loss of any host.
 func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
-	if s.probed = probed; len(probed.Unverified) > 0 {
-		s.probed = probed.AcceptUnverified(s.isTrusted)
+	if s.probed = probed; s.hasConfirmedMiss { // Its blobs are no older than those that the save could seal.
+		s.probed = probed.AcceptUnverified()
 	}
 	switch {
 	case s.probed.IsDurable(s.config.Members):
-		s.isVerified = true
+		s.isVerified = s.isVerified || !s.probed.HasMargin(s.config.Members)
 		return s.prepareStoredLink(s.probed.SelectLocations(core.Present))
 	case len(s.probed.Unverified) == 0:
 	case s.source == bytesOnRequest || s.source == bytesInBody && !s.probed.HasMaxReplicas():
@@ -272,26 +254,7 @@ func (s *save) acceptProbe(probed redundancy.ProbeResult) step {
 	return stepRecheck
 }
 
-// isTrusted reports whether the save may link to a blob whose verification has timed out. One that the index has
-// listed during the save was hashed on arrival, and is no older than one that the save could seal. A recent verdict
-// serves only a client that limits its wait, and has not sent its bytes.
-func (s *save) isTrusted(blob redundancy.UnverifiedBlob) bool {
-	if blob.HasRecentVerdict && s.maxVerificationWait > 0 {
-		return true
-	}
-	return s.hasFirstListing && !slices.Contains(s.firstListing.ListLocations(), s.probed.ListLocations()[blob.Index])
-}
-
-// allowsLongVerification reports whether the timeout of stepProbe grows with the size. A client that would wait without
-// limit for another upload also waits for the hosts to hash their blobs, which spares it an upload.
-func (s *save) allowsLongVerification() bool {
-	mayWait := s.claim.Claimant != "" && s.claim.MaxWait == 0 ||
-		s.maxVerificationWait > 0 && s.runCounts[stepAwaitClaim] == 0
-	return (s.source == bytesOnRequest && mayWait || s.awaitsVerification) && probe.EstimateMaxReadDuration(s.size) > 0
-}
-
 func (s *save) acceptRecheck(current index.Answer) step {
-	s.recordListing(current)
 	switch {
 	case errors.Is(current.Err, core.ErrContentMissing):
 		return stepLookUp // to take the claim
@@ -299,13 +262,10 @@ func (s *save) acceptRecheck(current index.Answer) step {
 		return s.acceptEntry(current.Entry, current.Err)
 	case s.probed.CombinePresence() == core.Present && isAuxiliary(s.job.ctx):
 		return s.prepareStoredLink(s.probed.SelectLocations(core.Present))
-	case s.probed.HasMaxReplicas() && len(s.probed.Unverified) > 0:
-		if s.awaitsVerification {
-			return s.fail(fmt.Errorf("%w: %s has %d replicas, which their hosts have not verified in time",
-				core.ErrUnavailable, s.claim.Fingerprint, len(s.probed.Replicas)))
-		}
-		s.awaitsVerification = true
-		return s.acceptEntry(current.Entry, nil)
+	case len(s.probed.Unverified) > 0 && (s.probed.HasMaxReplicas() || s.source == bytesUnavailable):
+		return s.fail(fmt.Errorf("%w: %s has %d replicas and %d fragments, which their hosts have not verified in time",
+			core.ErrUnavailable, s.claim.Fingerprint,
+			len(s.probed.Replicas), len(s.probed.Presence)-len(s.probed.Replicas)))
 	case s.probed.HasMaxReplicas():
 	case s.source == bytesStaged:
 		coverage.Mark("duplicate upload healed its content")

@@ -3,7 +3,6 @@ package volume
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/wutong-build/dedupvol/internal/coordinator/repair"
 	"github.com/wutong-build/dedupvol/internal/core"
@@ -17,12 +16,8 @@ import (
 	"github.com/wutong-build/dedupvol/internal/service/namespace"
 )
 
-const (
-	// maxConcurrentWaits bounds the goroutines of one batch of waiting saves.
-	maxConcurrentWaits = 64
-	// verificationTimeout bounds the wait for hosts that hash their blobs. Clients give up after 30 to 60 s.
-	verificationTimeout = 15 * time.Second
-)
+// maxConcurrentWaits bounds the goroutines of one batch of waiting saves.
+const maxConcurrentWaits = 64
 
 // performStep makes the call of one step for all of saves, and schedules their next steps. A save belongs to
 // another goroutine once it is scheduled.
@@ -38,7 +33,7 @@ func (v *Volume) performStep(ctx context.Context, performed lane, saves []*save)
 		advanceSaves(ctx, v, saves, v.index.RenewEntries(ctx, batching.Map(saves, getFingerprint)),
 			(*save).acceptRenewal)
 	case stepProbe:
-		v.probeSaves(ctx, saves, performed)
+		v.probeSaves(ctx, saves, performed.verification)
 	case stepRecheck:
 		advanceSaves(ctx, v, saves, v.refreshEntries(ctx, batching.Map(saves, getFingerprint)), (*save).acceptRecheck)
 	case stepSeal:
@@ -76,24 +71,14 @@ func advanceSaves[Answer any](
 }
 
 // probeSaves advances the saves whose hosts have answered while others wait for a silent one.
-func (v *Volume) probeSaves(ctx context.Context, saves []*save, performed lane) {
-	timeout := verificationTimeout
-	if performed.isLong {
-		for _, s := range saves {
-			timeout += probe.EstimateMaxReadDuration(s.size)
-		}
-		if limit := saves[0].maxVerificationWait; limit > 0 { // The saves belong to one request.
-			timeout = min(timeout, limit)
-		}
-	}
-	if !performed.verifiesBytes {
+func (v *Volume) probeSaves(ctx context.Context, saves []*save, verification probe.Verification) {
+	if verification.Timeout == 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, repair.ProbeTimeout)
 		defer cancel()
-		timeout = 0
 	}
 	contents := batching.Map(saves, func(s *save) core.Content { return s.entry.ToContent(s.claim.Fingerprint) })
-	for positions, results := range v.config.Content.VerifyAll(ctx, contents, redundancy.MinReplicaCount, timeout) {
+	for positions, results := range v.config.Content.VerifyAll(ctx, contents, redundancy.MinReplicaCount, verification) {
 		probed := batching.Map(positions, func(position int) *save { return saves[position] })
 		advanceSaves(ctx, v, probed, results, (*save).acceptProbe)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wutong-build/dedupvol/internal/core"
 	"github.com/wutong-build/dedupvol/internal/platform/tracing"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 	"github.com/wutong-build/dedupvol/internal/service/index"
 	"github.com/wutong-build/dedupvol/internal/storage/shard"
 )
@@ -36,10 +37,8 @@ type lane struct {
 	shard shard.ID
 	// job, if not nil, keeps the call to one request.
 	job *saveJob
-	// verifiesBytes means that the hosts hash their blobs, because the clients could replace damaged ones.
-	verifiesBytes bool
-	// isLong means that the timeout for that grows with the sizes of the contents.
-	isLong bool
+	// verification belongs to stepProbe.
+	verification probe.Verification
 }
 
 func (s *save) getJob() *job { return &s.job.job }
@@ -80,7 +79,7 @@ func (v *Volume) scheduleSaves(saves []*save) {
 			s.finish()
 			continue
 		}
-		if s.next != stepLookUp && s.next != stepAwaitClaim && s.afterRefresh != stepAwaitClaim {
+		if s.next != stepLookUp && s.next != stepAwaitClaim && s.next != stepRefresh {
 			s.job.prioritize.Do(func() { s.job.finishPriority = v.config.Content.PrioritizeSave(s.upload) })
 		}
 		s.queuedAt = now
@@ -104,11 +103,11 @@ func (s *save) chooseLane(next step) lane {
 	case stepLink:
 		return lane{step: next, shard: shards.FindID(shard.Namespace, shard.Key(s.target.Path))}
 	case stepProbe:
-		verifiesBytes := s.source != bytesUnavailable && !s.isVerified
-		if verifiesBytes && s.allowsLongVerification() {
-			return lane{step: next, job: s.job, verifiesBytes: true, isLong: true}
+		verification := s.chooseVerification()
+		if verification.Timeout > verificationTimeout {
+			return lane{step: next, job: s.job, verification: verification}
 		}
-		return lane{step: next, verifiesBytes: verifiesBytes}
+		return lane{step: next, verification: verification}
 	case stepSeal:
 		if !s.job.isBatch && s.size <= maxSharedSealSize && s.config.Content.IsSmall(s.size) {
 			return lane{step: next}

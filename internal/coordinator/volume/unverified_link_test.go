@@ -32,7 +32,8 @@ func (c testCluster) lookUpReplicas(data []byte) []core.Location {
 // listEightReplicas saves the stored data again, while its verification is too slow for a link or a trim.
 func (c testCluster) listEightReplicas(coordinator int, data []byte) {
 	for count := range 3 {
-		c.putFile(coordinator, core.Path(fmt.Sprint("surplus/", count)), data)
+		_, err := c.putVerified(coordinator, core.Path(fmt.Sprint("surplus/", count)), data)
+		require.NoError(c, err)
 	}
 	require.Len(c, c.lookUpReplicas(data), 8)
 }
@@ -45,14 +46,14 @@ func TestUploadIsKeptIfEightUnverifiedReplicasAreCorrupt(t *testing.T) {
 		isSlow.Store(true)
 		defer isSlow.Store(false)
 		c.listEightReplicas(0, data)
-		corruptCount := 0
-		for _, disk := range c.Disks {
-			corruptCount += c.corruptFiles(disk, "/data/blobs", data)
-		}
-		require.Equal(c, 8, corruptCount)
+		require.Equal(c, 8, c.CorruptAllBlobs(data))
 
 		time.AfterFunc(20*time.Second, func() { isSlow.Store(false) })
-		require.False(c, c.putFile(1, "new", data).Deduplicated)
+		_, err := c.putVerified(1, "new", data)
+		require.ErrorIs(c, err, core.ErrUnavailable)
+		result, err := c.putVerified(1, "new", data)
+		require.NoError(c, err)
+		require.False(c, result.Deduplicated)
 		c.requireContent(2, "new", data)
 	}, disableScrubber, useSmallBlocks, func(config *node.Config) { delayBlobReads(config, 5*time.Second, isSlow.Load) })
 }
@@ -63,7 +64,7 @@ func TestUploadBesideEightUnverifiedReplicasAddsNone(t *testing.T) {
 		c.listEightReplicas(coordinator, data)
 		request := newPut("new", data)
 		request.Fingerprint, request.MaySkipBody = sha256.Sum256(data), true
-		_, err := c.getVolume(coordinator).Put(c.Context(), request)
+		_, err := c.getVolume(coordinator).Put(volume.VerifyDuplicates(c.Context()), request)
 		require.ErrorIs(c, err, core.ErrUnavailable)
 		require.ErrorContains(c, err, "8 replicas")
 		require.Len(c, c.lookUpReplicas(data), 8)
@@ -112,7 +113,7 @@ func TestWaiterOfASealDoesNotLinkToOlderUnverifiedReplicas(t *testing.T) {
 		outcomes := make(chan volume.SaveOutcome, 2)
 		for _, path := range []core.Path{"first", "second"} {
 			go func() {
-				result, err := c.getVolume(others[0]).Put(c.Context(), newPut(path, data))
+				result, err := c.putVerified(others[0], path, data)
 				outcomes <- volume.SaveOutcome{SaveResult: result, Err: err}
 			}()
 			time.Sleep(500 * time.Millisecond)

@@ -1,15 +1,12 @@
 package volume_test
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -19,39 +16,9 @@ import (
 
 func disableScrubber(config *node.Config) { config.Blob.ScrubInterval = 24 * time.Hour }
 
-// corruptFiles flips one bit in each copy of data under path, and returns the number of copies.
-func (c testCluster) corruptFiles(disk vfs.FS, path string, data []byte) (count int) {
-	info, err := disk.Stat(path)
-	require.NoError(c, err)
-	if info.IsDir() {
-		names, err := disk.List(path)
-		require.NoError(c, err)
-		for _, name := range names {
-			count += c.corruptFiles(disk, disk.PathJoin(path, name), data)
-		}
-		return count
-	}
-	if info.Size() < int64(len(data)) {
-		return 0
-	}
-	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	require.NoError(c, err)
-	defer file.Close()
-	stored, tail := make([]byte, info.Size()), data[len(data)-32:]
-	_, err = file.ReadAt(stored, 0)
-	require.NoError(c, err)
-	offset := bytes.Index(stored, tail)
-	if offset < 0 {
-		return 0
-	}
-	_, err = file.WriteAt([]byte{tail[0] ^ 1}, int64(offset))
-	require.NoError(c, errors.Join(err, file.Sync()))
-	return 1
-}
-
 func (c testCluster) corruptReplicas(data []byte, holders []int) {
 	for _, holder := range holders {
-		require.Equal(c, 1, c.corruptFiles(c.Disks[holder], "/data/blobs", data))
+		require.Equal(c, 1, c.CorruptBlobs(holder, data))
 	}
 }
 

@@ -21,31 +21,19 @@ type ProbeResult struct {
 	core.Content
 	// Presence has the answer for each of Content.ListLocations.
 	Presence []core.Presence
-	// Unverified has the blobs that their hosts were still hashing when the probe ended. They are core.Unknown.
-	Unverified []UnverifiedBlob
+	// Unverified has the indexes of the blobs that their hosts were still hashing when the probe ended. They are
+	// core.Unknown.
+	Unverified []int
 	// StoredSize is that of a replica, or zero if it is unknown.
 	StoredSize int64
 }
 
-// UnverifiedBlob is a blob of which its host has confirmed only that it exists.
-type UnverifiedBlob struct {
-	// Index is that of the blob in Content.ListLocations.
-	Index int
-	// HasRecentVerdict means that the previous verification was slow, found the blob intact, and ended within a minute
-	// before this one began.
-	HasRecentVerdict bool
-}
-
-// AcceptUnverified returns r in which the unverified blobs that isTrusted selects are core.Present.
-func (r ProbeResult) AcceptUnverified(isTrusted func(UnverifiedBlob) bool) ProbeResult {
+// AcceptUnverified returns r in which the unverified blobs are core.Present.
+func (r ProbeResult) AcceptUnverified() ProbeResult {
 	accepted := r
 	accepted.Presence, accepted.Unverified = slices.Clone(r.Presence), nil
-	for _, blob := range r.Unverified {
-		if isTrusted(blob) {
-			accepted.Presence[blob.Index] = core.Present
-		} else {
-			accepted.Unverified = append(accepted.Unverified, blob)
-		}
+	for _, index := range r.Unverified {
+		accepted.Presence[index] = core.Present
 	}
 	return accepted
 }
@@ -120,6 +108,10 @@ func (r ProbeResult) HasMaxReplicas() bool {
 // IsDurable reports whether the confirmed blobs survive the loss of any one host, which a link requires
 // (safety rule 7). That takes two replicas, or one fragment more than a read needs.
 func (r ProbeResult) IsDurable(members Members) bool { return r.CountToleratedFailures(members) >= 1 }
+
+// HasMargin reports whether the confirmed blobs are durable even if those of one host are corrupt, so that a link
+// need not have them hashed. That takes three replicas, or two fragments more than a read needs.
+func (r ProbeResult) HasMargin(members Members) bool { return r.CountToleratedFailures(members) >= 2 }
 
 // CountToleratedFailures returns the highest number of hosts that can be lost, whichever they are, with
 // the confirmed blobs still readable. It returns -1 if they are not readable now.

@@ -19,12 +19,12 @@ func TestSmallBlobsBehindAStalledOneAreVerified(t *testing.T) {
 		c.readDelay.Store(int64(hangDuration))
 		defer time.Sleep(hangDuration)
 		time.AfterFunc(time.Second, func() { c.readDelay.Store(0) })
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, 20*time.Second) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, hashWithin(20*time.Second)) {
 			require.NotEmpty(t, results)
 		}
 		time.Sleep(time.Second)
 		verifiedCount := 0
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, 5*time.Second) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, hashWithin(5*time.Second)) {
 			for _, result := range results {
 				verifiedCount += len(result.SelectLocations(core.Present))
 			}

@@ -7,7 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wutong-build/dedupvol/internal/core"
+	"github.com/wutong-build/dedupvol/internal/service/content/probe"
 )
+
+func hashWithin(timeout time.Duration) probe.Verification {
+	return probe.Verification{Timeout: timeout}
+}
 
 func TestAwaitedVerificationStaysQueued(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, c *testCluster) {
@@ -18,7 +23,7 @@ func TestAwaitedVerificationStaysQueued(t *testing.T) {
 		c.readDelay.Store(int64(2 * time.Second))
 		time.AfterFunc(65*time.Second, func() { c.readDelay.Store(0) })
 		start := time.Now()
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, time.Hour) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, hashWithin(time.Hour)) {
 			for _, result := range results {
 				require.Equal(t, []core.Presence{core.Present, core.Present}, result.Presence)
 			}
@@ -36,10 +41,10 @@ func TestStalledVerificationsLeaveTheirSlotsToOthers(t *testing.T) {
 		}
 		c.readDelay.Store(int64(hangDuration))
 		defer time.Sleep(hangDuration)
-		for range c.nodes[0].VerifyAll(t.Context(), contents[1:], 2, time.Minute) {
+		for range c.nodes[0].VerifyAll(t.Context(), contents[1:], 2, hashWithin(time.Minute)) {
 			c.readDelay.Store(0)
 		}
-		verified := c.nodes[0].Verify(t.Context(), contents[0], 2, 5*time.Second)
+		verified := c.nodes[0].Verify(t.Context(), contents[0], 2, hashWithin(5*time.Second))
 		require.Empty(t, verified.Unverified)
 		require.Equal(t, []core.Presence{core.Present, core.Present}, verified.Presence)
 	})
@@ -52,7 +57,7 @@ func TestSmallBlobsBehindAStalledOneAreNotAwaited(t *testing.T) {
 		c.readDelay.Store(int64(hangDuration))
 		defer time.Sleep(hangDuration)
 		defer c.readDelay.Store(0)
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, time.Minute) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, hashWithin(time.Minute)) {
 			for _, result := range results {
 				require.Equal(t, []core.Presence{core.Unknown, core.Unknown}, result.Presence)
 			}

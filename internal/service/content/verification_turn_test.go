@@ -18,13 +18,13 @@ func TestShortVerificationDoesNotWaitForLongOnes(t *testing.T) {
 		short := c.saveData(c.generateData(2 * testBlockSize))
 		c.readDelay.Store(int64(500 * time.Millisecond))
 		defer c.readDelay.Store(0)
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), long, 2, time.Second) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), long, 2, hashWithin(time.Second)) {
 			require.NotEmpty(t, results[0].Unverified)
 		}
-		verified := c.nodes[0].Verify(t.Context(), short, 2, 15*time.Second)
+		verified := c.nodes[0].Verify(t.Context(), short, 2, hashWithin(15*time.Second))
 		require.Equal(t, []core.Presence{core.Present, core.Present}, verified.Presence)
 
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), long, 2, time.Hour) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), long, 2, hashWithin(time.Hour)) {
 			for _, result := range results {
 				require.Equal(t, []core.Presence{core.Present, core.Present}, result.Presence)
 			}
@@ -41,7 +41,7 @@ func TestBurstOfVerificationsEndsSomeEarly(t *testing.T) {
 		c.readDelay.Store(int64(500 * time.Millisecond))
 		defer c.readDelay.Store(0)
 		verifiedCount := 0
-		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, 40*time.Second) {
+		for _, results := range c.nodes[0].VerifyAll(t.Context(), contents, 2, hashWithin(40*time.Second)) {
 			for _, result := range results {
 				verifiedCount += len(result.SelectLocations(core.Present))
 			}

@@ -99,7 +99,7 @@ func isReadableWithout(holders []holder, isLost func(holder) bool) bool {
 	return false
 }
 
-// recoverBlobs recovers the blob store in image, and returns its blobs of fingerprint.
+// recoverBlobs recovers the blob store in image, and returns its intact blobs of fingerprint.
 func (s *simulation) recoverBlobs(image vfs.FS, fingerprint core.Fingerprint) (identities []blobIdentity) {
 	logger, config := slog.New(slog.DiscardHandler), s.tunables
 	config.Database.FS, config.Database.Directory, config.Database.Logger = image, metadataDirectory, logger
@@ -114,7 +114,8 @@ func (s *simulation) recoverBlobs(image vfs.FS, fingerprint core.Fingerprint) (i
 		must(0, store.WaitForAdoption(context.Background()))
 	}
 	for _, info := range must(store.Scan(blob.Key{Fingerprint: fingerprint}, 100)) {
-		if info.Key.Fingerprint == fingerprint && store.CheckPresence(info.Key) == nil {
+		if info.Key.Fingerprint == fingerprint && store.CheckPresence(info.Key) == nil &&
+			store.VerifyBlob(context.Background(), info.Key, func(int64) {}) == nil {
 			identities = append(identities, readIdentity(store, info))
 		}
 	}

@@ -54,6 +54,7 @@ var infrastructureFaults = []fault{
 	{"old disk, then duplicate saves", onVictim(restoreImageBeforeDuplicates)},
 	{"empty disk", asNodeLoss(func(i *instance) { i.restartAfter(i.eraseDisk) })},
 	{"bit rot", onVictim(corruptBlobs)},
+	{"bit rot, then a duplicate save", onVictim(corruptBlobBeforeDuplicate)},
 	{"join", func(i *instance) { i.joinHost(i.allocateName("address")) }},
 	{"drain", drainNode},
 }

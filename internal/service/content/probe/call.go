@@ -68,8 +68,10 @@ type probeWaiter struct {
 type probeAnswer struct {
 	position, index int
 	presence        core.Presence
+	// isVerdict means that the host was asked to hash the blob, and has finished.
+	isVerdict bool
 	// isUnverified means that the host is still reading the blob, and must be asked again.
-	isUnverified, hasRecentVerdict bool
+	isUnverified bool
 }
 
 func (p *Prober) getBatchTimeout(queue probeQueue) time.Duration {
@@ -108,7 +110,7 @@ func (p *Prober) sendBatch(queue probeQueue, batch []probeWaiter) {
 			rank, _ := slices.BinarySearchFunc(keys, waiter.key, blob.Key.Compare)
 			answer.presence = response.Presence[rank]
 			_, answer.isUnverified = slices.BinarySearch(response.Unverified, rank)
-			_, answer.hasRecentVerdict = slices.BinarySearch(response.RecentlyVerified, rank)
+			answer.isVerdict = queue.verifiesBytes && !answer.isUnverified
 		}
 		// Callers count hosts by the membership, which is outdated if the node's disk has moved.
 		if answer.presence == core.Present && !isRegistered {

@@ -23,6 +23,6 @@ type probeResponse struct {
 	Unverified []int
 	// BootID is the blobrpc.Host.BootID of the node that answers.
 	BootID string
-	// RecentlyVerified has those of Unverified that have redundancy.UnverifiedBlob.HasRecentVerdict.
+	// RecentlyVerified is neither set nor read. It keeps the position of a field that version 4 sends.
 	RecentlyVerified []int
 }

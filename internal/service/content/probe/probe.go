@@ -29,19 +29,19 @@ const (
 type contentProbe struct {
 	redundancy.ProbeResult
 	locations []core.Location
-	// silent holds the indexes of the locations without an answer.
+	// silent holds the indexes of the locations without a final answer.
 	silent []int
-	// unverified holds, for each location that its host is still reading, the last such answer.
-	unverified map[int]unverifiedAnswer
+	// unhashed is Presence in which a blob is core.Present as soon as its host has it. It is nil unless
+	// Verification.AcceptsMargin.
+	unhashed []core.Presence
+	// isHashing means that the hosts are asked to hash their blobs, since the value hashingStart of round.waited.
+	isHashing    bool
+	hashingStart time.Duration
+	// polledAt holds, for each location that its host is still reading, round.waited at the last such answer.
+	polledAt map[int]time.Duration
 	// hostCount is the number of hosts whose failure would lose the Present blobs, or zero if they are not readable.
 	hostCount  int
 	isFinished bool
-}
-
-type unverifiedAnswer struct {
-	// answeredAt is a value of round.waited.
-	answeredAt       time.Duration
-	hasRecentVerdict bool
 }
 
 // round is one call of ProbeAll.
@@ -50,11 +50,10 @@ type round struct {
 	trace             *tracing.Trace
 	probes            []contentProbe
 	requiredHostCount int
-	// verificationTimeout is zero unless the hosts read their blobs.
-	verificationTimeout time.Duration
+	verification      Verification
 	// waited counts ticks, which keeps a pause of this node from being attributed to its peers.
 	waited time.Duration
-	// answers has room for one answer per blob.
+	// answers has room for two answers per blob: its presence and its verdict.
 	answers chan probeAnswer
 	// finished holds the positions in probes that are not yet yielded.
 	finished     []int
@@ -78,28 +77,27 @@ func (p *Prober) Probe(ctx context.Context, content core.Content, requiredHostCo
 func (p *Prober) ProbeAll(
 	ctx context.Context, contents []core.Content, requiredHostCount int,
 ) iter.Seq2[[]int, []redundancy.ProbeResult] {
-	return p.VerifyAll(ctx, contents, requiredHostCount, 0)
+	return p.VerifyAll(ctx, contents, requiredHostCount, Verification{})
 }
 
 // Verify is VerifyAll for one content.
 func (p *Prober) Verify(
-	ctx context.Context, content core.Content, requiredHostCount int, timeout time.Duration,
+	ctx context.Context, content core.Content, requiredHostCount int, verification Verification,
 ) (result redundancy.ProbeResult) {
-	for _, results := range p.VerifyAll(ctx, []core.Content{content}, requiredHostCount, timeout) {
+	for _, results := range p.VerifyAll(ctx, []core.Content{content}, requiredHostCount, verification) {
 		result = results[0]
 	}
 	return result
 }
 
-// VerifyAll is ProbeAll in which, if timeout is not zero, each host hashes its blob before it confirms it. A blob
-// that is still being read after timeout is Unknown, and listed in Unverified. A host that does not answer gets
-// SilenceTimeout.
+// VerifyAll is ProbeAll in which the hosts hash their blobs as verification says. A host that does not answer such a
+// request gets SilenceTimeout.
 func (p *Prober) VerifyAll(
-	ctx context.Context, contents []core.Content, requiredHostCount int, timeout time.Duration,
+	ctx context.Context, contents []core.Content, requiredHostCount int, verification Verification,
 ) iter.Seq2[[]int, []redundancy.ProbeResult] {
 	return func(yield func([]int, []redundancy.ProbeResult) bool) {
-		r := p.newRound(contents, requiredHostCount)
-		r.trace, r.verificationTimeout = tracing.GetTrace(ctx), timeout
+		r := p.newRound(contents, requiredHostCount, verification)
+		r.trace = tracing.GetTrace(ctx)
 		r.sendProbes()
 		ticker := time.NewTicker(rpc.SuspicionDelay)
 		defer ticker.Stop()
@@ -113,7 +111,7 @@ func (p *Prober) VerifyAll(
 				r.recordAnswer(answer)
 			case <-ticker.C:
 				r.waited += rpc.SuspicionDelay
-				r.handleTick(r.waited)
+				r.handleTick()
 				if len(r.finished) > 0 && !yield(r.takeFinished()) {
 					return
 				}
@@ -125,10 +123,10 @@ func (p *Prober) VerifyAll(
 	}
 }
 
-func (p *Prober) newRound(contents []core.Content, requiredHostCount int) *round {
+func (p *Prober) newRound(contents []core.Content, requiredHostCount int, verification Verification) *round {
 	r := &round{
 		Prober: p, probes: make([]contentProbe, len(contents)),
-		requiredHostCount: requiredHostCount, pendingCount: len(contents),
+		requiredHostCount: requiredHostCount, verification: verification, pendingCount: len(contents),
 	}
 	blobCount := 0
 	for position, content := range contents {
@@ -145,8 +143,9 @@ func (p *Prober) newRound(contents []core.Content, requiredHostCount int) *round
 		if blobCount += len(probe.silent); len(probe.silent) == 0 {
 			r.finishProbe(position)
 		}
+		r.initializeVerification(probe)
 	}
-	r.answers = make(chan probeAnswer, blobCount)
+	r.answers = make(chan probeAnswer, 2*blobCount)
 	return r
 }
 
@@ -176,70 +175,52 @@ func (r *round) sendProbes() {
 func (r *round) newWaiter(position, index int) (probeQueue, probeWaiter) {
 	probe := &r.probes[position]
 	location := probe.locations[index]
-	queue := probeQueue{node: location.Node, isLarge: !r.IsSmall(probe.Size), verifiesBytes: r.verificationTimeout > 0}
+	queue := probeQueue{node: location.Node, isLarge: !r.IsSmall(probe.Size), verifiesBytes: probe.isHashing}
 	key := blob.Key{Fingerprint: probe.Fingerprint, ID: location.Blob}
 	return queue, probeWaiter{key: key, position: position, index: index, answers: r.answers, trace: r.trace}
 }
 
-// pollVerification asks again for a blob that its host is still reading. The answers to repeated probes arrive
-// together, and cause one poll.
-func (r *round) pollVerification(answer probeAnswer) {
-	probe := &r.probes[answer.position]
-	if last, isPolled := probe.unverified[answer.index]; isPolled && last.answeredAt == r.waited {
-		return
-	}
-	if probe.unverified == nil {
-		probe.unverified = map[int]unverifiedAnswer{}
-	}
-	probe.unverified[answer.index] = unverifiedAnswer{answeredAt: r.waited, hasRecentVerdict: answer.hasRecentVerdict}
-	r.queue.Add(r.newWaiter(answer.position, answer.index))
-}
-
-// listUnverified returns the blobs of probe whose hosts have recently answered that they are reading them.
-func (r *round) listUnverified(probe *contentProbe) (unverified []redundancy.UnverifiedBlob) {
-	for _, index := range probe.silent {
-		if last, isPolled := probe.unverified[index]; isPolled && r.waited < last.answeredAt+SilenceTimeout {
-			unverified = append(unverified, redundancy.UnverifiedBlob{Index: index, HasRecentVerdict: last.hasRecentVerdict})
-		}
-	}
-	return unverified
-}
-
 func (r *round) recordAnswer(answer probeAnswer) {
 	probe := &r.probes[answer.position]
-	rank := slices.Index(probe.silent, answer.index)
-	if probe.isFinished || rank < 0 {
+	silentIndex := slices.Index(probe.silent, answer.index)
+	if probe.isFinished || silentIndex < 0 {
 		return
 	}
-	if answer.isUnverified {
-		r.pollVerification(answer)
-		return
+	if r.verification.Timeout == 0 || answer.isVerdict || answer.presence != core.Present {
+		probe.silent = slices.Delete(probe.silent, silentIndex, silentIndex+1)
+		probe.Presence[answer.index] = answer.presence
+		if probe.CombinePresence() == core.Present {
+			probe.hostCount = max(probe.CountToleratedFailures(r.Members), 0) + 1
+		}
 	}
-	probe.silent, probe.Presence[answer.index] = slices.Delete(probe.silent, rank, rank+1), answer.presence
-	if probe.CombinePresence() == core.Present {
-		probe.hostCount = max(probe.CountToleratedFailures(r.Members), 0) + 1
-	}
-	if len(probe.silent) == 0 || probe.hostCount >= r.requiredHostCount {
+	switch {
+	case len(probe.silent) == 0 || probe.hostCount >= r.requiredHostCount || r.applyMargin(probe, answer):
 		r.finishProbe(answer.position)
+	case answer.isUnverified:
+		r.pollVerification(answer)
+	case answer.presence != core.Present:
+		r.startHashingIfNeeded(answer.position)
 	}
 }
 
 // handleTick finishes the readable contents whose silent hosts have had their time, and asks the others again.
-func (r *round) handleTick(waited time.Duration) {
-	isSuspicious := waited >= r.Endpoint.Silence().GetSuspicionDelay()
+func (r *round) handleTick() {
+	isSuspicious := r.waited >= r.Endpoint.Silence().GetSuspicionDelay()
 	for position, probe := range r.listPending {
+		r.startHashingIfNeeded(position)
+		waited := r.waited - probe.hashingStart
 		isVerifying := len(r.listUnverified(probe)) > 0
-		if isVerifying && waited < r.verificationTimeout {
+		if isVerifying && r.waited < r.verification.Timeout {
 			continue
 		}
-		if isVerifying || r.verificationTimeout > 0 && waited >= SilenceTimeout {
+		if isVerifying || probe.isHashing && waited >= SilenceTimeout {
 			r.finishProbe(position)
 			continue
 		}
 		isAwaited := false
 		for _, index := range probe.silent {
 			node := probe.locations[index].Node
-			if isSuspicious {
+			if isSuspicious && (probe.isHashing || !probe.exists(index)) {
 				r.Endpoint.Silence().StartCheck(node)
 			}
 			isAwaited = isAwaited || waited < r.computeWaitLimit(node, probe.Size)
@@ -255,7 +236,7 @@ func (r *round) handleTick(waited time.Duration) {
 		}
 		r.finishProbe(position)
 	}
-	if waited%ProbeRetryInterval == 0 {
+	if r.waited%ProbeRetryInterval == 0 {
 		r.sendProbes()
 	}
 }

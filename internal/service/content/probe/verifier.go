@@ -34,9 +34,6 @@ const (
 	verificationQueueTimeout = time.Minute
 	// verificationStallTimeout is how long the reading of one block may take before its blob is core.Unknown.
 	verificationStallTimeout = 15 * time.Second
-	// A large blob whose verification has taken minSlowDuration counts as recently verified for recentVerdictLifetime.
-	minSlowDuration       = 10 * time.Second
-	recentVerdictLifetime = time.Minute
 	// minVerificationRate, in bytes per second, is far below that of a busy hard disk.
 	minVerificationRate = 1 << 20
 )
@@ -54,8 +51,6 @@ type verifier struct {
 
 	mu      sync.Mutex
 	running map[blob.Key]*verification
-	// recent has the slow verifications that have found their blobs intact within recentVerdictLifetime.
-	recent map[blob.Key]*verification
 }
 
 // slotPool admits sequences in the order of their arrival. One that reads has a slot of both kinds.
@@ -69,11 +64,7 @@ func newSlotPool() slotPool {
 }
 
 type verification struct {
-	key       blob.Key
-	isLarge   bool
-	startTime time.Time
-	// hasRecentVerdict means that verifier.recent had key at startTime.
-	hasRecentVerdict bool
+	key blob.Key
 	// presence is set before done is closed.
 	presence core.Presence
 	done     chan struct{}
@@ -94,7 +85,7 @@ type sequence struct {
 
 func newVerifier(local *blobrpc.Host) *verifier {
 	return &verifier{
-		Host: local, running: map[blob.Key]*verification{}, recent: map[blob.Key]*verification{},
+		Host: local, running: map[blob.Key]*verification{},
 		smallSlots: newSlotPool(), largeSlots: newSlotPool(), stalledSlots: semaphore.NewWeighted(maxStalledVerifications),
 	}
 }
@@ -132,9 +123,6 @@ func (v *verifier) verifyPresent(ctx context.Context, request *probeRequest, res
 			response.Presence[index] = current.presence
 		} else {
 			current.isPolled, response.Unverified = true, append(response.Unverified, index)
-			if current.hasRecentVerdict {
-				response.RecentlyVerified = append(response.RecentlyVerified, index)
-			}
 		}
 		v.mu.Unlock()
 	}
@@ -151,10 +139,7 @@ func (v *verifier) startVerifications(request *probeRequest, presence []core.Pre
 			continue
 		}
 		if v.running[key] == nil {
-			v.running[key] = &verification{
-				key: key, isLarge: request.IsLarge, startTime: time.Now(), hasRecentVerdict: v.recent[key] != nil,
-				done: make(chan struct{}),
-			}
+			v.running[key] = &verification{key: key, done: make(chan struct{})}
 			added = append(added, v.running[key])
 		} else if queued := v.running[key].sequence; queued != nil && queued.lastProgress.Load() == nil {
 			queued.queueTimer.Reset(verificationQueueTimeout)
@@ -253,7 +238,6 @@ func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
 	defer v.mu.Unlock()
 	ended.presence = presence
 	close(ended.done)
-	v.updateRecent(ended)
 	if !ended.isPolled {
 		delete(v.running, ended.key)
 		return
@@ -263,23 +247,6 @@ func (v *verifier) recordVerdict(ended *verification, presence core.Presence) {
 		defer v.mu.Unlock()
 		delete(v.running, ended.key)
 	})
-}
-
-// updateRecent requires mu.
-func (v *verifier) updateRecent(ended *verification) {
-	switch {
-	case ended.presence != core.Present:
-		delete(v.recent, ended.key)
-	case ended.isLarge && time.Since(ended.startTime) >= minSlowDuration:
-		v.recent[ended.key] = ended
-		time.AfterFunc(recentVerdictLifetime, func() {
-			v.mu.Lock()
-			defer v.mu.Unlock()
-			if v.recent[ended.key] == ended {
-				delete(v.recent, ended.key)
-			}
-		})
-	}
 }
 
 func classifyError(err error) core.Presence {

@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wutong-build/dedupvol/internal/core"
+)
+
+// minPatternLength makes a random byte string unique on a disk.
+const minPatternLength = 16
+
+// corruptBlobBeforeDuplicate saves a content again after victim's blob of it was silently damaged. checkDurability
+// counts only intact blobs and does not excuse this damage, so the duplicate must survive it and the loss of a machine.
+func corruptBlobBeforeDuplicate(victim *instance) {
+	content := make([]byte, minPatternLength+rand.IntN(4*blockSize))
+	cryptorand.Read(content)
+	victim.allContents[sha256.Sum256(content)] = content
+	saveThrough := func(coordinator *instance) {
+		sent := victim.beginSave(core.Path(victim.allocateName("build/new")), content)
+		victim.sendSaveTo(context.Background(), coordinator, sent)
+	}
+	saveThrough(victim)
+	time.Sleep(drawDuration(time.Millisecond, 5*time.Second)) // The content may get its final redundancy.
+	if victim.mayLoseDisk() && victim.disk.corruptContent(content) {
+		recordMark("duplicate followed bit rot")
+		saveThrough(choose(victim.instances...))
+	}
+}
+
+// corruptContent durably flips a bit in each file that has a part of content, and reports whether there is one.
+func (d *disk) corruptContent(content []byte) (isCorrupted bool) {
+	for _, path := range d.listBlobFiles() {
+		data := must(d.files.UnsafeGetFileDataBuffer(path))
+		for pattern := range slices.Chunk(content, minPatternLength) {
+			if offset := bytes.Index(data, pattern); offset >= 0 && len(pattern) == minPatternLength {
+				d.recordDamage(path)
+				data[offset] ^= 1
+				d.syncPath(path)
+				isCorrupted = true
+				break
+			}
+		}
+	}
+	return isCorrupted
+}
