@@ -2,17 +2,20 @@
 //
 // The seed fixes the sequence of operations, their sizes and their schedule. Bytes and paths are
 // unique to each run, so that "new" content is new on a store that ran the same seed before.
+// Generators on several machines run one load if they share a content key and a start time.
 package bench
 
 import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +39,18 @@ type Parameters struct {
 	ServerPIDs []int `json:"-"`
 	// RequestLog, if not nil, gets a line for each timed request.
 	RequestLog *log.Logger `json:"-"`
+
+	// ProjectCount is the number of prefixes of a fleet workload.
+	ProjectCount int `json:"projects,omitempty"`
+	// ContentKey, if not empty, fixes the bytes of a fleet workload's pool, and of the file of storm and pull.
+	ContentKey string `json:"content_key,omitempty"`
+	// StartTime, if not zero, is the Unix time of the first timed phase. The report can then be merged, and its Cost
+	// covers the time from Warmup to Duration.
+	StartTime int64         `json:"start_time,omitempty"`
+	Warmup    time.Duration `json:"warmup_ns,omitempty"`
+	Floor     Floor         `json:"-"`
+	// AccessLogs lists the files from which the Steps of the timed phases are read.
+	AccessLogs []string `json:"-"`
 }
 
 // run is the state of one execution of a workload.
@@ -47,6 +62,10 @@ type run struct {
 	// random and lastID belong to the goroutine that generates operations.
 	random *rand.Rand
 	lastID uint64
+	// contentBase is added to the IDs of new content, which then differ from those of other runs and of shared content.
+	contentBase uint64
+	// requestCount and newBytes cover the timed phases.
+	requestCount, newBytes atomic.Int64
 	// stored holds the acknowledged files that no operation is using.
 	stored fileQueue
 	// deleted holds a sample of the files whose deletion was acknowledged.
@@ -67,10 +86,11 @@ func Run(ctx context.Context, store Store, name string, parameters Parameters) (
 	parameters.Size = cmp.Or(parameters.Size, defaults.Size)
 	parameters.Duration = cmp.Or(parameters.Duration, defaults.Duration)
 	parameters.Rate = cmp.Or(parameters.Rate, defaults.Rate)
-	prefix := generatePrefix(name)
-	report, err := newRun(store, prefix, parameters).executeAndVerify(ctx, Workloads[index].execute)
+	parameters.ProjectCount = cmp.Or(parameters.ProjectCount, defaults.ProjectCount)
+	r := newRun(store, generatePrefix(name), parameters)
+	report, err := r.executeAndVerify(ctx, Workloads[index].execute)
 	if err != nil {
-		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, prefix, err)
+		return nil, fmt.Errorf("workload %s, whose files remain under %s: %w", name, r.prefix, err)
 	}
 	report.Workload, report.Parameters = name, parameters
 	return report, nil
@@ -84,7 +104,7 @@ func newRun(store Store, prefix string, parameters Parameters) *run {
 	random := rand.New(rand.NewPCG(parameters.Seed, 0))
 	return &run{
 		Parameters: parameters, store: store, prefix: prefix,
-		generator: newGenerator(parameters.Corpus), random: random,
+		generator: newGenerator(parameters.Corpus, parameters.ContentKey), random: random, contentBase: rand.Uint64(),
 	}
 }
 
@@ -108,7 +128,18 @@ func (r *run) verifyFiles(ctx context.Context) error {
 // newFile returns an unused path with new content.
 func (r *run) newFile(size int64) file {
 	r.lastID++
-	return file{pathID: r.lastID, contentID: r.lastID, size: size}
+	return file{pathID: r.lastID, contentID: r.contentBase + r.lastID, size: size}
+}
+
+// newSharedFile returns an unused path with the content that all runs with the same ContentKey have for size.
+func (r *run) newSharedFile(size int64) file { return r.newDuplicate(file{size: size}) }
+
+func (r *run) getNativeStore() (nativeStore, error) {
+	store, isNative := r.store.(nativeStore)
+	if !isNative {
+		return store, errors.New("this workload needs the native API")
+	}
+	return store, nil
 }
 
 // newDuplicate returns an unused path with the content of original.
@@ -119,6 +150,9 @@ func (r *run) newDuplicate(original file) file {
 
 // formatPath preserves the order of path IDs within a pipeline.
 func (r *run) formatPath(f file) string {
+	if f.build > 0 {
+		return fmt.Sprintf("%sp%04d/%d/%016x", r.prefix, f.pipeline, f.build, f.pathID)
+	}
 	if f.pipeline > 0 {
 		return fmt.Sprintf("%spipeline-%03d/%010d", r.prefix, f.pipeline, f.pathID)
 	}

@@ -71,7 +71,7 @@ func TestWorkloads(t *testing.T) {
 			return io.NewSectionReader(body, 0, 99)
 		},
 		"read: other bytes": func(*io.SectionReader) *io.SectionReader {
-			return newGenerator(nil).openContent(file{size: 100})
+			return newGenerator(nil, "").openContent(file{size: 100})
 		},
 	} {
 		workload, _, _ := strings.Cut(fault, ":")
@@ -96,7 +96,7 @@ func TestRateSearchFindsLimitDespiteOneStall(t *testing.T) {
 }
 
 func TestContentIsIndependentOfReadSize(t *testing.T) {
-	g, f := newGenerator(nil), file{contentID: 1, size: 100}
+	g, f := newGenerator(nil, ""), file{contentID: 1, size: 100}
 	require.NoError(t, g.verifyContent(f, iotest.OneByteReader(g.openContent(f))))
 }
 
@@ -115,9 +115,8 @@ func TestOpenLoopCountsQueueingAndFailures(t *testing.T) {
 				},
 			}
 		})
-		requestCount, err := r.runPhase(t.Context(), 1, operations, true)
-		require.NoError(t, err)
-		require.Equal(t, 10, requestCount)
+		require.NoError(t, r.runPhase(t.Context(), 1, operations, true))
+		require.EqualValues(t, 10, r.requestCount.Load())
 		require.Equal(t, Latency(6*time.Second), r.report.Rows[0].P50,
 			"the fifth request is scheduled at 4 s and ends at 10 s")
 		require.Equal(t, infiniteLatency, r.report.Rows[0].P99)

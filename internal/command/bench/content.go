@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -23,6 +24,8 @@ type file struct {
 	size              int64
 	// pipeline, if positive, selects a subdirectory.
 	pipeline int
+	// build, if positive, selects a subdirectory of a fleet workload, whose projects are pipelines from zero on.
+	build int64
 }
 
 // generator defines content as an AES-CTR key stream: incompressible, seekable, and several times
@@ -32,8 +35,10 @@ type generator struct {
 	corpus Corpus
 }
 
-func newGenerator(corpus Corpus) generator {
-	block, _ := aes.NewCipher([]byte(rand.Text()[:16])) // Only a wrong key length can fail.
+// newGenerator chooses a random key if contentKey is empty.
+func newGenerator(corpus Corpus, contentKey string) generator {
+	key := sha256.Sum256([]byte(cmp.Or(contentKey, rand.Text())))
+	block, _ := aes.NewCipher(key[:16]) // Only a wrong key length can fail.
 	return generator{block, corpus}
 }
 

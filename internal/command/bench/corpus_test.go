@@ -13,7 +13,7 @@ import (
 func TestCorpusFilesAreUniqueAndOtherwiseUnchanged(t *testing.T) {
 	corpus, err := LoadCorpus(fstest.MapFS{"a": {Data: []byte("xx")}, "b/c": {Data: []byte("x")}})
 	require.NoError(t, err)
-	g, first := newGenerator(corpus), file{contentID: 1, size: 2*stampInterval + 5}
+	g, first := newGenerator(corpus, ""), file{contentID: 1, size: 2*stampInterval + 5}
 	data, err := io.ReadAll(g.openContent(first))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, bytes.Count(data, []byte("x")), 2*(stampInterval-stampSize))

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -42,9 +41,9 @@ func (r *run) generateBuild(number uint64) *build {
 
 // runFill saves r.Count paths, rounded up to whole builds, and reads one file of each build back.
 func runFill(ctx context.Context, r *run) error {
-	store, ok := r.store.(nativeStore)
-	if !ok {
-		return errors.New("a batch needs the native API")
+	store, err := r.getNativeStore()
+	if err != nil {
+		return err
 	}
 	runBuilds := func(class string, perform func(context.Context, *run, *build) error) error {
 		return r.runClosedLoop(ctx, r.Clients,

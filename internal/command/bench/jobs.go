@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -39,16 +38,29 @@ type jobLoad struct {
 
 // runJobs starts r.Rate jobs in each second. Afterwards it reads some files of each job back.
 func runJobs(ctx context.Context, r *run) error {
-	native, ok := r.store.(nativeStore)
-	if !ok {
-		return errors.New("a batch needs the native API")
+	return r.withJobs(ctx, true, func(load *jobLoad) error {
+		fileCount := int(r.Rate * r.Duration.Seconds() * meanJobLength)
+		return r.withPool(ctx, fileCount, r.getFixedSize, func(drawFile func() file) error {
+			return r.runOpenLoop(ctx, load.scheduleJobs(func(length int) []file {
+				files, pipeline := make([]file, length), 1+r.random.IntN(pipelineCount)
+				for index := range files {
+					files[index] = r.chooseSave(drawFile, r.getFixedSize, nil).file
+					files[index].pipeline = pipeline
+				}
+				return files
+			}))
+		})
+	})
+}
+
+// withJobs calls execute, and then verifyJob for each acknowledged job if verifiesJobs is set.
+func (r *run) withJobs(ctx context.Context, verifiesJobs bool, execute func(*jobLoad) error) error {
+	native, err := r.getNativeStore()
+	if err != nil {
+		return err
 	}
 	load := &jobLoad{run: r, native: native}
-	fileCount := int(r.Rate * r.Duration.Seconds() * meanJobLength)
-	err := r.withPool(ctx, fileCount, r.getFixedSize, func(drawFile func() file) error {
-		return r.runOpenLoop(ctx, load.scheduleJobs(drawFile))
-	})
-	if err != nil {
+	if err := execute(load); err != nil || !verifiesJobs {
 		return err
 	}
 	checks := generateOperations(len(load.acknowledged), func(index int) operation {
@@ -61,19 +73,13 @@ func runJobs(ctx context.Context, r *run) error {
 }
 
 // scheduleJobs yields Poisson arrivals.
-func (l *jobLoad) scheduleJobs(drawFile func() file) iter.Seq[operation] {
+func (l *jobLoad) scheduleJobs(drawFiles func(length int) []file) iter.Seq[operation] {
 	return func(yield func(operation) bool) {
 		meanInterval := float64(time.Second) / l.Rate
 		for offset := time.Duration(0); offset < l.Duration; {
-			files := make([]file, int(minJobLength*math.Pow(float64(maxJobLength+1)/minJobLength, l.random.Float64())))
-			pipeline := 1 + l.random.IntN(pipelineCount)
-			for index := range files {
-				files[index] = l.chooseSave(drawFile, l.getFixedSize, nil).file
-				files[index].pipeline = pipeline
-			}
-			job := operation{class: jobClass, file: files[0], offset: offset}
-			job.action = func(ctx context.Context, _ *run, _ file) error { return l.saveJob(ctx, files) }
-			if job.file.size *= int64(len(files)); !yield(job) {
+			length := int(minJobLength * math.Pow(float64(maxJobLength+1)/minJobLength, l.random.Float64()))
+			job := l.newJob(jobClass, drawFiles(length))
+			if job.offset = offset; !yield(job) {
 				return
 			}
 			offset += time.Duration(l.random.ExpFloat64()*meanInterval) + 1
@@ -81,11 +87,22 @@ func (l *jobLoad) scheduleJobs(drawFile func() file) iter.Seq[operation] {
 	}
 }
 
+func (l *jobLoad) newJob(class string, files []file) operation {
+	job := operation{class: class, file: files[0]}
+	for _, f := range files[1:] {
+		job.file.size += f.size
+	}
+	job.action = func(ctx context.Context, _ *run, _ file) error { return l.saveJob(ctx, files) }
+	return job
+}
+
 // saveJob sends each batch as soon as it is full.
 func (l *jobLoad) saveJob(ctx context.Context, files []file) error {
 	var requests errgroup.Group
-	data, batch, start := make([]byte, l.Size), &client.Batch{}, 0
+	var data []byte
+	batch, start := &client.Batch{}, 0
 	for index, f := range files {
+		data = slices.Grow(data[:0], int(f.size))[:f.size]
 		_, _ = io.ReadFull(l.generator.openContent(f), data) // The generator cannot fail.
 		if batch.Put(l.formatFullPath(f), data, "", nil); batch.IsFull() || index == len(files)-1 {
 			sent, sentFiles := batch, files[start:index+1]

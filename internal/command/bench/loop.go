@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,8 +28,10 @@ type action func(context.Context, *run, file) error
 type operation struct {
 	// class names the row of the report. total, if not empty, names a second row that sums classes.
 	class, total string
-	action       action
-	file         file
+	// getClass, if not nil, replaces class after the action.
+	getClass func() string
+	action   action
+	file     file
 	// offset is the scheduled start in an open loop, relative to the start of the phase.
 	offset time.Duration
 }
@@ -93,26 +95,35 @@ func (r *run) runUntimed(ctx context.Context, act action, files []file) error {
 
 // runClosedLoop keeps clientCount requests in flight, and times each from its actual start.
 func (r *run) runClosedLoop(ctx context.Context, clientCount int, operations iter.Seq[operation]) error {
-	return r.measureCost(ctx, func() (int, error) { return r.runPhase(ctx, clientCount, operations, false) })
+	return r.measureCost(ctx, func() error { return r.runPhase(ctx, clientCount, operations, false) })
 }
 
 // runOpenLoop starts each operation at its offset, however slow the store is, and times it from then.
 func (r *run) runOpenLoop(ctx context.Context, operations iter.Seq[operation]) error {
 	runtime.GC() // The garbage of the preparation would otherwise bring a collection forward into a burst.
-	return r.measureCost(ctx, func() (int, error) { return r.runPhase(ctx, maxInFlight, operations, true) })
+	return r.measureCost(ctx, func() error { return r.runPhase(ctx, maxInFlight, operations, true) })
 }
 
-// runPhase returns the number of requests.
-func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq[operation], isOpen bool) (int, error) {
-	var latencies, lags recorder
-	var requestCount atomic.Int64
+func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq[operation], isOpen bool) error {
+	latencies, lags := r.newRecorder(), &recorder{}
+	accessLogs, err := openAccessLogs(r.AccessLogs)
+	for _, file := range accessLogs {
+		defer file.Close()
+	}
+	if err != nil {
+		return err
+	}
+	stopProbes, err := r.Floor.startProbes(ctx, latencies)
+	if err != nil {
+		return err
+	}
 	phaseStart := time.Now()
-	err := dispatchOperations(ctx, workerLimit, operations, func(ctx context.Context, o operation) error {
-		requestCount.Add(1)
+	err = dispatchOperations(ctx, workerLimit, operations, func(ctx context.Context, o operation) error {
+		r.requestCount.Add(1)
 		start := time.Now()
 		if isOpen {
 			scheduled := phaseStart.Add(o.offset)
-			lags.recordSample("", start.Sub(scheduled), 0, nil)
+			lags.recordSample("", start, start.Sub(scheduled), 0, nil)
 			start = scheduled
 		}
 		err := r.performOperation(ctx, o)
@@ -120,19 +131,32 @@ func (r *run) runPhase(ctx context.Context, workerLimit int, operations iter.Seq
 			return err
 		}
 		latency := time.Since(start)
+		if o.getClass != nil {
+			o.class = o.getClass()
+		}
+		if err == nil && strings.HasPrefix(o.class, newClass) {
+			r.newBytes.Add(o.file.size)
+		}
 		r.logRequest(start, o.class, latency, err)
-		latencies.recordSample(o.class, latency, o.file.size, err)
+		latencies.recordSample(o.class, start, latency, o.file.size, err)
 		if o.total != "" {
-			latencies.recordSample(o.total, latency, o.file.size, err)
+			latencies.recordSample(o.total, start, latency, o.file.size, err)
 		}
 		return nil
 	})
 	elapsed := time.Since(phaseStart)
-	r.report.Rows = append(r.report.Rows, latencies.summarizeSamples(elapsed)...)
+	stopProbes()
+	r.report.addSamples(latencies, elapsed)
 	for _, row := range lags.summarizeSamples(elapsed) {
 		r.report.StartLagP99 = row.P99
 	}
-	return int(requestCount.Load()), err
+	if len(accessLogs) > 0 {
+		core.Sleep(ctx, accessLogDelay)
+	}
+	for _, file := range accessLogs {
+		err = errors.Join(err, r.report.Steps.readAccessLog(file))
+	}
+	return err
 }
 
 func (r *run) logRequest(start time.Time, class string, latency time.Duration, err error) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -33,6 +34,17 @@ func (l Latency) MarshalJSON() ([]byte, error) {
 	return []byte(l.String()), nil
 }
 
+// UnmarshalJSON accepts the result of MarshalJSON.
+func (l *Latency) UnmarshalJSON(text []byte) error {
+	if string(text) == `"inf"` {
+		*l = infiniteLatency
+		return nil
+	}
+	milliseconds, err := strconv.ParseFloat(string(text), 64)
+	*l = Latency(milliseconds * float64(time.Millisecond))
+	return err
+}
+
 // Row summarizes one class of requests. Rates count successes over the whole phase.
 type Row struct {
 	Class              string  `json:"class"`
@@ -60,6 +72,20 @@ type Report struct {
 	UploadCount int     `json:"upload_count,omitempty"`
 	Trials      []Trial `json:"trials,omitempty"`
 	Cost        Cost    `json:"cost,omitzero"`
+	Steps       Steps   `json:"steps,omitzero"`
+	// Timelines has the latencies of each class, if the run had a StartTime.
+	Timelines map[string]Timeline `json:"timelines,omitempty"`
+	// GeneratorSeconds has the length of each run of a merged report.
+	GeneratorSeconds []float64 `json:"generator_seconds,omitempty"`
+}
+
+func (r *Report) addSamples(samples *recorder, elapsed time.Duration) {
+	r.Rows = append(r.Rows, samples.summarizeSamples(elapsed)...)
+	for class, s := range samples.classes {
+		if len(s.timeline) > 0 {
+			r.addTimelines(map[string]Timeline{class: s.timeline})
+		}
+	}
 }
 
 // findRow returns an empty row if class had no requests.
@@ -79,12 +105,10 @@ func (r *Report) WriteText(w io.Writer) error {
 			row.Seconds, row.RequestsPerSecond, row.MegabytesPerSecond, row.P50, row.P99, row.Max)
 	}
 	r.writeTrials(table)
-	if count := float64(r.Cost.RequestCount); count > 0 {
-		fmt.Fprintf(table, "  CPU per request: servers %.3f ms, load generator %.3f ms\n",
-			1e3*r.Cost.ServerCPUSeconds/count, 1e3*r.Cost.GeneratorCPUSeconds/count)
-		fmt.Fprintf(table, "  written per request: servers %.1f kB, devices %.1f kB\n",
-			float64(r.Cost.WriteBytes)/1e3/count, float64(r.Cost.DeviceBytes)/1e3/count)
-	}
+	r.writeLimit(table)
+	r.writeTimelines(table)
+	r.Steps.writeText(table)
+	r.Cost.writeText(table)
 	if r.UploadCount > 0 {
 		fmt.Fprintf(table, "  uploads: %d\n", r.UploadCount)
 	}
@@ -117,17 +141,22 @@ func (r *Report) writeTrials(w io.Writer) {
 
 // recorder keeps every latency, so percentiles are exact.
 type recorder struct {
-	mutex   sync.Mutex
-	classes map[string]*samples
+	// startTime, if not zero, is the Unix time from which timelines are kept too.
+	startTime int64
+	mutex     sync.Mutex
+	classes   map[string]*samples
 }
 
+func (r *run) newRecorder() *recorder { return &recorder{startTime: r.StartTime} }
+
 type samples struct {
+	timeline  Timeline
 	row       Row
 	latencies []Latency
 	byteCount int64
 }
 
-func (r *recorder) recordSample(class string, latency time.Duration, size int64, err error) {
+func (r *recorder) recordSample(class string, start time.Time, latency time.Duration, size int64, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.classes == nil {
@@ -135,16 +164,19 @@ func (r *recorder) recordSample(class string, latency time.Duration, size int64,
 	}
 	s := r.classes[class]
 	if s == nil {
-		s = &samples{}
+		s = &samples{timeline: Timeline{}}
 		r.classes[class] = s
 	}
+	sample := Latency(latency)
 	if err == nil {
-		s.latencies, s.byteCount = append(s.latencies, Latency(latency)), s.byteCount+size
-		return
+		s.byteCount += size
+	} else {
+		sample, s.row.FirstFailure = infiniteLatency, cmp.Or(s.row.FirstFailure, err.Error())
+		s.row.FailureCount++
 	}
-	s.latencies = append(s.latencies, infiniteLatency)
-	if s.row.FailureCount++; s.row.FailureCount == 1 {
-		s.row.FirstFailure = err.Error()
+	if s.latencies = append(s.latencies, sample); r.startTime != 0 {
+		window := int(start.Sub(time.Unix(r.startTime, 0)) / windowLength)
+		s.timeline[window] = addCounts(s.timeline[window], Histogram{findBucket(sample): 1})
 	}
 }
 

@@ -44,19 +44,20 @@ func (s nativeStore) cloneForEndpoint(index int) (_ Store, err error) {
 func (s nativeStore) closeConnections() { s.client.Close() }
 
 func (s nativeStore) putFile(ctx context.Context, path string, body *io.SectionReader) error {
-	return s.putWithOptions(ctx, path, body, nil)
+	_, err := s.putWithOptions(ctx, path, body, nil)
+	return err
 }
 
 func (s nativeStore) putWithOptions(
 	ctx context.Context, path string, body *io.SectionReader, options *client.WriteOptions,
-) error {
+) (client.SaveResult, error) {
 	path = s.prefix + path
 	result, err := s.client.Put(ctx, path, body, options)
 	if err == nil && (result.Path != path || result.Size != body.Size()) {
-		return fmt.Errorf("%w: acknowledged %d bytes at %q, expected %d",
+		err = fmt.Errorf("%w: acknowledged %d bytes at %q, expected %d",
 			ErrWrongAnswer, result.Size, result.Path, body.Size())
 	}
-	return err
+	return result, err
 }
 
 func (s nativeStore) getFile(ctx context.Context, path string) (io.ReadCloser, error) {

@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,18 +30,18 @@ type knownContent struct {
 }
 
 func (r *run) newKnownContent(size int64) (*knownContent, error) {
-	store, ok := r.store.(nativeStore)
-	if !ok {
-		return nil, errors.New("a save by hash needs the native API")
+	store, err := r.getNativeStore()
+	if err != nil {
+		return nil, err
 	}
-	original := r.newFile(size)
+	original := r.newSharedFile(size)
 	return &knownContent{store: store, original: original, sha256: r.generator.hashContent(original)}, nil
 }
 
 func (k *knownContent) saveDuplicate(ctx context.Context, r *run, f file) error {
 	countUpload := sync.OnceFunc(func() { k.uploadCount.Add(1) })
 	options := client.WriteOptions{SHA256: k.sha256, TrustsSHA256: true, OnProgress: func(int64) { countUpload() }}
-	err := k.store.putWithOptions(ctx, r.formatPath(f), r.generator.openContent(f), &options)
+	_, err := k.store.putWithOptions(ctx, r.formatPath(f), r.generator.openContent(f), &options)
 	if err == nil {
 		k.saved.pushFile(f)
 	}
@@ -106,10 +105,8 @@ func runStorm(ctx context.Context, r *run) error {
 	if err := r.runOpenLoop(ctx, slices.Values(baseline)); err != nil {
 		return err
 	}
-	var (
-		waits    recorder
-		firstEnd atomic.Pointer[time.Time]
-	)
+	var firstEnd atomic.Pointer[time.Time]
+	waits := r.newRecorder()
 	saveLayer := func(ctx context.Context, r *run, f file) error {
 		start := time.Now()
 		err := known.saveDuplicate(ctx, r, f)
@@ -118,7 +115,7 @@ func runStorm(ctx context.Context, r *run) error {
 			firstEnd.CompareAndSwap(nil, new(time.Now()))
 			wait = min(wait, time.Since(*firstEnd.Load()))
 		}
-		waits.recordSample("storm-wait", wait, 0, err)
+		waits.recordSample("storm-wait", start, wait, 0, err)
 		return err
 	}
 	for range r.Clients {
@@ -132,7 +129,7 @@ func runStorm(ctx context.Context, r *run) error {
 	if err := r.runOpenLoop(ctx, slices.Values(operations)); err != nil {
 		return err
 	}
-	r.report.Rows = append(r.report.Rows, waits.summarizeSamples(time.Since(start))...)
+	r.report.addSamples(waits, time.Since(start))
 	r.report.UploadCount = int(known.uploadCount.Load())
 	return known.verifyDuplicates(ctx, r)
 }
@@ -168,8 +165,9 @@ func (r *run) newNeighbor(sha256 string) file {
 	}
 }
 
-func runPullStorm(ctx context.Context, r *run) (err error) {
-	if r.stored.files, err = r.saveNewFiles(ctx, 1, r.getFixedSize); err != nil {
+func runPullStorm(ctx context.Context, r *run) error {
+	r.stored.pushFile(r.newSharedFile(r.Size))
+	if err := r.runUntimed(ctx, saveFile, r.stored.files); err != nil {
 		return err
 	}
 	return r.runOpenLoop(ctx, generateOperations(r.Clients, func(index int) operation {

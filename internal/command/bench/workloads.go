@@ -126,6 +126,26 @@ var Workloads = []Workload{
 		Parameters{Clients: 32, Count: 200_000, Size: 16},
 		runFill,
 	},
+	{
+		"fleet", "open loop: small files of busy projects, each saved, read four times and deleted (native only)",
+		newFleetDefaults(50, 20_000, maxUnobservedSize-1), fleetSmallMix.runLifecycles,
+	},
+	{
+		"fleet-new", "only the new saves of fleet (native only)",
+		newFleetDefaults(50, 0, maxUnobservedSize-1), fleetNewMix.runLifecycles,
+	},
+	{
+		"fleet-artifacts", "fleet with the sizes and reads of artifacts (native only)",
+		newFleetDefaults(2.3, 1500, 256<<20), fleetArtifactsMix.runLifecycles,
+	},
+	{
+		"fleet-jobs", "jobs with the files of fleet (native only)",
+		newFleetDefaults(1, 20_000, maxUnobservedSize-1), runFleetJobs,
+	},
+	{
+		"fleet-fill", "100,000 files of 64 bytes in the projects of fleet, in batches of 200 (native only)",
+		newFleetDefaults(0, 100_000, minFleetFileSize), runFleetFill,
+	},
 }
 
 // saveNewFiles saves count new files, untimed.

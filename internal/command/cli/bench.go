@@ -67,13 +67,27 @@ func newBenchCommand() *cli.Command {
 				Name: "request-log", TakesFile: true,
 				Usage: "write the Unix start time, class, milliseconds and outcome of each request to `FILE`",
 			},
+			&cli.IntFlag{
+				Name: "projects", Usage: "prefixes of a fleet workload", HideDefault: true, Validator: requirePositive[int],
+			},
+			&cli.StringFlag{Name: "content-key", Usage: "share popular content with the runs that have this `KEY`"},
+			&cli.Int64Flag{
+				Name: "start-time", Usage: "start at this Unix `TIME`, and report histograms for --merge", HideDefault: true,
+				Validator: requirePositive[int64],
+			},
+			&cli.DurationFlag{Name: "warmup", Usage: "time after --start-time whose cost is not counted"},
+			&cli.StringFlag{Name: "floor-listen", Usage: "echo the probes of other generators at `HOST:PORT`"},
+			&cli.StringSliceFlag{Name: "floor-peers", Usage: "time bare round trips to these `ADDRESSES`"},
+			&cli.StringFlag{Name: "floor-directory", Usage: "time bare fsyncs in `DIR`", TakesFile: true},
+			&cli.StringSliceFlag{Name: "access-logs", Usage: "report the steps of the requests in the nodes' `FILES`"},
+			&cli.BoolFlag{Name: "merge", Usage: "run nothing, and merge the files of --json reports in the arguments"},
 			newJSONFlag(),
 		},
 		Action: runBench,
 	}
 }
 
-func requirePositive[Number int | float64 | time.Duration](value Number) error {
+func requirePositive[Number int | int64 | float64 | time.Duration](value Number) error {
 	if value > 0 {
 		return nil
 	}
@@ -89,6 +103,9 @@ func parseSizeFlag(command *cli.Command, name string) (int64, error) {
 }
 
 func runBench(ctx context.Context, command *cli.Command) error {
+	if command.Bool("merge") {
+		return mergeBenchReports(command)
+	}
 	size, sizeErr := parseSizeFlag(command, "size")
 	bulkRate, rateErr := parseSizeFlag(command, "bulk-rate")
 	heapSize, heapErr := parseSizeFlag(command, "heap")
@@ -99,8 +116,15 @@ func runBench(ctx context.Context, command *cli.Command) error {
 		Clients: command.Int("clients"), Count: command.Int("count"), Size: size,
 		Duration: command.Duration("duration"),
 		Rate:     command.Float("rate"), BulkRate: bulkRate, Seed: command.Uint64("seed"),
-		KeepsFiles: command.Bool("keep"),
-		ServerPIDs: command.IntSlice("server-pids"),
+		KeepsFiles:   command.Bool("keep"),
+		ServerPIDs:   command.IntSlice("server-pids"),
+		ProjectCount: command.Int("projects"), ContentKey: command.String("content-key"),
+		StartTime: command.Int64("start-time"), Warmup: command.Duration("warmup"),
+		AccessLogs: command.StringSlice("access-logs"),
+		Floor: bench.Floor{
+			ListenAddress: command.String("floor-listen"), Peers: command.StringSlice("floor-peers"),
+			Directory: command.String("floor-directory"),
+		},
 	}
 	if command.IsSet("corpus") {
 		var err error
@@ -126,22 +150,48 @@ func runBench(ctx context.Context, command *cli.Command) error {
 	var failures []error
 	for _, name := range command.Args().Slice() {
 		report, err := bench.Run(ctx, store, name, parameters)
-		if err == nil && command.Bool("json") {
-			err = json.NewEncoder(command.Root().Writer).Encode(report)
-		} else if err == nil {
-			err = report.WriteText(command.Root().Writer)
-		}
 		if err != nil {
 			return err
 		}
-		for _, row := range report.Rows {
-			if row.FailureCount > 0 {
-				failures = append(failures, fmt.Errorf("%s: %d %s requests failed, the first with: %s",
-					name, row.FailureCount, row.Class, row.FirstFailure))
-			}
-		}
+		failures = append(failures, writeBenchReport(command, report))
 	}
 	return errors.Join(failures...)
+}
+
+// writeBenchReport also returns an error for each class with a failed request.
+func writeBenchReport(command *cli.Command, report *bench.Report) (err error) {
+	if command.Bool("json") {
+		err = json.NewEncoder(command.Root().Writer).Encode(report)
+	} else {
+		err = report.WriteText(command.Root().Writer)
+	}
+	for _, row := range report.Rows {
+		if row.FailureCount > 0 {
+			err = errors.Join(err, fmt.Errorf("%s: %d %s requests failed, the first with: %s",
+				report.Workload, row.FailureCount, row.Class, row.FirstFailure))
+		}
+	}
+	return err
+}
+
+func mergeBenchReports(command *cli.Command) error {
+	var reports []*bench.Report
+	for _, path := range command.Args().Slice() {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		report := &bench.Report{}
+		if err := json.Unmarshal(text, report); err != nil {
+			return fmt.Errorf("%s is not one report of bench --json: %w", path, err)
+		}
+		reports = append(reports, report)
+	}
+	merged, err := bench.Merge(reports)
+	if err != nil {
+		return err
+	}
+	return writeBenchReport(command, merged)
 }
 
 // prepareHeap lets a burst allocate size bytes with neither a garbage collection nor a page fault. This
